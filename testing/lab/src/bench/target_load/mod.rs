@@ -11,7 +11,7 @@ mod timeline;
 
 use std::time::Instant;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow};
 use freshet_harness::Cores;
 use freshet_load::target::{Population, seed};
 use serde_json::json;
@@ -31,7 +31,7 @@ pub async fn run(target: TargetOptions, options: TargetLoadOptions) -> Result<()
         let (mut site, mut all) = (Site::open(target, pinning).await?, Figures::new());
         let outcome = tokio::select! {
             outcome = take_steps(&mut site, &options, &mut all) => outcome,
-            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+            _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
         };
         publish_figures(all, options.json);
         outcome?;
