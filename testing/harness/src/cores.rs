@@ -87,6 +87,15 @@ impl Cores {
 }
 
 impl Pinning {
+    /// The same, but each node also has an equal part of the other cores.
+    pub fn widened(&self) -> Self {
+        let widen = |(node, own): (usize, &Cores)| {
+            let more = self.others.0.iter().skip(node).step_by(self.nodes.len());
+            Cores(own.0.iter().chain(more).copied().collect())
+        };
+        Self { nodes: self.nodes.iter().enumerate().map(widen).collect(), ..self.clone() }
+    }
+
     pub(super) fn cores_of(&self, node: usize) -> Option<Cores> {
         self.nodes.get(node).cloned()
     }

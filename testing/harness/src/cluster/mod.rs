@@ -223,6 +223,18 @@ impl Cluster {
         self.recipe.flags.retain(|other| other != flag);
     }
 
+    /// Stops all nodes in good order, and starts them anew on these cores.
+    pub async fn restart_on(&mut self, pinning: Pinning) -> Result<()> {
+        let all = Vec::from_iter(0..self.nodes.len());
+        self.terminate_together(&all).await?;
+        self.pinning = Some(pinning);
+        all.iter().try_for_each(|&node| self.launch(node))?;
+        for node in all {
+            self.wait_ready(node).await?;
+        }
+        self.wait_balanced().await
+    }
+
     /// Starts this many more nodes together, and returns their numbers when all are ready.
     pub async fn add_nodes(&mut self, count: usize) -> Result<Range<usize>> {
         let added = self.nodes.len()..self.nodes.len() + count;

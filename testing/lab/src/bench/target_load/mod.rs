@@ -68,10 +68,12 @@ async fn fill(
     let seeding = began.elapsed();
     drop(bar);
     let after = site.settle().await?;
+    site.end_seeding().await?;
     let cpu_s = after.since(&before).get(Counter::NodeCpu);
     Ok(figures([
         ("streams", json!(population.streams)),
         ("seeding_s", json!(seeding.as_secs_f64())),
+        ("settling_s", json!((began.elapsed() - seeding).as_secs_f64())),
         ("seeding_node_us_per_stream", json!(cpu_s * 1e6 / population.streams as f64)),
         ("seeded_runs", json!(after.level(Level::Runs))),
         ("seeded_gb", json!(after.level(Level::StoredBytes) / 1e9)),

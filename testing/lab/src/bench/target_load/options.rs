@@ -75,7 +75,7 @@ pub struct TargetLoadOptions {
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     pub(super) cost_duration: Duration,
     /// Batches of 6,000 creates in flight while seeding
-    #[arg(long, default_value_t = 48)]
+    #[arg(long, default_value_t = 96)]
     pub(super) seeding_batches: usize,
     /// Threads that generate the load
     #[arg(long, default_value_t = 4)]

@@ -18,6 +18,8 @@ pub struct Site {
     pub target: Target,
     pub cluster: Option<Cluster>,
     meter: Meter,
+    /// The cores of the nodes once the seeding is over. Until then they use the whole machine.
+    pinning: Option<Pinning>,
 }
 
 impl Site {
@@ -25,11 +27,20 @@ impl Site {
         let (target, cluster) = match options.running()? {
             Some(target) => (target, None),
             None => {
+                let pinning = pinning.as_ref().map(Pinning::widened);
                 let cluster = start_balanced(ClusterOptions { pinning, ..options.own() }).await?;
                 (cluster.state().try_into()?, Some(cluster))
             }
         };
-        Ok(Self { meter: Meter::new(&target)?, target, cluster })
+        Ok(Self { meter: Meter::new(&target)?, target, cluster, pinning })
+    }
+
+    pub async fn end_seeding(&mut self) -> Result<()> {
+        if let (Some(cluster), Some(pinning)) = (&mut self.cluster, self.pinning.take()) {
+            cluster.restart_on(pinning).await?;
+            self.settle().await?;
+        }
+        Ok(())
     }
 
     pub async fn read(&mut self) -> Result<Reading> {
