@@ -124,6 +124,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Guided by a profile](guided-by-a-profile.md): the compiler saves a third of a stock append, where tuning by hand saves 3%.
 - [A waiting reader](waiting-readers.md): SSE over HTTP/1.1 is written without hyper, which brings a reader from 17 KB to 6, or 14 with TLS.
 - [Fan-out](fan-out.md): SSE reaches 10,000 readers within 50 ms; long-polls missed that on a busy machine.
+- [Explaining requests](explaining-requests.md): each answer carries what its call waited for, and traces are made from that at the end.
 - [Metrics](metrics.md): each thread counts its own requests, and a scrape adds them up.
 - [Idle memory](idle-memory.md): jemalloc replaces mimalloc, which brings an idle stream to 8 bytes.
 - [Memory under load](memory-under-load.md): caches drop a table's blocks with the table, and nodes use no huge pages.

@@ -35,6 +35,6 @@ Requests are measured at the door, the store by a wrapper, and the rest is read 
 somebody asks. So the node and the simulation have no metrics in them. The time from an append to its
 delivery is not among them: it ends at a client, by another clock.
 
-The console sends nothing new between nodes. Heartbeats already carry each shard's load and the number
-of durable batches, whose rate is that of the log's PUTs and so nearly the whole bill. Latencies are
-not in them, which is why those charts are of one node.
+The console calls no other node. Heartbeats carry each shard's load and the number
+of durable batches, whose rate is that of the log's PUTs and so nearly the whole bill. They also carry two histograms
+of the last five seconds, of about 20 bytes each and one when idle. Asking every node for its own each second would not suit a thousand nodes.

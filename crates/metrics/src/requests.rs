@@ -97,7 +97,7 @@ impl Totals {
         let totals = Self {
             seconds: register_histogram_vec!(
                 "freshet_request_duration_seconds",
-                "The time from a request's headers to its response, for all but live reads.",
+                "The time from a request's arrival to its response, for all but live reads.",
                 &["call"],
                 LATENCY_BUCKETS.to_vec()
             )?,

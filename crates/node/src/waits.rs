@@ -28,7 +28,7 @@ pub(crate) enum CallWait {
 /// The names of the [`CallWait`]s, as operators see them.
 const NAMES: [&str; 6] = ["hold", "load", "order", "store", "wal", "check"];
 
-/// The time that a call has spent on each [`CallWait`].
+/// The time that a call has spent on each kind of wait.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CallWaits {
     spent_ms: [u16; NAMES.len()],

@@ -40,7 +40,7 @@ function clusterCost(interval) {
 export const charts = [
   new Chart(byId("requests"), rate, 1, [
     line("Appends", "blue", calls("append", "create")),
-    line("Reads", "green", calls("read", "live")),
+    line("Reads", "green", calls("read", "live", "tail", "feed")),
     line("Batched", "violet", (it) => it.rate("freshet_batch_items_total")),
     line("Refused", "red", (it) => it.rate("freshet_refusals_total")),
   ]),

@@ -7,7 +7,7 @@ import { Interval, Metrics } from "./metrics.js";
 import { openBrowser } from "./streams.js";
 import { byId } from "./view.js";
 
-// Rates and quantiles are taken over this many samples.
+// Rates are taken over this many samples.
 const SMOOTHING = 5;
 
 let samples = [];
