@@ -192,7 +192,12 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
         let backlog =
             if is_multiplexed { self.received.backlog(now) } else { Backlog::single(now) };
         let is_small = debt < MAX_CPU_DEBT && backlog.requests <= MAX_REQUESTS_ON_CREDIT;
-        if !lacks_memory && is_small && connection.admission.scheduler.may_pass(tenant) {
+        // A handshake passes nothing. While it waited, its client would send later requests on other connections.
+        let is_handshake =
+            (!is_multiplexed || backlog.requests == 0) && !connection.has_had_request();
+        if is_small
+            && (is_handshake || !lacks_memory && connection.admission.scheduler.may_pass(tenant))
+        {
             connection.cpu_debt.fetch_add(debt, Relaxed);
             return Ok(None);
         }

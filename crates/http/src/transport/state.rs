@@ -66,6 +66,7 @@ struct ConnectionInner {
     memory: MemoryPermit,
     /// Whether nothing has been read from the socket yet.
     is_silent: bool,
+    has_had_request: bool,
     /// The part of `memory` that the connection is charged before any of its buffers have grown.
     base_bytes: usize,
     grown_bytes: usize,
@@ -104,6 +105,7 @@ impl ConnectionState {
                 .take(tenant, CONNECTION_BYTES, priority::CONNECTION)
                 .await?,
             is_silent: true,
+            has_had_request: false,
             base_bytes: CONNECTION_BYTES,
             grown_bytes: 0,
             paid_slots: 0,
@@ -195,6 +197,7 @@ impl ConnectionState {
             _ => Tenant::DEFAULT,
         };
         state.tenant = tenant;
+        state.has_had_request = true;
         state.open_requests += 1;
         if state.open_requests + state.finished_requests > state.paid_slots + SLOTS_AT_ONCE {
             state.paid_slots += SLOTS_AT_ONCE;
@@ -207,6 +210,10 @@ impl ConnectionState {
             patience,
             unread_for,
         }
+    }
+
+    pub fn has_had_request(&self) -> bool {
+        self.state.lock().has_had_request
     }
 
     pub fn end_silence(&self) {

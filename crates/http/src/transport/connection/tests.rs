@@ -290,3 +290,19 @@ async fn a_dismissed_http1_connection_stays_open_until_a_response_has_announced_
     }
     assert_eq!(closed, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_handshake_does_not_wait_behind_its_tenants_requests() {
+    let admission = scarce();
+    let _requests = admission.requests.memory().charge(Tenant::DEFAULT, 10 * BUDGET_BYTES);
+    let (mut client, _) = connect(&admission).await;
+    const SETTINGS: &[u8] = b"\0\0\0\x04\0\0\0\0\0";
+    const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0anybody?";
+    for bytes in [crate::transport::frame_counter::PREFACE, SETTINGS, PING] {
+        client.write_all(bytes).await.unwrap();
+        sleep(SLOW / 10).await;
+    }
+    let mut answers = Vec::with_capacity(1024);
+    client.read_buf(&mut answers).await.unwrap();
+    assert!(answers.ends_with(b"anybody?"));
+}
