@@ -1,4 +1,4 @@
-# Bug 260: clients that wait collapsed a node for good (open for the very longest queues)
+# Bug 260: clients that wait collapsed a node for good
 
 **How it showed.** A node was short of CPU for 18 s, under producers that keep up to 512 appends of a stream in flight and never time out. Afterwards it stored
 3,000 of 15,000 appends a second and answered the rest with 409, and that only got worse.
@@ -44,8 +44,29 @@ and two busy loops shared that core for 18 s. The load was `freshet-lab bench st
 
 **Tests.** The three in `crates/node/tests/cluster/overload.rs`.
 
-**What is left.** The last row. Its queue was 20 s long, with about 350,000 requests. Most likely those no longer fitted the receive queues, which get half of the memory for uploads.
-The node does not know the age of what stays in a socket, so it reads that in the wrong order. In any case appends that waited for their predecessors filled the memory for requests,
-none could fall back any more, and the laps began. Noting how many bytes each full socket holds at each interval would keep the order without that memory, and has not been tried.
+## The last row: handshakes waited in the queue
 
-Laps can also begin when a producer's appends pass each other in different nodes' queues, or in the client. Only a producer that goes on sending while it retries stays in them. With five appends in flight, as npm's has, the node recovers.
+We had blamed receive queues that overflow, and so lose the order. That was wrong. At a small scale the collapse came with 1 to 3 MB in them, and it came just the same with their limit taken away.
+
+**Cause.** While no connection of a tenant may pass, or the tenant lacks memory for requests, a *new* connection waited in the queue too, once for each step of its handshake. A client opens one when its others are full.
+The requests that wait for it are then overtaken, in the client, by later ones that get a place on an old connection. So the rule that was to keep the order destroyed it, and the appends that fell back kept that rule in force.
+
+**Fix.** A connection that has had no request is read at once, within the usual credit. The test is `a_handshake_does_not_wait_behind_its_tenants_requests`.
+
+One node of one thread and 400 MiB, without tokens, was held to a quarter of a core, and to a third of that for 48 s. The load was `bench steady --rate 2400 --streams 4000 --tailers 400 --zipf 0.6`, on a development build and a busy machine.
+
+| | Runs | Stored a second, a minute after the cause | Refused a second |
+|---|---|---|---|
+| Before, with a cause of only 36 s | 1 | 1,003 | 944 |
+| Receive queues without a limit | 1 | 1,851 | 1,855 |
+| A producer that is told of a gap twice for one append gets 429, with a whole lap as its `Retry-After` | 3 | 2,023 to 2,194 | 1,046 to 1,806 |
+| **Handshakes pass** | 1 | 2,406 | 0 |
+| Both | 3 | 2,313 to 2,401 | 0 |
+
+In all four runs with the fix, the backlog was gone 24 s after the cause. The pauses added nothing to it, and were not kept.
+
+## What is left
+
+No queue of over 30 s was measured, since the lab's patient clients then take themselves to be stuck. A node with tokens was not measured either. There a new connection has no tenant yet, so it did not wait in this way.
+
+Laps can also begin when a producer's appends pass each other in different nodes' queues. Only a producer that goes on sending while it retries stays in them. With five appends in flight, as npm's has, the node recovers.
