@@ -37,3 +37,15 @@ Each command also had `--nodes 2 --tenants 1 --warm-up 3s --duration 15s -- --th
 | Batched: `freshet-lab bench delivered --via any --rate 40000 --streams 20000` | 15.8, 16.8, 19.6, 16.2, 17.7, 16.9 | 15.8, 16.9, 19.8, 16.3, 17.6, 17.1 | +0.4% |
 
 A further pair over HTTP/2, under `perf record`, had 2.8% more samples. The counters are six or seven bytes of each relayed answer, which made 2.6% more bytes between zones in the batched run.
+
+**A wrong guess: that unique values in HPACK's table would cost CPU.** `2bb897f3` marked both headers as never to be indexed. Three variants of a later build then ran at once, with the first command above:
+
+| Kept out of the table | µs for an append | Mean |
+|---|---|---|
+| **Nothing** | 76.8, 77.0, 72.7, 78.2, 75.6 | 76.1 |
+| The ID and the timing | 78.5, 75.9, 74.5, 78.2, 75.2 | 76.5 |
+| Those and the offsets | 77.8, 76.6, 72.3, 77.6, 76.2 | 76.1 |
+
+The differences are within the noise. A header that is never indexed has its name spelt out in every response, so the marks were removed.
+
+**With a collector that never answered,** a node that traced at its full rate stayed at 43 to 44 MiB for a minute. The CPU of tracing has not been measured.

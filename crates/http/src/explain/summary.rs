@@ -21,7 +21,7 @@ impl RequestId {
     pub fn to_header(self) -> HeaderValue {
         let mut digits = [0; 16];
         hex::encode_to_slice(self.0.to_be_bytes(), &mut digits).expect("a byte has two digits");
-        unindexed(&digits)
+        HeaderValue::from_bytes(&digits).expect("digits are printable")
     }
 }
 
@@ -29,13 +29,6 @@ impl Display for RequestId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
     }
-}
-
-/// A value that HPACK keeps out of its table, where it would only push out values that do recur.
-fn unindexed(text: &[u8]) -> HeaderValue {
-    let mut value = HeaderValue::from_bytes(text).expect("the text is printable");
-    value.set_sensitive(true);
-    value
 }
 
 /// Why an operator should hear of a request.
@@ -90,6 +83,6 @@ impl RequestSummary<'_> {
             text.extend_from_slice(itoa::Buffer::new().format(took.as_millis() as u64).as_bytes());
             text.push(b',');
         });
-        unindexed(&text[..text.len() - 1])
+        HeaderValue::from_bytes(&text[..text.len() - 1]).expect("the text is printable")
     }
 }
