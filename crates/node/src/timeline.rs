@@ -35,6 +35,13 @@ pub(crate) struct StepEnd {
 }
 
 impl TimedStep {
+    /// A wait for an owner that can be asked.
+    pub fn held(from: Instant, until: Instant) -> Self {
+        let mut waits = CallWaits::starting(from);
+        waits.count_until(until);
+        Self { submitted: from, end: StepEnd { at: until, waits, ..StepEnd::default() } }
+    }
+
     /// Adds the step to the timeline of the future that is being polled, if that has one.
     pub fn note(self) {
         _ = CURRENT.try_with(|timeline| timeline.borrow_mut().add(self));

@@ -183,7 +183,9 @@ impl ListClient {
             }
             unanswered.sort_by_key(|range| range.start);
             map_watcher.refresh_soon();
+            let paused = host.now();
             host.sleep(LIST_RETRY_PAUSE.max(map_watcher.query_interval() * 4)).await;
+            TimedStep::held(paused, host.now()).note();
         }
     }
 

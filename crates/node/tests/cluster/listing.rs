@@ -7,7 +7,7 @@ use freshet_core::cluster::Plan;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Retention, Settings, Start};
 use freshet_core::{Seq, StreamName};
-use freshet_node::Node;
+use freshet_node::{Node, Timeline};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -230,4 +230,20 @@ async fn neither_a_read_nor_a_retentions_trim_moves_the_time_of_the_last_change(
         rig.host.sleep(Duration::from_secs(3)).await;
         assert_eq!(inspect().await, (Seq(1), chunk.spans[0].timestamp));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listings_wait_for_a_failover_is_explained_as_a_hold() {
+    let rig = Rig::new();
+    let mut nodes = rig.start(2).await;
+    drop(nodes.remove(0));
+    let arrived = nodes[0].host().now();
+    let listing = Timeline::record(async {
+        list(&nodes[0], "", 10).await;
+        Timeline::take()
+    });
+    let (timeline, now) = (listing.await, nodes[0].host().now());
+    let phases = Vec::from_iter(timeline.phases(arrived, now));
+    let is_most = |&(name, took): &(&str, Duration)| name == "hold" && took > (now - arrived) / 2;
+    assert!(phases.iter().any(is_most), "{phases:?} in {:?}", now - arrived);
 }
