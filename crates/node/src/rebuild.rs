@@ -76,7 +76,7 @@ pub enum RebuildError {
     Gap(String),
     #[error("{0}. Its streams have gone on, so add --accept-loss to go on without those records")]
     AuditedGap(String),
-    #[error("cannot read what the bucket holds: {0}")]
+    #[error(transparent)]
     Format(#[from] DecodeError),
     #[error(
         "the store ignores If-None-Match or If-Match, so old nodes cannot be fenced; see \

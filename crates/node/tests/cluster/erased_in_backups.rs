@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::batch::ConditionalItem;
+use freshet_core::cluster::{ClusterVersion, SupportedVersions};
+use freshet_core::codec::Versioned;
 use freshet_core::erasure::{ErasurePlan, PlannedPrefix};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{Seq, StreamName, erasure_log};
 use freshet_node::{Node, StreamOutcome, StreamSelection};
 use freshet_storage::backup::{Backup, BackupError, ErasedStreams, LeftOut};
+use freshet_storage::{Put, frame};
 
 use crate::backups::Vault;
 use crate::erasure::purge;
@@ -421,4 +424,23 @@ async fn the_repeat_of_an_unfinished_erasure_covers_its_streams_in_a_backup_betw
         assert_eq!(restore_all(node, (&vault, &backup)).await, ["shared/1", "users/4/chat"]);
         assert_eq!(live(node).await, ["users/4/new"]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_too_old_to_read_a_later_backups_erasures_is_refused() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    write(&node, &["users/4/chat"]).await;
+    let vault = Vault::of(&rig);
+    let earlier = vault.take().await;
+    erase(&node, "users/4/").await;
+    let mut later = vault.take().await;
+    later.version = ClusterVersion(SupportedVersions::THIS_RELEASE.newest.0 + 1);
+    let mut framed = Vec::new();
+    frame::write(&mut framed, |payload| payload.extend(later.to_bytes()));
+    let key = vault.rig.keys("backups/").await.pop().unwrap();
+    vault.rig.store.put(&key, vec![framed.into()], Put::Overwrite).await.unwrap();
+
+    let error = vault.restore_into(&earlier, &rig.empty_beside()).await.unwrap_err();
+    assert!(error.to_string().contains("this release is too old"), "{error}");
 }

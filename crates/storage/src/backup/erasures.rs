@@ -63,6 +63,9 @@ impl<'a> KnownErasures<'a> {
             match self.add_backup(store, &key).await {
                 added @ (Ok(())
                 | Err(BackupError::Unavailable(_) | BackupError::TrimmedErasures)) => return added,
+                Err(BackupError::Format(error)) if error.needs_later_release() => {
+                    return Err(error.into());
+                }
                 Err(error) => tracing::warn!(key, %error, "passing over the erasures in a backup"),
             }
         }
