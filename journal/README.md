@@ -32,6 +32,8 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Cold appends](cold-appends.md): directory blocks are packed and searched in place, and a batch's cold streams are loaded together.
 - [The cost of checkpoints and merges](cost-of-merges.md): a quarter less, and in parallel. Compression alone is over the aim, and stays.
 - [Producers are rows](producers-are-rows.md): a stream's producers lie in rows of bounded size, which are read on demand.
+- [Packs](packs.md): short streams share objects with those that expire with them, and a pack is rewritten only for its own dead records.
+- [Histories](histories.md): a replayed conversation is cached by its stream, and grows with each checkpoint.
 - [Stream objects](stream-objects.md): a stream gets an object of its own once one compaction holds 256 KiB of it.
 - [A year of history](a-year-of-history.md): small streams get objects too, once rewriting them has cost as much, and tiers merge 20 runs.
 - [Large records](large-records.md): checkpoints go in parallel parts, and a WAL batch has a largest size. Small appends beside them are still slow.

@@ -180,7 +180,7 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = period)]
     checkpoint_every: Duration,
-    /// A stream gets an object of its own once compactions have rewritten this much of it
+    /// A stream gets an object of its own once compactions have rewritten this much of it. Those of under half this size share objects
     #[arg(long, env = "FRESHET_STREAM_OBJECT_SIZE", value_name = "SIZE", default_value = "256KiB")]
     stream_object_size: ByteSize,
     /// How soon the space of deleted, expired and trimmed records is given back

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use freshet_admission::Tenant;
 use freshet_core::codec::Versioned;
@@ -50,6 +51,9 @@ pub struct ChatMonthOptions {
     /// The PUTs a second to each writer's WAL, which are priced and not simulated
     #[arg(long, default_value_t = NodeConfig::default().log_puts_per_s)]
     log_puts: u32,
+    /// The node's --stream-object-size
+    #[arg(long)]
+    stream_object_size: Option<ByteSize>,
     /// Keep short streams in the runs until they get objects of their own
     #[arg(long)]
     no_packs: bool,
@@ -112,6 +116,9 @@ async fn live(options: ChatMonthOptions) -> Result<ChatMonth> {
     };
     config.tuning.checkpoint_bytes /= (SHARDS / WRITERS) as usize;
     config.tuning.packs_short_streams = !options.no_packs;
+    if let Some(size) = options.stream_object_size {
+        config.stream_object_bytes = size.0 as usize;
+    }
     let mut cluster = SimulatedCluster::start_with(config, 1).await?;
     let mut load = ChatLoad::new(&cluster, day, options.lasting_percent).await?;
     let steps_per_day = day.div_duration_f64(STEP) as u32;
@@ -205,7 +212,9 @@ fn dollars(usage: &Usage, seconds: f64, cold_gets: f64, log_puts: u32) -> Vec<(&
     vec![
         ("checkpoints", monthly(checkpoint.times(checkpoints), WRITERS)),
         ("merges", monthly(merges, SHARDS)),
-        ("packs", monthly(usage.packs, SHARDS)),
+        ("packs: PUTs", monthly(Requests { put: usage.packs.put, ..none }, SHARDS)),
+        ("packs: GETs", monthly(Requests { get: usage.packs.get, ..none }, SHARDS)),
+        ("packs: listings", monthly(Requests { list: usage.packs.list, ..none }, SHARDS)),
         ("stream objects", monthly(stream_objects, SHARDS)),
         ("markers and claims", monthly(others, WRITERS)),
         ("replays, if only the first of a session is cold", replays.dollars_per_month()),

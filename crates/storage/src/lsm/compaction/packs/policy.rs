@@ -10,6 +10,9 @@ use freshet_core::stream::StreamHead;
 use crate::lsm::{Extent, PackRef, TableSizes, WholeHead};
 use crate::timing;
 
+/// A stream with less would compress badly in a block of its own, and costs a merge little more than its head does.
+const LEAST_BYTES: usize = 1 << 10;
+
 /// The default packs nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PackPolicy {
@@ -105,7 +108,7 @@ impl PackJudge {
         whole_head: Option<&WholeHead>,
         shape: &StreamShape,
     ) -> bool {
-        if shape.bytes_in_tables == 0 || shape.bytes < self.policy.lasting_pack_bytes / 256 {
+        if shape.bytes_in_tables == 0 || shape.bytes < LEAST_BYTES.min(self.policy.lasting_pack_bytes / 256) {
             return false;
         }
         let is_quiet = self.now.since(head.changed) >= self.policy.reclaim_within / 6;
