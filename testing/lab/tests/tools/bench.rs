@@ -127,6 +127,12 @@ fn a_stream_with_many_producers_refuses_their_duplicates_after_a_failover() {
 }
 
 #[test]
+fn a_day_of_chats_is_read_back_and_priced() {
+    let month = bench("aged-chats --day-seconds=30 --days=1 --json");
+    assert_positive(&month, &["records_read_back", "gets_per_cold_replay"]);
+}
+
+#[test]
 fn a_month_of_the_targets_life_is_read_back_and_leaves_no_dead_record_behind() {
     let year = bench("aged --streams=400 --shrink=32 --months=1 --close-up-streams=0 --json");
     assert_positive(&year["months"][0], &["records_read_back", "million_stream_objects"]);

@@ -159,6 +159,7 @@ impl Month {
                 continue;
             }
             cluster.kill_writer().await?;
+            population.note_kill(sandbox::now());
             let killed = sandbox::now();
             match step % 3 {
                 0 => {

@@ -22,6 +22,8 @@ use super::stream::Stream;
 const MOST_RECORDS_PER_APPEND: u64 = 4000;
 const PARALLEL_READS: usize = 32;
 const LISTING_PAGE: usize = 100;
+/// The 10 s that docs/protocol.md states, and time for the failover.
+const RENEWAL_AFTER_KILL: Duration = Duration::from_secs(12);
 
 /// A cluster as its clients see it, and its clock.
 #[async_trait]
@@ -138,6 +140,12 @@ impl Population {
         self.send(servers, changes).await?;
         self.deleted.extend(deleted.into_iter().map(|stream| (stream, servers.now())));
         Ok(())
+    }
+
+    /// Notes that the writer has just been killed. The retention of the writes that its successor replays counts anew.
+    pub fn note_kill(&mut self, now: Duration) {
+        let time = now.saturating_sub(self.reduction.step() * 2)..now + RENEWAL_AFTER_KILL;
+        self.streams.iter_mut().for_each(|stream| stream.note_renewal(time.clone()));
     }
 
     /// Appends a record to each of the first devices, ahead of its time.

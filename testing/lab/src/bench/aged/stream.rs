@@ -31,6 +31,8 @@ pub struct Stream {
 struct TimedAppend {
     records: Range<u64>,
     time: Range<Duration>,
+    /// The time from which a failover has made their retention count, or that of earlier records.
+    renewed: Duration,
 }
 
 impl Stream {
@@ -68,14 +70,23 @@ impl Stream {
     /// Notes when an append was sent and acknowledged.
     pub fn note_stored(&mut self, records: Range<u64>, time: Range<Duration>) {
         if self.retention.is_some() {
-            self.recent_appends.push_back(TimedAppend { records, time });
+            let renewed = self.recent_appends.back().map_or(Duration::ZERO, |it| it.renewed);
+            self.recent_appends.push_back(TimedAppend { records, time, renewed });
         }
+    }
+
+    /// Notes that the retention of the appends from `time.start` on may count anew from `time.end`.
+    pub fn note_renewal(&mut self, time: Range<Duration>) {
+        let replayed = self.recent_appends.iter_mut().rev();
+        replayed.take_while(|it| it.time.end >= time.start).for_each(|it| it.renewed = time.end);
     }
 
     /// The last record of each recent append, with the time by which it has expired.
     pub fn expiries(&self) -> impl Iterator<Item = (u64, Duration)> {
         let longest = self.retention() * 17 / 16;
-        self.recent_appends.iter().map(move |it| (it.records.end - 1, it.time.end + longest))
+        self.recent_appends
+            .iter()
+            .map(move |it| (it.records.end - 1, it.time.end.max(it.renewed) + longest))
     }
 
     /// Forgets the appends that had expired by this time.
