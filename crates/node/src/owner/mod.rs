@@ -159,6 +159,7 @@ impl Owner {
             host.spawn(Requests, self.compactor.clone().run()),
             host.spawn(Requests, gc.clone().run()),
             host.spawn(Background, gc.clone().run_sweeps()),
+            host.spawn(Background, gc.clone().run_pack_sweeps()),
             host.spawn(Background, gc.clone().run_handovers()),
             host.spawn(Background, wal.rings.clone().clear_trimmed_forever()),
             host.spawn(Background, purger.run()),

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use crate::backups::Vault;
 use crate::erasure::purge;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, create, history, name, plan_shard, read_all};
+use crate::rig::{Rig, create, history, name, plan_shard, read_all, soon};
 
 const RECLAIM_WITHIN: Duration = Duration::from_secs(48);
 const STREAMS: usize = 40;
@@ -248,6 +248,24 @@ async fn packs_from_before_a_split_stay_until_both_halves_have_copied_their_bloc
     scene.nodes.clear();
     lose_and_rebuild(&scene.rig).await;
     scene.assert_whole().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_its_owner_did_not_live_to_sweep_is_deleted_soon_by_the_next() {
+    let mut scene = Packed::new(1, Expiry::Never).await;
+    scene.nodes.clear();
+    let (node, faults) = scene.rig.start_faulty().await;
+    scene.nodes.push(node);
+    let deleted = scene.delete(0).await;
+    let count = |event| scene.rig.host.count(event);
+    let copies = faults.hold("put packs/");
+    soon(copies.caught(1)).await;
+    let (_deletions, compacted) = (faults.hold("delete"), count(Event::Compacted));
+    drop(copies);
+    scene.rig.until("the commit", async || count(Event::Compacted) > compacted).await;
+    scene.restart().await;
+    scene.rig.host.sleep(RECLAIM_WITHIN / 12).await;
+    assert_eq!(scene.keys_holding(&deleted).await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

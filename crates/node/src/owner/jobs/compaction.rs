@@ -184,6 +184,7 @@ impl CompactionJob<'_> {
     ) -> Result<Option<ReadError>, ReadError> {
         let context = self.context;
         let shard = self.shard.id();
+        let ceiling = self.committer.object_ids.ceiling();
         let compaction = self.plan(runs);
         let lease = compaction.lease.clone();
         let inputs = compaction.inputs.clone();
@@ -230,8 +231,9 @@ impl CompactionJob<'_> {
         drop(lease);
         if needs_sweep {
             self.gc.sweep(&self.shard).await;
-        } else if frees_packs {
-            self.gc.sweep_packs(&self.shard).await;
+        }
+        if frees_packs {
+            self.gc.sweep_packs_below(&self.shard, ceiling).await;
         }
         if has_due && let Err(error) = self.queue_due_checks(&output).await {
             tracing::debug!(%shard, %error, "some checks are left for the next compaction");

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::cluster::{ClusterMap, Shard};
 use freshet_core::codec::Versioned;
-use freshet_core::{BatchNo, HashRange, LogPosition, NodeEpoch, ObjectId};
+use freshet_core::{BatchNo, HashRange, LogPosition, NodeEpoch, ObjectId, StreamEpoch};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, TableRow, Wanted};
 use freshet_storage::gc::{orphaned_stream_objects, stream_object_pages};
@@ -39,6 +39,8 @@ pub(crate) struct GarbageCollector {
     added: Notify,
     /// This epoch's objects with lower serials may have gone to other nodes, in released shards.
     shared_below: AtomicU64,
+    /// The shards that are known to have left no dead pack behind, each in its stream epoch.
+    without_dead_packs: Mutex<Vec<(HashRange, StreamEpoch)>>,
 }
 
 #[derive(Default)]
@@ -70,6 +72,7 @@ impl GarbageCollector {
             garbage: Mutex::default(),
             added: Notify::new(),
             shared_below: AtomicU64::new(0),
+            without_dead_packs: Mutex::default(),
         })
     }
 
@@ -241,6 +244,42 @@ impl GarbageCollector {
         }
     }
 
+    /// Makes up for the sweeps of packs that should have followed a compaction. A crash, a move or a split may
+    /// have come first, and the dead records' time may be nearly up.
+    pub async fn run_pack_sweeps(self: Arc<Self>) {
+        loop {
+            let (earlier, ceiling) = (self.shards.current(), self.committer.object_ids.ceiling());
+            let owned = Vec::from_iter(earlier.open_shards().map(|it| (it.range(), it.epoch)));
+            drop(earlier);
+            self.without_dead_packs.lock().retain(|shard| owned.contains(shard));
+            self.context.host.sleep(self.context.config.reclaim_within / 48).await;
+            while self.committer.object_ids.floor() < ceiling {
+                self.context.host.sleep(self.context.config.checkpoint_every).await;
+            }
+            for shard in self.shards.current().open_shards() {
+                let id = (shard.range(), shard.epoch);
+                if owned.contains(&id)
+                    && !shard.manifest.runs.is_empty()
+                    && !self.without_dead_packs.lock().contains(&id)
+                {
+                    self.sweep_packs_below(shard, ceiling).await;
+                }
+            }
+        }
+    }
+
+    /// Sweeps the shard's packs. That is repeated later unless it has judged all with a serial below `ceiling`.
+    pub(super) async fn sweep_packs_below(&self, shard: &OwnedShard, ceiling: u64) {
+        let id = (shard.range(), shard.epoch);
+        // It is noted first, so that this sweep's success cannot hide the failure of one that began later.
+        self.without_dead_packs.lock().retain(|other| *other != id);
+        self.without_dead_packs.lock().push(id);
+        let are_settled = self.committer.object_ids.floor() >= ceiling;
+        if !(self.sweep_packs(shard).await && are_settled) {
+            self.without_dead_packs.lock().retain(|other| *other != id);
+        }
+    }
+
     /// Queues the deletion of the shard's orphaned stream objects and packs, such as a crash leaves behind.
     /// Returns whether it has looked at all of the shard's objects.
     pub(super) async fn sweep(&self, shard: &OwnedShard) -> bool {
@@ -249,7 +288,7 @@ impl GarbageCollector {
     }
 
     /// The same for the packs alone, including those of the shards that this one has been split from.
-    pub(super) async fn sweep_packs(&self, shard: &OwnedShard) -> bool {
+    async fn sweep_packs(&self, shard: &OwnedShard) -> bool {
         let bucket = &self.context.bucket;
         let ancestors = ancestors_with_packs(bucket, shard.range()).await;
         let mut is_complete = self.sweep_pages(shard, pack_pages(bucket, shard.range())).await;

@@ -108,7 +108,9 @@ impl PackJudge {
         whole_head: Option<&WholeHead>,
         shape: &StreamShape,
     ) -> bool {
-        if shape.bytes_in_tables == 0 || shape.bytes < LEAST_BYTES.min(self.policy.lasting_pack_bytes / 256) {
+        if shape.bytes_in_tables == 0
+            || shape.bytes < LEAST_BYTES.min(self.policy.lasting_pack_bytes / 256)
+        {
             return false;
         }
         let is_quiet = self.now.since(head.changed) >= self.policy.reclaim_within / 6;
