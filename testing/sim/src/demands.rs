@@ -102,6 +102,11 @@ pub async fn collection(cluster: &Cluster) -> Result<(), String> {
         // A WAL's fences stay.
         garbage.retain(|key| bucket.get(key).is_some_and(|body| body.len() as u64 != FENCE_BYTES));
     }
+    // A pack is unreferenced too while its compaction runs, and is no garbage once that has been committed.
+    if garbage.iter().any(|key| key.starts_with(keys::PACKS)) {
+        let unreferenced = verification(cluster).await?.unreferenced;
+        garbage.retain(|key| !key.starts_with(keys::PACKS) || unreferenced.contains(key));
+    }
     garbage.is_empty().then_some(()).ok_or(format!("{garbage:?} were never collected"))
 }
 
