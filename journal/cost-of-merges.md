@@ -48,3 +48,6 @@ each stream in 20 blocks, and the next tier's merge would have to read 400 place
 
 A node runs six compactions at once, and only two large ones, since each holds a table in memory. At a million appends a second the first tier needs three cores, and the second more than one.
 That has not been run.
+
+[Packs](packs.md) change none of this for streams with a record every few seconds. In a whole node, with 83,000 appends a second to 333,000 streams (`bench delivered --nodes 1`, one run of a minute under `perf`), the threads of
+checkpoints and merges took 29% of 12.8 µs for an append. Of those 3.7 µs, zstd took about 1.6, and no other function over 0.3. Only the first tier of merges runs within that minute.

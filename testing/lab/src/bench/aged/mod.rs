@@ -60,6 +60,9 @@ pub struct AgedOptions {
     /// How many runs of one tier a compaction combines
     #[arg(long, value_parser = value_parser!(u8).range(2..))]
     fan_in: Option<u8>,
+    /// Keep short streams in the runs until they get objects of their own
+    #[arg(long)]
+    no_packs: bool,
     /// The same seed gives the same figures
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -86,6 +89,7 @@ pub fn run(options: AgedOptions) -> Result<()> {
     if let Some(size) = options.stream_object_size {
         config.stream_object_bytes = size.0 as usize;
     }
+    config.tuning.packs_short_streams = !options.no_packs;
     if let Some(fan_in) = options.fan_in {
         config.tuning.compaction_fan_in = fan_in.into();
     }
