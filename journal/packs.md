@@ -64,6 +64,19 @@ R is `--reclaim-within`, 24 hours by default.
 - **Only short streams are packed.** A stream of 1 KB/s would leave 10 KB in the pack of each merge, and cost a GET for each when it is replayed or joined.
 - **A stream in several parts is joined by the next rewrite of its shard, unless it was written within two minutes and expires soon.** Joining the two parts of each answer would cost over $50,000.
 
+## What it costs the brief's load
+
+The third month of `freshet-lab bench aged --months 3`, in which no stream has a TTL:
+
+| | `--no-packs` | Default |
+|---|---|---|
+| Write amplification; the goal is 6 | 5.71 | **6.27** |
+| Requests; the goal is $1,000 | $2,054 | $2,005 |
+| Stream objects | 149 million | 119 million |
+
+So packs make that load miss its first goal: a deletion now rewrites its stream's neighbours, where it used to delete an object.
+The second goal is missed without packs too. It was met before [uploads were proved](proving-uploads.md) by listings, which are the likely cause, and were not counted apart.
+
 ## Markers
 
 They were to become deltas. With packs, the manifests have a twelfth of the bytes to describe, and markers are 0.4% of what is written. So they stay as they are.
