@@ -16,6 +16,7 @@ mod prefetch;
 mod read_memory;
 mod recent_writes;
 mod record_reader;
+mod segment_budget;
 mod segments;
 
 use std::collections::BTreeMap;
@@ -41,6 +42,7 @@ use self::opened_blocks::OpenedBlocks;
 use self::read_memory::ReadMemory;
 use self::recent_writes::RecentWrites;
 pub use self::record_reader::RecordReader;
+use self::segment_budget::SegmentBudget;
 use super::{Index, Table, WrittenTable};
 use crate::{ReadError, RetryingStore, StorePriority};
 
@@ -62,6 +64,7 @@ pub struct RunReader {
     pub(super) sizes: CacheSizes,
     /// About the most of a directory that one GET fetches for many lookups. With 0, it is one block.
     segment_bytes: usize,
+    segment_budget: SegmentBudget,
     indexes: Cache<Arc<Index>>,
     blocks: Arc<Cache<Bytes>>,
     opened_blocks: OpenedBlocks,
@@ -82,6 +85,7 @@ impl RunReader {
             bucket,
             sizes,
             segment_bytes: 0,
+            segment_budget: SegmentBudget::default(),
             indexes,
             blocks,
             opened_blocks: OpenedBlocks::new(sizes.block_bytes),

@@ -3,7 +3,8 @@
 //!
 //! After a handoff every active stream is cold. They lie scattered among the idle ones, so between them
 //! they need nearly every block, and a GET for each would take far longer than a handoff may. Like a
-//! kernel's readahead, a larger read begins only once the misses show that it will be used.
+//! kernel's readahead, a larger read begins only once the misses show that it will be used,
+//! and within [a budget](super::segment_budget).
 //!
 //! A segment is cached as it is stored, and a lookup decompresses its block. That block is cached too only if it
 //! is [opened often](super::opened_blocks), or it would evict segments that are still wanted.
@@ -43,6 +44,7 @@ impl RunReader {
         if let Some(cached) = self.blocks.get_arrived(place) {
             return Ok(cached);
         }
+        self.segment_budget.note_lookup();
         let address = BlockAddress::in_directory(table, block);
         let segment = self.segment_of(index, block);
         if let Some(fetch) = self.segment_for(tenant, table, segment.clone(), &address) {
@@ -134,7 +136,10 @@ impl RunReader {
             return Some(fetch);
         }
         let misses = loader.count_in_flight((object, range.start)..place);
-        if misses < MISSES_BEFORE_SEGMENT || self.recent_writes(object, range.clone()).is_some() {
+        if misses < MISSES_BEFORE_SEGMENT
+            || self.recent_writes(object, range.clone()).is_some()
+            || !self.segment_budget.try_spend()
+        {
             return None;
         }
         self.fetch_segment(&mut loader, tenant, address, range)
