@@ -271,6 +271,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 115](bug-115-change-ran-after-its-answer.md): a change has a deadline in its owner's own time, so it cannot run after its answer.
 - [Bug 210](bug-210-cut-off-relay-answered-late.md): a change has a lease of 7 s, so that a node that is cut off answers in time for a retry. A large change's lease begins with its last bytes.
 - [Bug 291](bug-291-blanks-rationed-a-new-writer.md): a new writer cut one batch a second while it made its keys.
+- [Bug 292](bug-292-request-that-crossed-a-goaway.md): the Rust client gave `unknown` for a request that crossed a `GOAWAY`.
 - [Bug 260](bug-260-waiting-clients.md): producers that passed themselves in a node's queue kept it busy with 409s for good.
 - [Bug 255](bug-255-keep-alive-closed-unannounced.md): a node with memory to spare closed keep-alive connections unannounced.
 - [Bug 256](bug-256-buffered-live-reads.md): live reads delivered nothing through a default nginx or Express.

@@ -4,17 +4,20 @@
 //! a frozen one does. Hanging up on it would put every open call in doubt, to be sent again. So when
 //! a connection falls silent we dial a second one, which only a node that is running can answer.
 
+use std::error::Error as _;
 use std::future::pending;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::uri::Authority;
 use http::{Request, Response};
 use http_body_util::Full;
-use hyper::body::Incoming;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::rt::Executor;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -38,7 +41,7 @@ const WINDOW_BYTES: u32 = 4 << 20;
 /// stall the calls that share their connection.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 
-type Http2Sender = SendRequest<Full<Bytes>>;
+type Http2Sender = SendRequest<RevocableBody>;
 
 /// Where a node listens.
 #[derive(Clone)]
@@ -74,7 +77,7 @@ pub struct Http2Connection {
 /// Room for one request on a connection. It is to be kept until the response has been read.
 pub struct StreamSlot {
     sender: Http2Sender,
-    _permit: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
 }
 
 impl Http2Connection {
@@ -95,23 +98,77 @@ impl Http2Connection {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.sender.is_closed()
+        self.sender.is_closed() || self.free_streams.is_closed()
     }
 
     /// Reserves room for one request. Returns `None` if the connection is full.
     pub fn reserve(&self) -> Option<StreamSlot> {
         let permit = self.free_streams.clone().try_acquire_owned().ok()?;
-        Some(StreamSlot { sender: self.sender.clone(), _permit: permit })
+        Some(StreamSlot { sender: self.sender.clone(), permit })
     }
 }
 
 impl StreamSlot {
+    /// Returns `None` if the connection takes no more requests, and the node has certainly not acted on this one.
     pub async fn send(
         &mut self,
         request: Request<Full<Bytes>>,
-    ) -> hyper::Result<Response<Incoming>> {
-        self.sender.send_request(request).await
+    ) -> hyper::Result<Option<Response<Incoming>>> {
+        let claim = (!request.body().is_end_stream()).then(Arc::<AtomicBool>::default);
+        let request = request.map(|bytes| RevocableBody { bytes, claim: claim.clone() });
+        let revoke_body = || claim.as_ref().is_some_and(|it| !it.swap(true, Relaxed));
+        match self.sender.try_send_request(request).await {
+            Ok(response) => Ok(Some(response)),
+            Err(failed)
+                if failed.message().is_some()
+                    || is_beyond_goaway(failed.error())
+                    || revoke_body() =>
+            {
+                self.permit.semaphore().close();
+                Ok(None)
+            }
+            Err(failed) => Err(failed.into_error()),
+        }
     }
+}
+
+/// A body that can be taken back until hyper asks for it. hyper fails a request whose stream is being opened when
+/// `GOAWAY` comes, and does not say what it has sent. No node acts on a request that lacks its body.
+struct RevocableBody {
+    bytes: Full<Bytes>,
+    /// Whoever sets this first has the body.
+    claim: Option<Arc<AtomicBool>>,
+}
+
+impl Body for RevocableBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        if self.claim.take().is_some_and(|it| it.swap(true, Relaxed)) {
+            return Poll::Ready(Some(Err(io::Error::other("the body was taken back"))));
+        }
+        Pin::new(&mut self.bytes).poll_frame(context).map_err(|never| match never {})
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.bytes.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.bytes.size_hint()
+    }
+}
+
+/// Whether the request came after the last one that a graceful `GOAWAY` has accepted (RFC 9113, section 6.8).
+fn is_beyond_goaway(error: &hyper::Error) -> bool {
+    let cause = error.source().and_then(|cause| cause.downcast_ref::<h2::Error>());
+    cause.is_some_and(|it| {
+        it.is_go_away() && it.is_remote() && it.reason() == Some(h2::Reason::NO_ERROR)
+    })
 }
 
 struct FrozenNodeDetector {

@@ -13,7 +13,7 @@ use freshet_core::batch::MEDIA_TYPE;
 use freshet_core::stream::{Refusal, Shortage};
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::Scheme;
-use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
+use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
@@ -66,6 +66,10 @@ pub struct RequestFailure {
     pub error: Error,
     /// Whether the node may have acted on the request.
     pub in_doubt: bool,
+}
+
+fn unsent(failure: RequestFailure) -> RequestFailure {
+    RequestFailure { in_doubt: false, ..failure }
 }
 
 impl NodeClient {
@@ -174,16 +178,14 @@ impl NodeClient {
         if let Some(cluster) = &self.cluster {
             request.headers_mut().insert("freshet-cluster", cluster.clone());
         }
-        let unsent = |failure| RequestFailure { in_doubt: false, ..failure };
         let (response, slot) = if let Some(pool) = self.http1.get() {
             // A TLS handshake would make the future of every request several times as large.
             let sender = Box::pin(pool.reserve(&self.endpoint));
             let sender = self.within(timing::CONNECT_TIMEOUT, sender).await.map_err(unsent)?;
             (self.within(timing::RESPONSE_TIMEOUT, pool.send(sender, request)).await?, None)
         } else {
-            let mut slot =
-                self.within(timing::CONNECT_TIMEOUT, self.reserve()).await.map_err(unsent)?;
-            (self.within(timing::RESPONSE_TIMEOUT, slot.send(request)).await?, Some(slot))
+            let (response, slot) = self.send_over_http2(request).await?;
+            (response, Some(slot))
         };
         let (head, frames) = response.into_parts();
         let body = IncomingBody { frames, _slot: slot };
@@ -229,6 +231,23 @@ impl NodeClient {
             self.note_progress();
         }
         Err(RequestFailure { error, in_doubt })
+    }
+
+    /// A node that shuts down or has too many clients sends `GOAWAY`. A request that crosses it gets one more connection.
+    async fn send_over_http2(
+        &self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<(Response<Incoming>, StreamSlot), RequestFailure> {
+        for _ in 0..2 {
+            let mut slot =
+                self.within(timing::CONNECT_TIMEOUT, self.reserve()).await.map_err(unsent)?;
+            if let Some(response) =
+                self.within(timing::RESPONSE_TIMEOUT, slot.send(request.clone())).await?
+            {
+                return Ok((response, slot));
+            }
+        }
+        Err(unsent(self.mark_unreachable("it closes its connections")))
     }
 
     /// Makes a batch call, and returns the whole body of a successful response.
@@ -344,9 +363,60 @@ fn free_slot(connections: &mut Vec<Http2Connection>) -> Option<StreamSlot> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpListener;
+    use std::pin::pin;
+
+    use futures::TryFutureExt;
+    use futures::future::join_all;
+    use hyper::server::conn::http2::Builder;
+    use hyper::service::service_fn;
+    use hyper_util::rt::{TokioExecutor, TokioIo};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::sync::watch;
 
     use super::*;
+
+    /// Counts the requests, and sends `GOAWAY` after twenty.
+    async fn serve_a_few(socket: TcpStream, served: watch::Sender<usize>) {
+        socket.set_nodelay(true).unwrap();
+        let (mut count, enough) = (served.subscribe(), *served.borrow() + 20);
+        let service = service_fn(move |request: Request<Incoming>| {
+            let served = served.clone();
+            request.into_body().collect().map_ok(move |_| {
+                served.send_modify(|count| *count += 1);
+                Response::new(Full::<Bytes>::default())
+            })
+        });
+        let mut connection = pin!(
+            Builder::new(TokioExecutor::new()).serve_connection(TokioIo::new(socket), service)
+        );
+        tokio::select! {
+            _ = &mut connection => return,
+            _ = count.wait_for(|&count| count >= enough) => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        _ = connection.await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_request_that_crosses_a_goaway_neither_fails_nor_arrives_twice() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (served, count) = watch::channel(0);
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(serve_a_few(socket, served.clone()));
+            }
+        });
+        let node = NodeClient::new(&url, &Config::default()).unwrap();
+        join_all((0..4).map(async |_| {
+            for _ in 0..1000 {
+                let answer = node.call(Method::POST, "/", "body".into(), None).await;
+                answer.map_err(|failure| failure.error).unwrap();
+            }
+        }))
+        .await;
+        assert_eq!(*count.borrow(), 4000);
+    }
 
     #[tokio::test]
     async fn a_caller_that_is_not_polled_while_it_dials_keeps_no_other_from_the_node() {
