@@ -95,6 +95,8 @@ impl Format {
             && let Some(difference) = first_difference(released, &self.record())
         {
             return Err(format!("it has changed, and its version has not risen: {difference}"));
+        } else if let Some(line) = first_lost_line(released, &self.record()) {
+            return Err(format!("it has no version, so it may only grow, but {line:?} is gone"));
         }
         // Until an upgrade is finalised, the release before must be able to read all that is written.
         let is_still_written =
@@ -118,6 +120,23 @@ pub fn first_difference(recorded: &str, present: &str) -> Option<String> {
     let same = recorded.lines().zip(present.lines()).take_while(|(old, new)| old == new).count();
     let [old, new] = [recorded, present].map(|text| text.lines().nth(same).unwrap_or_default());
     (recorded != present).then(|| format!("line {} was {old:?}, and is {new:?}", same + 1))
+}
+
+/// The first line of the `released` shapes that the `present` ones lack, or have in another order.
+fn first_lost_line<'a>(released: &'a str, present: &str) -> Option<&'a str> {
+    let mut present = present.lines();
+    released.lines().find(|line| !line.starts_with("sample ") && !present.any(|it| it == *line))
+}
+
+#[test]
+fn a_format_without_a_version_may_grow_but_keeps_the_meaning_of_its_bytes() {
+    let format = || Format { name: "", version: None, values: Vec::new(), bytes: String::new };
+    let released = format().with::<u32>("Count").record();
+    let check = |format: Format| format.check_against(&released, ClusterVersion(0));
+
+    assert_eq!(check(format().with::<u32>("Count").with::<bool>("Flag")), Ok(()));
+    // Every sample is still read, and is written back with the same bytes.
+    assert!(check(format().with::<i32>("Count")).unwrap_err().contains("may only grow"));
 }
 
 #[test]
