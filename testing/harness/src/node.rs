@@ -147,7 +147,7 @@ impl Node {
     pub fn set_paused(&mut self, paused: bool) -> Result<()> {
         let life = self.life()?;
         life.paused = paused;
-        life.process.signal(if paused { Signal::SIGSTOP } else { Signal::SIGCONT })
+        if paused { life.process.pause() } else { life.process.signal(Signal::SIGCONT) }
     }
 
     pub fn signal(&mut self, signal: Signal) -> Result<()> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::{Pid, User};
 
 use crate::{Cores, wait};
@@ -120,6 +121,14 @@ impl Process {
         // Once reaped, the process ID may be someone else's.
         self.ensure_running()?;
         Ok(kill(Pid::from_raw(self.pid() as i32), signal)?)
+    }
+
+    /// SIGSTOP. Blocks until every thread has stopped, since on a busy machine they run on for a while.
+    pub fn pause(&mut self) -> Result<()> {
+        self.signal(Signal::SIGSTOP)?;
+        let events = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
+        waitid(Id::Pid(Pid::from_raw(self.pid() as i32)), events)?;
+        self.ensure_running()
     }
 
     /// Reaps the process if it has ended.

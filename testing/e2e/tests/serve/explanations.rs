@@ -1,7 +1,6 @@
 //! How a node explains a request: in `Server-Timing`, in its log and in a trace.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::time::{Duration, Instant};
 
 use freshet_fake_s3::{Conditions, Latency};
@@ -86,21 +85,6 @@ impl TracedCluster {
         self.cluster.store_control().unwrap().set_conditions(conditions).await.unwrap();
     }
 
-    /// Returns once every thread has stopped. On a busy machine they run on for a while after the signal.
-    async fn pause_owner(&mut self) {
-        self.cluster.pause(self.owner).unwrap();
-        let threads = format!("/proc/{}/task", self.cluster.state().nodes[self.owner].pid);
-        let runs = |thread: fs::DirEntry| {
-            fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| !stat.contains(") T "))
-        };
-        let stopping = async {
-            while fs::read_dir(&threads).unwrap().flatten().any(runs) {
-                sleep(Duration::from_millis(1)).await;
-            }
-        };
-        timeout(PATIENCE, stopping).await.unwrap();
-    }
-
     /// Appends a record that is large enough to show when the caches have been emptied, and waits for that.
     async fn make_cold(&self) {
         let record = String::from_iter((0..100_000).map(|_| rand::random_range('a'..='z')));
@@ -169,7 +153,7 @@ async fn a_slow_store_shows_as_the_wal_and_a_slow_peer_as_the_relay() {
 
     it.delay_store(0).await;
     for (trace, request, status) in [(3, it.stream.post("1"), 204), (4, it.batch(), 200)] {
-        it.pause_owner().await;
+        it.cluster.pause(it.owner).unwrap();
         let resuming = async {
             sleep(Duration::from_millis(DELAY_MS)).await;
             it.cluster.resume(it.owner).unwrap();

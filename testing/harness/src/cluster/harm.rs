@@ -40,7 +40,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// SIGSTOP.
+    /// SIGSTOP. Returns when the node has stopped.
     pub fn pause(&mut self, node: usize) -> Result<()> {
         self.nodes[node].set_paused(true).with_context(about(node))
     }
