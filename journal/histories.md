@@ -27,3 +27,6 @@ In one run, 479 replays and 16 listings a second made 62 GETs a second for recor
 That run had 25,600 conversations, and many stayed cached from one session to the next. With far more, the mean is [a cold replay's 2.3](packs.md) over the turns of a session, so the goal needs ten turns.
 
 A tail reads a history but begins none, and one of over 128 KiB is not kept.
+
+**The price** is paid by one short stream that is read all the time, whose block used to stay decompressed. `bench warm-replay --size 43KB --record-sizes 240B --append-size 240B --readers 16` took 7.9, 10.9 and 7.7 CPU-seconds
+for a relayed GB of JSON, and at `db75a769` 7.0, 6.5 and 14.1, in turns on a very busy machine. The best runs differ by a sixth, and other changes lie between them too.
