@@ -15,7 +15,7 @@ use freshet_core::cluster::Moment;
 use freshet_core::stream::{Op, Refusal};
 use freshet_node::{Node, Timeline};
 use futures::StreamExt;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Method, StatusCode};
 use tokio_util::task::AbortOnDropHandle;
@@ -159,7 +159,12 @@ impl BatchCall {
                 let beginning = as_of.map_or(now, TailBeginning::Earlier);
                 let frames = tail::frames(follows, beginning, encoding, node, context);
                 let frames = frames.take_until(access.invalidated()).boxed();
-                response(encoding.media_type(json::LINES_MEDIA_TYPE))
+                let mut response = response(encoding.media_type(json::LINES_MEDIA_TYPE));
+                // The tail's end may close its connection, and only the head can announce that.
+                if !context.is_multiplexed() {
+                    response = response.static_header(CONNECTION, "close");
+                }
+                response
                     .text(FRESHET_AS_OF, notation::write_moment(beginning.moment()))
                     .content(ResponseBody::Streaming(frames))
             }

@@ -6,8 +6,9 @@ use freshet_admission::{Backlog, Patience, Tenant};
 use freshet_node::Node;
 use futures::future::{join, join_all};
 use hyper::{Request, StatusCode};
+use serde_json::json;
 
-use crate::http::send;
+use crate::http::{post, send};
 use crate::rig::{Rig, append, create, name, read_all};
 
 /// Runs `work` while each of the scheduler's rounds takes 10 ms.
@@ -83,4 +84,15 @@ async fn an_append_whose_predecessor_never_comes_is_refused_although_the_queue_n
         status = send_second(node, 1) => assert_eq!(status, 409),
         _ = on_slow_cpu(floods) => panic!("it waited for as long as the queue lasted"),
     }
+}
+
+/// A dismissal ends the tail, and with a stream that has a TTL also the connection.
+#[tokio::test(start_paused = true)]
+async fn a_batch_tail_over_http1_announces_that_its_connection_is_not_to_be_used_again() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let response = post(node, "/v1/tail", json!([{"stream": name(0).as_str()}])).await;
+    assert_eq!(response.status(), 200);
+    assert_eq!(response.headers()["connection"], "close");
 }
