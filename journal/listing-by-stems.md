@@ -41,3 +41,20 @@ A listing is first *planned* from memory, two at a time. It then takes turns and
 The blocks that it fetches count as load, so a cluster that is busy with listings gets more writers.
 
 Each durable batch gets an index of its entries by stem when a listing first asks it. Appends pay nothing where nobody lists.
+
+The next limit was the 256 GETs that a node had under way for replays and listings. At 90 ms each, that is 850 listings of ten streams a second on three nodes. It is now 1,024.
+
+## Figures
+
+On a busy machine, with a store that takes 30 to 150 ms. In the bug's own case, 300 users at a time make 600 listings of ten streams, on three nodes of 512 MiB. Three runs each, alternately:
+
+| | Answered within 2 s | Answers a second, errors included |
+|---|---|---|
+| `db75a769` | 26, 25, 26 | 31, 31, 31 |
+| With stems | 600, 600, 600 | 323, 319, 318 |
+
+[At 1,000 a second](filters-and-caches.md#figures) among 25 million streams, a listing took 7.8 GETs and 2.2 ms of the nodes' CPU, with a p99 of 195 ms.
+In a profile, the threads that make GETs took 38% of the CPU, and those that plan and read rows 21%.
+
+**Not measured:** the rate at which three nodes are full, and that six answer more. Every owner still plans every listing, so only the GETs are divided among more nodes.
+Nor has it been measured what stems add to the CPU of a checkpoint.
