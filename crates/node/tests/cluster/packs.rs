@@ -322,3 +322,23 @@ async fn a_damaged_block_is_never_copied_and_costs_only_its_own_stream() {
         scene.assert_whole().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_meets_a_damaged_pack_waits_without_compacting_all_the_time() {
+    let mut scene = Packed::new(1, Expiry::Never).await;
+    scene.nodes.clear();
+    let (node, faults) = scene.rig.start_faulty().await;
+    scene.nodes.push(node);
+    faults.delay_writes(Duration::from_millis(10));
+    scene.flip_a_bit_of(&scene.streams[2].1[0]).await;
+    let deleted = scene.delete(3).await;
+    let before = scene.rig.host.count(Event::Compacted);
+    scene.node().request_purge().await.unwrap();
+    scene.rig.host.sleep(Duration::from_secs(10)).await;
+    let compactions = scene.rig.host.count(Event::Compacted) - before;
+    assert!((1..=2).contains(&compactions), "{compactions}");
+
+    scene.delete(2).await;
+    scene.rig.until("the purge", async || scene.node().map().purges().running.is_none()).await;
+    assert_eq!(scene.keys_holding(&deleted).await, [""; 0]);
+}

@@ -209,7 +209,9 @@ impl Compactor {
         };
         let first_idle = manifest.runs.partition_point(|run| Some(run.rank()) <= after);
         let mut due = self.tiers().due(manifest, first_idle, context.host.wall());
-        let to_purge = owned.purge_goal.and_then(|(_, goal)| goal.first_run_left(manifest));
+        // No compaction reaches the goal while a damaged pack keeps its dead records, so each would start the next.
+        let purge_goal = owned.purge_goal.filter(|_| shard.damage.is_none());
+        let to_purge = purge_goal.and_then(|(_, goal)| goal.first_run_left(manifest));
         if let Some(start) = to_purge.filter(|&start| start >= first_idle) {
             due.insert(0, DueCompaction { runs: start..manifest.runs.len(), can_wait: false });
         }
