@@ -81,11 +81,18 @@ The second goal is missed without packs too. It was met before [uploads were pro
 
 They were to become deltas. With packs, the manifests have a twelfth of the bytes to describe, and markers are 0.4% of what is written. So they stay as they are.
 
+## What failed
+
+- Only the sweep straight after a compaction deleted packs. A move or a split in between left dead records until the daily sweep. An owner now sweeps each shard that it has gained.
+- A sweep listed the packs of its shard and of its ancestors. A rebuild that undoes a split leaves packs of the halves, and those kept erased records through a purge. It now lists by hash.
+- A purge that met a damaged pack compacted its shard without a pause. It now waits for the damage to clear.
+
 ## What is still wrong
 
 - **A deletion still rewrites its shard's runs:** the heads, streams of under 1 KiB, and records that have yet to leave. It is shared by all deletions of 6 to 8 hours.
 - **A split copies all of a shard's packs,** since neither half can tell what the other has deleted.
 - **If streams last for ever and are deleted one by one,** each deletion rewrites 256 KiB and costs a PUT. Once deletions match creations, packs save few PUTs.
 - The pass holds about 150 bytes for each pack, and 8 for each gap in one, which `--memory` does not bound. That is 10 MB for a shard of the target, and 60 MB for 100 GB of lasting packs.
-- `freshet verify` and a salvage take a GET for each packed stream.
+- `freshet verify` and a salvage take a GET for each packed stream. `verify` does not say whether a pack from before a split is unreferenced.
+- A backup leaves out a pack whose streams have all been deleted. A restored cluster could report that as damage, until it has compacted the whole shard. This has not been seen.
 - A conversation that has had a session since the last rewrite lies in several runs, and its cold replay takes two GETs for each.

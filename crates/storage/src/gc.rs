@@ -400,18 +400,7 @@ impl Orphans {
 
 /// Begins a listing of the stream objects of the shard with this range.
 pub fn stream_object_pages(bucket: &RetryingStore, range: HashRange) -> ListingPages {
-    pages_by_hash(bucket, keys::STREAMS, range)
-}
-
-/// Begins a listing of the objects in `folder` whose names begin with a hash in `range`.
-pub(crate) fn pages_by_hash(
-    bucket: &RetryingStore,
-    folder: &'static str,
-    range: HashRange,
-) -> ListingPages {
-    let start = format!("{folder}{}", range.start);
-    let end = format!("{folder}{}{}", range.last, keys::END);
-    bucket.with_priority(StorePriority::GarbageCollection).pages(folder, start..end)
+    bucket.with_priority(StorePriority::GarbageCollection).pages_by_hash(keys::STREAMS, range)
 }
 
 /// Finds the orphans among some `listed` stream objects or packs of a shard, by a scan of its directories.
@@ -427,7 +416,9 @@ pub async fn orphaned_stream_objects(
     (owner, floor): (NodeEpoch, u64),
 ) -> Result<Vec<String>, ReadError> {
     let settled = |key: &String| {
-        let object = keys::parse_stream_object(key).or_else(|| Some(keys::parse_pack(key)?.1));
+        // Other shards may refer to an ancestor's pack.
+        let pack = keys::parse_pack(key).filter(|&(it, _)| manifest.range.overlap(it) == Some(it));
+        let object = keys::parse_stream_object(key).or(pack.map(|(_, object)| object));
         object.is_some_and(|o| o.node != owner || o.serial < floor)
     };
     let mut orphans: BTreeSet<_> = listed.into_iter().map(|o| o.key).filter(settled).collect();

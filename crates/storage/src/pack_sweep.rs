@@ -17,6 +17,12 @@ pub fn pack_pages(bucket: &RetryingStore, shard: HashRange) -> ListingPages {
     bucket.with_priority(StorePriority::GarbageCollection).pages(keys::PACKS, start..end)
 }
 
+/// Begins a listing of the packs of all shards that begin within `shard`. Beside its own, those are the packs of its
+/// halves if a rebuild has undone a split, and of the ancestors that begin where it does.
+pub fn pack_pages_within(bucket: &RetryingStore, shard: HashRange) -> ListingPages {
+    bucket.with_priority(StorePriority::GarbageCollection).pages_by_hash(keys::PACKS, shard)
+}
+
 /// The shards that `shard` has been split from, and whose packs are not all deleted yet.
 pub async fn ancestors_with_packs(bucket: &RetryingStore, shard: HashRange) -> Vec<HashRange> {
     let half = |range: &HashRange| range.halves()?.into_iter().find(|it| it.contains(shard.start));

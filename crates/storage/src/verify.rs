@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::gc::{STREAM_OBJECTS_PER_PAGE, orphaned_stream_objects, stream_object_pages};
 use crate::lsm::{Manifest, RecordSource, RunReader, Scan, ScannedStream, decode_spans, load};
-use crate::pack_sweep::pack_pages;
+use crate::pack_sweep::pack_pages_within;
 use crate::{ReadError, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 32;
@@ -59,7 +59,7 @@ pub async fn shard(
     while let Some(found) = checks.try_next().await? {
         findings.add(found);
     }
-    for list in [stream_object_pages, pack_pages] {
+    for list in [stream_object_pages, pack_pages_within] {
         let mut pages = list(run_reader.bucket(), manifest.range);
         while !pages.has_ended() {
             let listed = pages.next(STREAM_OBJECTS_PER_PAGE).await;

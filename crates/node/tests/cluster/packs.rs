@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_core::cluster::{Command, Plan, Shard};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Append, Expiry, Op, Refusal};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, NodeEpoch, ObjectId, Seq, StreamName};
 use freshet_host::Event;
 use freshet_node::Node;
 use freshet_storage::{Put, backup, keys};
@@ -341,4 +341,19 @@ async fn a_purge_that_meets_a_damaged_pack_waits_without_compacting_all_the_time
     scene.delete(2).await;
     scene.rig.until("the purge", async || scene.node().map().purges().running.is_none()).await;
     assert_eq!(scene.keys_holding(&deleted).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_packs_of_a_split_that_a_rebuild_has_undone_are_reported_and_purged() {
+    let mut scene = Packed::new(1, Expiry::Never).await;
+    let halves = scene.shard_of(&name(0)).range.halves().unwrap();
+    let strays = halves.map(|half| keys::pack(half, ObjectId { node: NodeEpoch(1), serial: 1 }));
+    for key in &strays {
+        scene.rig.store.put(key, vec!["erased".into()], Put::Overwrite).await.unwrap();
+    }
+    let unreferenced = scene.rig.verify().await.unreferenced;
+    assert!(strays.iter().all(|key| unreferenced.contains(key)));
+    purge(&scene.rig, scene.node()).await;
+    assert!(!scene.packs().await.iter().any(|key| strays.contains(key)));
+    scene.assert_whole().await;
 }

@@ -27,9 +27,10 @@ use super::error::BackupError;
 use super::hold::held_backups;
 use super::shard::{PARALLEL_SHARDS, scan_reader};
 use super::store::{Backup, BackupStore, SourceIdentity};
-use crate::gc::{pages_by_hash, stream_object_pages};
+use crate::gc::stream_object_pages;
 use crate::lsm::{Scan, Table};
 use crate::markers::MarkedShard;
+use crate::pack_sweep::pack_pages_within;
 use crate::{ListedObject, Put, ReadError, keys};
 
 /// Tells one prune from the next.
@@ -175,7 +176,7 @@ impl Pruner {
     async fn sweep_shard(self: Arc<Self>, range: HashRange) -> Result<u64, ReadError> {
         let bucket = &self.store.bucket;
         let mut listed = stream_object_pages(bucket, range).next(usize::MAX).await;
-        listed.extend(pages_by_hash(bucket, keys::PACKS, range).next(usize::MAX).await);
+        listed.extend(pack_pages_within(bucket, range).next(usize::MAX).await);
         // Any shard that has been split from a pack's may refer to the pack.
         let mut by_last_hash = BTreeMap::<_, ObjectSizes>::new();
         for ListedObject { key, bytes, .. } in listed {

@@ -13,7 +13,9 @@ use freshet_meta::{MetadataSnapshot, TableRow, Wanted};
 use freshet_storage::gc::{orphaned_stream_objects, stream_object_pages};
 use freshet_storage::lsm::Table;
 use freshet_storage::markers::Roots;
-use freshet_storage::pack_sweep::{ancestors_with_packs, may_use_packs_of, pack_pages};
+use freshet_storage::pack_sweep::{
+    ancestors_with_packs, may_use_packs_of, pack_pages, pack_pages_within,
+};
 use freshet_storage::{ListingPages, keys};
 use futures::future::join;
 use parking_lot::Mutex;
@@ -291,7 +293,8 @@ impl GarbageCollector {
     async fn sweep_packs(&self, shard: &OwnedShard) -> bool {
         let bucket = &self.context.bucket;
         let ancestors = ancestors_with_packs(bucket, shard.range()).await;
-        let mut is_complete = self.sweep_pages(shard, pack_pages(bucket, shard.range())).await;
+        let mut is_complete =
+            self.sweep_pages(shard, pack_pages_within(bucket, shard.range())).await;
         for ancestor in ancestors {
             // The last shard to let go of the packs deletes them. Each of the others has saved its marker by then.
             self.save_marker().await;

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use freshet_core::HashRange;
+
 use super::RetryingStore;
 use super::congestion::StoreRequest;
 use crate::{ListedObject, Store, keys};
@@ -26,6 +28,14 @@ impl RetryingStore {
 
     pub fn all_pages(&self, folder: &'static str) -> ListingPages {
         self.pages(folder, folder.to_owned()..keys::END.to_owned())
+    }
+
+    /// Begins a listing of the objects in `folder` whose names begin with a hash in `range`.
+    pub(crate) fn pages_by_hash(&self, folder: &'static str, range: HashRange) -> ListingPages {
+        self.pages(
+            folder,
+            format!("{folder}{}", range.start)..format!("{folder}{}{}", range.last, keys::END),
+        )
     }
 
     /// [`Store::list_first`], retrying for ever.
