@@ -44,3 +44,6 @@ Three of the four left requests unserved 10 s after a crash or a loss of power, 
 A failover takes some thirty round trips to the database, one after the other, so it misses its 10 s from about 400 ms. It took 28 s at 900 ms on a paused clock, and 32 s at 600 ms
 with real nodes. From a second, every heartbeat times out, and the failover waits until the database is quicker. Those figures are from before a recovery read its snapshot beside the heartbeats, and announced the new owners in the background, which was not enough.
 `a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second` is expected to fail.
+
+**Fewer round trips cannot pass that test.** By count, a failover needs two for which a live node's heartbeat may be late, and one each to read the heartbeats, seal, declare the recovery, read the sealed node's rows, finish, read the map, read the manifests and check the claim.
+Those ten take 9 s at 900 ms, if none ever waits for its connection. But reads of the heartbeats and of the map are always in flight, so each of those two comes up to a round trip later.

@@ -45,3 +45,5 @@ A recovery and an adoption make their requests to the store one after the other,
 [Serving before the checkpoint](serving-before-the-checkpoint.md) took some out of the row. On a paused clock the failover keeps its 10 s at 700 ms for each request, and misses them at 1.5 s.
 `a_failover_takes_under_ten_seconds_on_a_store_that_takes_over_a_second` is expected to fail.
 The tester also saw a node whose GETs hung keep its shards for 23 s on saturated cores. The same causes would explain that, but it was not traced.
+
+By count, no order of those requests passes the test. The seal takes up to 4 s, since a healthy node's requests take 1.5 s too. Reading the WAL's end, fencing it, storing a marker beside the first batch and looking for the claim would be 6 s more, and [a failover has eight](serving-before-the-checkpoint.md#at-full-size) such steps.

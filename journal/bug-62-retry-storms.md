@@ -26,6 +26,10 @@ Three nodes at 60% of their cores get five times the load for 10 s. The clients 
 from 14,000 to 19,000. It also grows if they are taken for clients that wait, as they are on a new connection: they are then served oldest first, just as they give up. The test beside it
 has the same burst with clients that do wait, and passes.
 
+Two runs of one real node show that refusals are not the only waste. It was held to a quarter of a core, and to a third of that for 36 s, under `bench steady --clients impatient`.
+At 2,400 appends a second, which was 45% of its capacity, the overload ended within 30 s. A development build at 3,400 was overloaded from the start, and stayed so. It then answered about 2,500 *duplicates* a second, stored about 2,000, and in most seconds refused a few hundred.
+These clients cancel all of a stream's appends when one times out, so the node serves requests that are young and yet cancelled. Not tried: to skip a request whose `RST_STREAM` is already in the receive queue.
+
 **What failed.** A refusal waited for its turn in the scheduler, with a small weight, so that its client would retry later.
 
 | Its longest wait | The backlog of 14,000 | Why it was not kept |

@@ -26,3 +26,5 @@ is exactly what its failover must wait for.
 **What is open.** [Serving before the checkpoint](serving-before-the-checkpoint.md) took the upload of runs out of a failover, and that was not enough. The recovery must still read the WAL's last batches and store a copy of them,
 and each new owner must download the whole WAL, all beside the flood. With real nodes on a store of 4 MB/s, no stream of the dead writer was served for 125 s, as with the release before.
 The test is still expected to fail. While it looked only at the map it passed, and the bug was wrongly taken for fixed. It now also demands that the new owners have opened the shards.
+
+By arithmetic, no priority can pass the test while the WAL may grow. Its store moves 120 kB/s, so a writer with a third of that logs up to 1 MB in 25 s. Two new owners would need up to 17 s to read it from a store that did nothing else.

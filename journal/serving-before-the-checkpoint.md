@@ -46,7 +46,29 @@ Real nodes and a stand-in store of 30 to 150 ms, on a machine with over twice as
 | Pause, the same, two runs | 1.2 s | The slowest probe took 2.1 to 2.3 s | 3.1 s, in one run |
 | Pause, 3 nodes, 150,000 appends/s, three runs | 1.2 s | 2.1 to 2.3 s | 3.2 s, in one run |
 
-The marker is still stored before the new owner's first batch is sent. Sending them together would save one more round trip.
+## At full size
+
+One run each at `db75a769`, with six nodes of one core, on 16 quiet cores. The figures are seconds from the fault. The longest wait is of all clients, those of the hurt node included.
+
+| `failure-at-peak` | Sealed | Recovered | Shards open | Longest unavailable | Target |
+|---|---|---|---|---|---|
+| `busy`: a kill | 0.14 | 0.68 | 0.93 to 1.09 | **1.45** | 1 |
+| A pause | 1.11 | 1.62 | 1.88 to 2.04 | **2.87** | 2.5 |
+| A cut | 1.15 | 1.53 | 1.79 to 1.95 | **7.52**, by [the cut node's leases](bug-210-cut-off-relay-answered-late.md#changes-to-the-nodes-own-streams) | 2.5 |
+| The planned moves after those | | | | 1.07 to 1.19 | 1.2 |
+| `third-lost` | 0.22 | 0.64 to 0.69 | 0.93 to 1.15 | 1.65 | 5 |
+
+No healthy node was sealed. After the cut, latency did not return to normal, and shards kept moving for 12 s. They went from six nodes to three, at 65% of the CPU, so writers are no longer removed while they are busy.
+Both variants of `many-nodes` were stopped by a time limit before their reports.
+
+**Why a kill is not under 1 s.** It has eight round trips to the store in a row: the reads, the fences, the copy, the marker, the claim, the marker's read-back, cold heads and the first batch. Most wait for the slowest of many requests, which is 150 ms here.
+With the seal that is 1.3 s.
+
+- *The marker beside the first batch* would save about 0.15 s, which is not enough. A writer has one WAL, so the acknowledgements of all its other shards would wait for that marker too. It was not built.
+- *Planned moves by a deferred WAL* were not built either, since they meet their target.
+
+**Busier writers.** Under `bench target --scale 0.04`, on four nodes of two threads and a busy machine, the replays took 0.18 to 0.30 s and ended before the markers. The shards were open 0.9 s after the seal, and yet the longest wait was 2.7 s.
+The slow requests spent up to 0.7 s on loading heads, and up to 1 s on reads from the store. So the next limit is the cold start of the backlog, and not the WAL.
 
 ## Wrong guesses
 

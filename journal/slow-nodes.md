@@ -39,4 +39,6 @@ A tester made 38,000 appends without retries through 22 dismissals, over HTTP/1.
 ## What is left
 
 - Only the request threads are measured. In a run of four nodes that were all at 95% of their CPU, with 250 million streams, nodes waived weight five times. Whether their peers' request threads really had room was not checked.
+- A failover's survivors dismiss clients too, once restarted peers have room. That spreads the connections again, but it ends tails on a healthy node, which their clients must resume.
 - Dismissed clients do not come back when the node is well again, until they next connect.
+- The Rust client of 0.1.0 still has bug 292, so a dismissal can give one of its calls `unknown`.
