@@ -13,4 +13,8 @@
 
 **The test** is `every_batch_has_two_copies_again_two_seconds_after_a_slow_spell`.
 
-**What is left.** During the spell, after one so short that it brings only three or four cuts, and after a second one within 18 s, the store counts as short of bandwidth.
+**The same from another side.** With only the PUTs of `runs/` stuck, 119 of 275 batches had one copy, since any class's congestion cuts carry. Now only cuts at which the WAL's own PUTs were late can take the second copy.
+That left 1 of 266: a PUT that had failed was given up once its batch was durable. That too now depends on the WAL's own PUTs alone. The test is `every_batch_gets_two_copies_while_only_the_uploads_of_runs_are_stuck`.
+
+**What is left.** While carry is limited, a batch can be acknowledged with its copies still on their way: 1 of 150 seeds caught that. Its loss in that moment would be reported.
+During the spell, after one so short that it brings only three or four cuts, and after a second one within 18 s, the store counts as short of bandwidth.

@@ -262,6 +262,8 @@ async fn a_store_that_stalls_again_and_again_gets_every_append() {
     let (stalled, ()) =
         futures::join!(cluster.load_from(Requester::default(), Limits::default(), 20), stalls);
     assert!(stalled.p99() < Duration::from_secs(5) && stalled.refused == 0, "{:?}", stalled.p99());
+    // Three writers' batches and blanks on a store that never stalls.
+    assert!(stalled.log_puts < 3 * 2 * 50 * 20, "{} PUTs", stalled.log_puts);
     cluster.recovers().await;
 }
 
@@ -271,8 +273,27 @@ async fn every_batch_has_two_copies_again_two_seconds_after_a_slow_spell() {
     let spell = Limits { extra_latency: Duration::from_millis(600), ..Limits::default() };
     cluster.load_from(Requester::default(), spell, 6).await;
     cluster.load(Limits::default(), 2).await;
+    assert_new_batches_have_two_copies(&cluster, cluster.load(Limits::default(), 3)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_batch_gets_two_copies_while_only_the_uploads_of_runs_are_stuck() {
+    let cluster = Cluster::start(Floor::TwoObjects).await;
+    let stuck = Limits { run_puts_stuck_for: Some(Duration::from_secs(60)), ..Limits::default() };
+    for _ in 0..6 {
+        // Carry is limited, so a batch can be acknowledged while its copies are still on their way.
+        let load = async {
+            cluster.load(stuck, 3).await;
+            cluster.rig.host.sleep(Duration::from_millis(500)).await;
+        };
+        assert_new_batches_have_two_copies(&cluster, load).await;
+    }
+    assert!(cluster.rig.host.count(Event::StoreCongested) > 2);
+}
+
+async fn assert_new_batches_have_two_copies(cluster: &Cluster, load: impl Future) {
     let before = wal_objects(&*cluster.rig.store).await;
-    cluster.load(Limits::default(), 3).await;
+    load.await;
     let objects = wal_objects(&*cluster.rig.store).await;
     let copies = |of: &WalObject| {
         objects.iter().filter(|it| it.node == of.node && it.batches.contains(&of.slot)).count()

@@ -361,6 +361,8 @@ async fn uncommitted_checkpoints_are_not_compacted_and_share_one_commit() {
     let outage = faults.hold("sql commit");
     create(&node, &name(0)).await;
     let records = append_through_ten_checkpoints(&rig, &node).await;
+    // A WAL that falls idle cuts one empty batch, whose checkpoint must share that commit too.
+    rig.host.sleep(Duration::from_secs(1)).await;
     assert_eq!(node.gauges().compactions_due, 0);
 
     drop(outage);

@@ -31,6 +31,8 @@ pub struct Limits {
     pub log_gets_stuck_for: Option<Duration>,
     /// What each request takes beyond the usual, however few there are.
     pub extra_latency: Duration,
+    /// How long the PUTs of runs are stuck before they are served.
+    pub run_puts_stuck_for: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -104,6 +106,10 @@ impl Store for ShortStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let bytes = body.iter().map(Bytes::len).sum();
         let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
+        let stuck_for = self.limits.lock().run_puts_stuck_for;
+        if let Some(stuck_for) = stuck_for.filter(|_| key.starts_with(keys::RUNS)) {
+            self.host.sleep(stuck_for).await;
+        }
         self.serve(bytes).await;
         match is_admitted {
             false => Err(StoreError::Throttled("slow down".to_owned())),
