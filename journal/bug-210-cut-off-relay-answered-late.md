@@ -43,4 +43,4 @@ Freshet's clients go to a stream's owner. So in `failure-at-peak --variant busy`
 An owner in the same process needs no lease to run out. An isolated relay now *revokes* the leases of its own owner, by raising one number that the owner compares where it compares the deadline, and answers at once.
 `a_cut_off_owner_ends_its_own_clients_changes_at_once_and_decides_none_afterwards` fails without the early answer, and loses its stream without the revocation.
 
-A change that was on its way to another node still waits for its lease, and so does one of over 1 MiB.
+In one run of that scenario at `--size small`, the Rust client's longest wait was then 2.8 s. The stock clients of the cut node waited 7.0 s, since a change that was on its way to another node still waits for its lease. So does one of over 1 MiB.
