@@ -101,7 +101,8 @@ class Intruders(Workload):
         node, t0, send = random.randrange(len(self.cluster.ports)), now(), curl if random.random() < 0.03 else call
         port = (self.cluster.admins if needs[0][0] in ADMIN_RIGHTS else self.cluster.ports)[node]
         answer = await send(port, method, target, body, headers | bearer(token))
-        told = [name for name in answer.headers if name.startswith(("stream-", "freshet-", "etag"))]
+        names = set(answer.headers) - {"freshet-request-id"}  # Every answer has that.
+        told = [name for name in sorted(names) if name.startswith(("stream-", "freshet-", "etag"))]
         page = answer.json() if answer.status == 200 and target.startswith("/v1/streams") else {"streams": []}
         self.note(
             "intrusion", t0=t0, node=node, token=why, rights=rights, request=[method, target[:90], body or None, headers],

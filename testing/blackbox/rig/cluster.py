@@ -186,7 +186,8 @@ class Cluster:
 
         before = await epochs()
         await asyncio.sleep(2)
-        return (await self.operate("status")).text.endswith(", balanced") and await epochs() == before
+        *_, summary, version = ["", "", *(await self.operate("status")).text.splitlines()]  # Any trouble would follow these.
+        return summary.endswith(", balanced") and "version" in version and await epochs() == before
 
     async def owners(self, streams):
         """Each stream's node and stream epoch."""
