@@ -329,9 +329,13 @@ fn is_stamped_append(op: &Op) -> bool {
 fn is_idempotent(op: &Op) -> bool {
     match op {
         Op::Create(create) => create.bodies.is_empty(),
-        Op::Import(_) | Op::Skip(_) | Op::Read(_) | Op::Inspect | Op::LookUp | Op::LookUpName => {
-            true
-        }
+        Op::Import(_)
+        | Op::Skip(_)
+        | Op::Read(_)
+        | Op::Inspect
+        | Op::LookUp
+        | Op::LookUpName
+        | Op::LookUpToReplace => true,
         // A claim without a condition could fence a later holder as a late copy.
         Op::Claim { if_epoch } => if_epoch.is_some(),
         Op::Append(append) => append.stamp.is_some(),

@@ -46,10 +46,11 @@ pub async fn erase_page(
         || call::<ErasurePlan>(cluster, Resend::Always, Method::GET, "/v1/erase", &query);
     let mut plan = get_plan().await?;
     if plan.planned.is_some() {
-        // The prefix is logged before the page is found. So a running restore either sees that record, or has
-        // written its stream in time for the page.
+        // The prefix is logged and fenced before the page is found. So a late first record or a restore's import
+        // is either refused, or has created its stream in time for the page.
         erase_planned(cluster, ErasurePlan { streams: Vec::new(), ..plan }).await?;
         plan = get_plan().await?;
+        plan.planned.take_if(|_| plan.streams.is_empty());
     }
     erase_planned(cluster, plan).await
 }

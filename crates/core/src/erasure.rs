@@ -92,7 +92,7 @@ pub struct ErasureRoot {
     pub id: StreamId,
 }
 
-/// A fork that a restore has made a stream of its own.
+/// A fork that a restore makes a stream of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]

@@ -4,6 +4,7 @@
 //! erase, whether or not a stream had it then: a backup may have streams that were deleted before the erasure.
 //! Or it stands for one stream, whose name a newer stream may have taken.
 
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{HashSeed, StreamId, StreamName, stand_in};
@@ -15,7 +16,7 @@ pub fn name() -> StreamName {
 }
 
 /// A keyed hash of a name, a stream, or a prefix that ends in `/`. So the log keeps no name of what it has erased.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ErasureMark(pub [u8; 16]);
 
 impl ErasureMark {

@@ -21,7 +21,7 @@ const TAGS: Range<u64> = 100_000_000_000..900_000_000_000;
 
 /// A hash of a stream's ID that fits in an offset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StreamTag(u64);
+pub struct StreamTag(pub(crate) u64);
 
 impl StreamTag {
     /// The tag of a plain number, which is meant for whichever stream has the name.

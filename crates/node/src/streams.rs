@@ -189,13 +189,14 @@ impl<'a> Streams<'a> {
     ) -> Result<ErasedPage, PrefixError> {
         let this = self.for_steps();
         if after.is_none() {
-            // The prefix is logged before the page is found. So a running restore either sees that record, or has
-            // written its stream in time for the page.
+            // The prefix is logged and fenced before the page is found. So a late first record or a restore's import
+            // is either refused, or has created its stream in time for the page.
             let planned = this.plan_erasure_of_segments(prefix, None).await?.planned;
             this.erase_roots(Vec::new(), planned.as_ref(), may_delete).await?;
         }
         let ErasurePlan { streams, planned, next_after } =
             this.plan_erasure_of_segments(prefix, after).await?;
+        let planned = planned.filter(|_| !streams.is_empty());
         let erased = this.erase_roots(streams, planned.as_ref(), may_delete).await?;
         Ok(ErasedPage { next_after, ..erased })
     }

@@ -100,6 +100,7 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
         Op::Read(_)
         | Op::Inspect
         | Op::LookUpName
+        | Op::LookUpToReplace
         | Op::Claim { .. }
         | Op::LookUp
         | Op::Trim { .. }

@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::member::{Member, UnversionedMember};
+use super::prefix_fences::PrefixFence;
 use super::purge::PurgeStage;
 use super::quarantine::{Job, JobEvent, WalGap};
 use super::rings::Rings;
@@ -98,6 +99,8 @@ pub enum Command {
     NameRings { node: NodeEpoch, rings: Rings },
     /// The owner has committed the runs that it has made of these shards' deferred WALs.
     Replayed { node: NodeEpoch, shards: Vec<NameHash>, outcome: ReplayOutcome },
+    /// A prefix is being erased, so its free names count as deleted.
+    FencePrefix(PrefixFence),
 }
 
 impl Versioned for Command {

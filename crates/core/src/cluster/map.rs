@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::command::{Command, FencedLog, RecoveryOutcome, ReplayOutcome};
 use super::fingerprint::{Fingerprint, Fingerprints};
 use super::member::{self, FinishedLog, LogBucket, Member, Members, UnversionedMember};
+use super::prefix_fences::PrefixFences;
 use super::purge::{PurgeRequest, Purges};
 use super::quarantine::{Job, JobEvent, JobStatus, JobTable};
 use super::ref_repair::RefRepair;
@@ -18,7 +19,9 @@ use super::time::TimeSetting;
 use super::wal_audit::{FailedAudit, WalAudits};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::version::ClusterVersion;
-use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch, Timestamp};
+use crate::{
+    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, StreamEpoch, Timestamp,
+};
 
 /// How many finished nodes' WAL ends the map keeps. A relay needs a WAL's end only for a moment, to
 /// resolve its in-doubt writes, so the list need only cover the nodes that fail together.
@@ -54,6 +57,7 @@ pub struct ClusterMap {
     version: ClusterVersion,
     /// The rings of the WALs that may still be read.
     rings: BTreeMap<NodeEpoch, Rings>,
+    prefix_fences: PrefixFences,
 }
 
 impl Versioned for ClusterMap {
@@ -105,6 +109,8 @@ impl ClusterMap {
     pub fn rebuilt(position: LogPosition, shards: Vec<Shard>, version: ClusterVersion) -> Self {
         let mut map =
             Self { position, shards: ShardTable::new(shards), version, ..Self::default() };
+        let now = LogicalTime { epoch: StreamEpoch(position.0), batch: BatchNo(0) };
+        map.prefix_fences = PrefixFences::lost_before(now);
         // The rebuild may have accepted a loss, and only the lost database knew of an unfinished repair.
         map.require_ref_repair(HashRange::ALL);
         map
@@ -188,6 +194,10 @@ impl ClusterMap {
     /// The state of recoveries, adoptions and compactions.
     pub fn jobs(&self) -> JobStatus<'_> {
         self.jobs.status(&self.members, &self.shards)
+    }
+
+    pub fn prefix_fences(&self) -> &PrefixFences {
+        &self.prefix_fences
     }
 
     pub fn purges(&self) -> &Purges {
@@ -371,6 +381,7 @@ impl ClusterMap {
             }
             Command::RaiseVersion(version) => self.raise_version(version),
             Command::NameRings { node, rings } => self.name_rings(node, rings),
+            Command::FencePrefix(fence) => self.prefix_fences.add(fence),
             Command::SetWeight { node, weight } => self.set_weight(node, weight),
             Command::Drain(node) => {
                 if self.live().any(|(other, member)| other != node && member.weight > 0) {
@@ -667,10 +678,10 @@ mod tests {
         let mut map = after(&[1, 2]);
         let bytes = map.to_bytes();
         let without = |version, missing| [&[version], &bytes[1..bytes.len() - missing]].concat();
-        assert_eq!(ClusterMap::from_bytes(&without(13, 3)).as_ref(), Ok(&map));
+        assert_eq!(ClusterMap::from_bytes(&without(13, 5)).as_ref(), Ok(&map));
         map.require_ref_repair(HashRange::ALL);
         // The time takes eight bytes, and each other field one.
-        assert_eq!(ClusterMap::from_bytes(&without(8, 15)), Ok(map));
+        assert_eq!(ClusterMap::from_bytes(&without(8, 17)), Ok(map));
     }
 
     #[test]

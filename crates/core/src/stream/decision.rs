@@ -22,6 +22,9 @@ pub struct Context<'a> {
     pub after: LogicalTime,
     /// A logical time after every deletion whose tombstone compaction has dropped from the shard.
     pub forgotten: LogicalTime,
+    /// The time of the name's latest [prefix fence](crate::cluster::PrefixFences). It matters only if the name is
+    /// free, or its stream is to be replaced.
+    pub fenced: LogicalTime,
     /// For a step of a fork: the [last loss](crate::cluster::ClusterMap::last_loss) in the owner's map.
     pub last_loss: Option<LogPosition>,
     /// The call's ID, which becomes the ID of any stream that the call creates. A resent op has the

@@ -20,8 +20,9 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
     match step {
         ForkStep::Probe => probe(head, context),
         ForkStep::FenceName => fence_name(head, context),
+        ForkStep::Flush { .. } => answer_with(ForkReply::Flushed(context.after)),
+        ForkStep::Erase { id, .. } if !head.is_fork(id) => refuse(Refusal::NotFound),
         ForkStep::AddRef { source, .. }
-        | ForkStep::Erase { id: source, .. }
         | ForkStep::RestoreRef { source, .. }
         | ForkStep::ReadSource(SourceRange { stream: source, .. })
             if !head.is(source) =>
@@ -56,8 +57,8 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         ForkStep::Erase { after, limit, .. } if head.is_soft_deleted() => {
             answer_with(relatives(head, after, limit))
         }
-        ForkStep::Erase { id, after, limit } => {
-            Decision::Log(id, deletion(head, context), relatives(head, after, limit).into())
+        ForkStep::Erase { after, limit, .. } => {
+            Decision::Log(head.id, deletion(head, context), relatives(head, after, limit).into())
         }
     }
 }
@@ -169,7 +170,7 @@ fn create_fork(
 /// Reports that the fork exists, or else aborts its creation by making sure that its name has a
 /// deletion later than `since`.
 fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Context) -> Decision {
-    if head.is(id) {
+    if head.is_fork(id) {
         answer_with(needed_by_forks(head).map_or(ForkReply::Alive, ForkReply::NeedsOnly))
     } else if since >= context.after {
         // The probe was answered by a later owner than this one.

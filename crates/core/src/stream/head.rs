@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage, StreamAncestry};
+use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage, StreamAncestry, original_of};
 use super::producer::StampCheck;
 use super::{
     Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
@@ -263,6 +263,19 @@ impl StreamHead {
     /// Whether this is the head of the stream with this ID, even if that is soft-deleted.
     pub(super) fn is(&self, id: StreamId) -> bool {
         self.id == id && self.stored_settings().is_some()
+    }
+
+    /// Whether a fork reference with this ID is to this stream, which may be [a restored copy](super::fork::copy_id()).
+    pub(super) fn is_fork(&self, id: StreamId) -> bool {
+        let restored = self.ancestry().filter(|it| it.lineage.is_none() && !self.is_free());
+        self.is(id)
+            || restored
+                .is_some_and(|it| it.originals.iter().any(|end| original_of(id) == Some(end.tag)))
+    }
+
+    /// Whether no stream is stored under the name, not even a soft-deleted one.
+    pub fn is_free(&self) -> bool {
+        self.stored_settings().is_none()
     }
 
     /// The stream's settings, if it exists for clients.

@@ -45,6 +45,9 @@ pub enum Op {
         if_epoch: Option<u64>,
     },
     Configure(Configure),
+    /// Like [`LookUp`](Self::LookUp), but it gives the present time. A [`Replace`](Self::Replace) that is
+    /// conditional on that is refused if an erasure of its prefix has begun since.
+    LookUpToReplace,
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.
@@ -215,7 +218,10 @@ impl Op {
 
     /// Whether the op may change what a reader sees.
     pub fn is_change(&self) -> bool {
-        !matches!(self, Self::Read(_) | Self::Inspect | Self::LookUp | Self::LookUpName)
+        !matches!(
+            self,
+            Self::Read(_) | Self::Inspect | Self::LookUp | Self::LookUpName | Self::LookUpToReplace
+        )
     }
 
     /// Whether the op may log an entry that does not name its call, so that a WAL cannot show what became of it.

@@ -86,9 +86,14 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             Decision::Answer(Ok(Answer::LookedUp { last_deletion: cleared(head, context) }))
         }
         // With the present time, the condition also survives the dropping of other names' older tombstones.
-        (Op::LookUpName, None) => {
-            let last_deletion = cleared(head, context).max(context.before_open_batch());
-            Decision::Answer(Ok(Answer::LookedUp { last_deletion }))
+        (Op::LookUpName, None) | (Op::LookUpToReplace, Some(_)) => {
+            Decision::Answer(Ok(Answer::LookedUp { last_deletion: present(head, context) }))
+        }
+        // An erasure deletes the streams that it has listed, and would miss one that took their place.
+        (Op::Replace(_), Some(_))
+            if context.last_deletion.is_some_and(|it| it < context.fenced) =>
+        {
+            refuse(Refusal::DeletedSince { last_deletion: present(head, context) })
         }
         (Op::Create(create), None) => self::create(head, create, context),
         (Op::Create(create), Some(info)) if info.id == context.call => {
@@ -171,6 +176,10 @@ pub(super) fn may_have_been_deleted_since_sent(head: &StreamHead, context: &Cont
 pub(super) fn check_last_deletion(head: &StreamHead, context: &Context) -> Result<(), Refusal> {
     let last_deletion = cleared(head, context);
     match context.last_deletion {
+        // The fence of all names rises with every erasure, and could stay ahead of a client that follows it.
+        Some(known) if known < last_deletion && last_deletion == context.fenced => {
+            Err(Refusal::DeletedSince { last_deletion: present(head, context) })
+        }
         Some(known) if known < last_deletion => Err(Refusal::DeletedSince { last_deletion }),
         _ => Ok(()),
     }
@@ -182,7 +191,13 @@ pub(super) fn refuse(refusal: Refusal) -> Decision {
 
 /// A logical time after every deletion of this name, whether or not its tombstone is still there.
 pub(super) fn cleared(head: &StreamHead, context: &Context) -> LogicalTime {
-    head.cleared().unwrap_or(context.forgotten)
+    let deleted = head.cleared().unwrap_or(context.forgotten);
+    if head.is_free() { deleted.max(context.fenced) } else { deleted }
+}
+
+/// A logical time after every deletion of this name so far, and before every later one.
+fn present(head: &StreamHead, context: &Context) -> LogicalTime {
+    cleared(head, context).max(context.before_open_batch())
 }
 
 fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {

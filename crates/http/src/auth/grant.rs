@@ -48,9 +48,12 @@ impl Right {
     pub(super) fn needed_for(op: &Op) -> Self {
         match op {
             Op::Read(_) | Op::Inspect => Self::Read,
-            Op::Create(_) | Op::Append(_) | Op::Import(_) | Op::LookUp | Op::LookUpName => {
-                Self::Append
-            }
+            Op::Create(_)
+            | Op::Append(_)
+            | Op::Import(_)
+            | Op::LookUp
+            | Op::LookUpName
+            | Op::LookUpToReplace => Self::Append,
             // A claim fences the writers of other subjects too.
             Op::Claim { .. } => Self::Write,
             Op::Trim { .. } | Op::Skip(_) | Op::Configure(_) => Self::Trim,

@@ -118,6 +118,7 @@ fn fork_reply_bytes(reply: &ForkReply) -> usize {
         | ForkReply::RefRestored
         | ForkReply::RefIntact
         | ForkReply::NameFenced
+        | ForkReply::Flushed(_)
         | ForkReply::LineageExtended => 0,
     }
 }

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use freshet_core::batch::{self, ConditionalItem, Invalid, Item};
+use freshet_core::stream::fork::copy_id;
 use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Outcome, ProducerId, Refusal, Stamp};
-use freshet_core::{Bodies, Headers, LogicalTime, Record, Seq, StreamName};
+use freshet_core::{Bodies, Headers, LogicalTime, Record, Seq, StreamId, StreamName, StreamTag};
 use freshet_storage::ReadError;
 use freshet_storage::backup::{
     BackupReader, SavedStream, Spool, SpoolError, SpooledCopy, SpooledOp,
@@ -66,6 +67,8 @@ pub(super) struct StreamCopy {
     /// Whether the first append has no records. A fork gets none until an erasure of its ancestors can find it.
     begins_empty: bool,
     live: LiveStream,
+    /// What the latest look-up has given. The import is conditional on it, so that it outlasts no erasure.
+    last_deletion: LogicalTime,
     step: CopyStep,
     written: CopyPosition,
     /// What is left to send of the ops that show whether the cluster will take the copy.
@@ -93,6 +96,8 @@ enum LiveStream {
 enum CopyStep {
     /// Asking which stream has the name.
     LookUp,
+    /// Asking for the import's condition, whether or not a stream has the name.
+    LookUpName,
     /// Appending the records, and skipping the numbers that are lost.
     Write,
     /// Asking whether the live stream is older than the restore.
@@ -157,7 +162,7 @@ impl StreamCopy {
         spool: Option<&Spool>,
     ) -> Self {
         let written = CopyPosition::at(first);
-        let step = if overwrite { CopyStep::LookUp } else { CopyStep::Write };
+        let step = if overwrite { CopyStep::LookUp } else { CopyStep::LookUpName };
         let live = LiveStream::Kept;
         let spooled = spool.map(|spool| spool.copy_of(&name, &producer));
         let probes = Vec::new();
@@ -168,6 +173,7 @@ impl StreamCopy {
             producer,
             begins_empty,
             live,
+            last_deletion: LogicalTime::default(),
             step,
             written,
             probes,
@@ -179,6 +185,17 @@ impl StreamCopy {
     /// Whether the stream has taken one of its appends, from this run or an earlier one.
     pub fn is_begun(&self) -> bool {
         self.written.stored.is_some()
+    }
+
+    /// Whether its name has just been looked up, so that its next op may create the stream.
+    pub fn is_about_to_begin(&self) -> bool {
+        self.step == CopyStep::Write && self.written.counter == 0
+    }
+
+    /// The ID under which its ancestors' names are to refer to it.
+    pub fn link_id(&self) -> StreamId {
+        let condition = (!self.is_begun()).then_some(self.last_deletion);
+        copy_id(StreamTag::of(self.saved.head.id), &self.name, condition)
     }
 
     pub fn has_new_appends(&self) -> bool {
@@ -208,7 +225,8 @@ impl StreamCopy {
             self.step = CopyStep::Probe;
         }
         let op = match self.step {
-            CopyStep::LookUp => Op::LookUp,
+            CopyStep::LookUp => Op::LookUpToReplace,
+            CopyStep::LookUpName => Op::LookUpName,
             CopyStep::Write => self.next_write(reader).await?,
             CopyStep::Inspect => Op::Inspect,
             CopyStep::Rehearse | CopyStep::Probe | CopyStep::Replace => match self.probes.pop() {
@@ -221,7 +239,7 @@ impl StreamCopy {
         };
         let last_deletion = match (self.step, self.live) {
             (CopyStep::Replace, LiveStream::Found { last_deletion }) => Some(last_deletion),
-            _ => None,
+            _ => matches!(op, Op::Import(_)).then_some(self.last_deletion),
         };
         let offsets = matches!(op, Op::Import(_) | Op::Replace(_))
             .then(|| Box::new(OffsetTerm::CopyOf(self.saved.head.originals_of_copy())));
@@ -234,7 +252,7 @@ impl StreamCopy {
         answer: ItemOutcome,
         surveys: &[StreamSurvey],
     ) -> Option<StreamOutcome> {
-        use CopyStep::{Inspect, LookUp, Probe, Rehearse, Replace, Write};
+        use CopyStep::{Inspect, LookUp, LookUpName, Probe, Rehearse, Replace, Write};
         use Refusal::{Closed, DeletedSince, Exists, NotFound, NotNext, Unknown, WrongContentType};
         let answer = match answer {
             Ok(answer) => answer,
@@ -244,11 +262,21 @@ impl StreamCopy {
         let failure = match (self.step, answer) {
             (LookUp, Ok(Answer::LookedUp { last_deletion })) => {
                 self.live = LiveStream::Found { last_deletion };
+                self.last_deletion = last_deletion;
                 return self.go_to(Write);
             }
             (LookUp, Err(NotFound)) => {
                 self.live = LiveStream::Newer;
+                return self.go_to(LookUpName);
+            }
+            (LookUpName, Ok(Answer::LookedUp { last_deletion })) => {
+                self.last_deletion = last_deletion;
+                self.written = CopyPosition::at(self.first);
                 return self.go_to(Write);
+            }
+            // The import's condition has failed.
+            (Write, Err(NotFound | DeletedSince { .. })) if !self.is_begun() => {
+                return self.go_to(LookUpName);
             }
             (Write | Replace, Ok(Answer::Appended(ack))) => {
                 if self.step == Replace {
@@ -284,8 +312,7 @@ impl StreamCopy {
             (Inspect | Probe | Replace, Err(NotFound | DeletedSince { .. }))
             | (Replace, Err(Unknown)) => {
                 self.live = LiveStream::Replaced;
-                self.written = CopyPosition::at(self.first);
-                return self.go_to(Write);
+                return self.go_to(LookUpName);
             }
             (Replace, Ok(Answer::Found(_))) => {
                 "the live stream is left as it is, since its forks would keep its name; delete \

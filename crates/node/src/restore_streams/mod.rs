@@ -4,8 +4,16 @@
 //! restore, in appends that are cut at the same records every time. So a second run skips what the first has
 //! stored, and can tell a stream that it has begun from one that belongs to somebody else.
 //!
-//! An erasure may come at any time. It is logged before it deletes anything, and a restore reads that log after
-//! each of its writes. So a copy that the erasure has missed is deleted again by the run that has written it.
+//! An erasure may come at any time, and the restore may be killed at any time. Their steps have these orders:
+//!
+//! | Erasure | Restore of a stream |
+//! |---|---|
+//! | Logs the name or prefix | Looks the name up |
+//! | Fences it | Links a fork to its ancestors' names |
+//! | Finds the streams and links | Reads the erasure log |
+//! | Deletes them, or fences a link's free name | Imports, on condition that the name has not been fenced since the look-up |
+//!
+//! So the restore learns of the erasure in time, or its import is refused, or the erasure finds the stream.
 
 mod copy;
 mod erasures;
@@ -123,7 +131,7 @@ struct RestoringStream {
     /// The names besides its old one whose erasure covers it: its new one, and its ancestors' old and new ones.
     /// Each has its stream's ID in the backup.
     other_names: BTreeSet<(StreamName, StreamId)>,
-    /// The new names of the ancestors to which it has yet to be linked.
+    /// The new names of its ancestors, until it has been linked to them with its stream in place.
     unlinked: Vec<StreamName>,
 }
 
@@ -357,60 +365,48 @@ where
         Ok(group)
     }
 
-    /// Reports streams that were erased before this run came to them. The erasure may have missed the copy of a
-    /// run that was killed. That is only linked, since it may as well be one that somebody wanted back.
+    /// Reports streams that were erased before this run came to them. An earlier run's copy is left as it is: the
+    /// erasure is unfinished or may not delete that copy, or somebody wanted it back.
     async fn report_erased(
         &self,
         group: &mut [Stepped],
         report: &impl Fn(&StreamName, StreamOutcome),
     ) -> Result<(), Error> {
-        let are_live = self.link_own_copies(Vec::from_iter(group.iter_mut())).await?;
-        for ((stream, failure), is_live) in group.iter_mut().zip(are_live) {
-            let mut found = StreamOutcome::Erased;
-            if is_live {
-                tracing::warn!(
-                    "{} has been erased since the backup, yet an earlier run's copy is live. Unless \
-                     that is wanted, repeat the erasure",
-                    stream.copy.name
-                );
-                found = StreamOutcome::NameTaken;
-            }
-            report(&stream.copy.saved.name, failure.take().unwrap_or(found));
+        let group = Vec::from_iter(group);
+        let found = self.send_to_own_copies(&group, Op::Inspect).await?;
+        for ((stream, _), found) in group.into_iter().zip(found) {
+            let outcome = match found {
+                Ok(None) => StreamOutcome::Erased,
+                Ok(Some(_)) => {
+                    tracing::warn!(
+                        "{} has been erased since the backup, yet an earlier run's copy is live. \
+                         Unless that is wanted, repeat the erasure",
+                        stream.copy.name
+                    );
+                    StreamOutcome::NameTaken
+                }
+                Err(why) => StreamOutcome::Failed(why),
+            };
+            report(&stream.copy.saved.name, outcome);
         }
         Ok(())
     }
 
-    /// Links the forks whose copies have just begun to their ancestors' names.
+    /// Links forks to their ancestors' names, before their imports and once more before their first records. While
+    /// the stream that a fork is to replace has the name, a check can drop the link without fencing that name.
     async fn link_forks(&self, group: &mut [Stepped]) -> Result<(), Error> {
-        let is_due = |(it, _): &&mut Stepped| it.copy.is_begun() && !it.unlinked.is_empty();
-        self.link_own_copies(Vec::from_iter(group.iter_mut().filter(is_due))).await.map(drop)
-    }
-
-    /// Links each stream's copy to its ancestors' names, and says whether there is such a copy.
-    async fn link_own_copies(&self, due: Vec<&mut Stepped>) -> Result<Vec<bool>, Error> {
-        let found = self.send_to_own_copies(&due, Op::Inspect).await?;
-        let are_live = Vec::from_iter(found.iter().map(|it| matches!(it, Ok(Some(_)))));
         let mut forks = Vec::new();
-        for ((stream, outcome), found) in due.into_iter().zip(found) {
-            let ancestors = std::mem::take(&mut stream.unlinked).into_iter();
-            let name = || stream.copy.name.clone();
-            match found {
-                Ok(Some(Answer::Found(info))) => {
-                    let id = info.id;
-                    forks.extend(ancestors.map(|ancestor| RestoredFork {
-                        name: name(),
-                        id,
-                        ancestor,
-                    }));
-                }
-                Ok(_) => {}
-                Err(why) => *outcome = Some(StreamOutcome::Failed(why)),
-            }
+        for (RestoringStream { copy, unlinked, .. }, _) in group {
+            let ancestors = match copy.is_begun() {
+                true => std::mem::take(unlinked),
+                false if copy.is_about_to_begin() => unlinked.clone(),
+                false => continue,
+            };
+            let id = copy.link_id();
+            let fork_of = |ancestor| RestoredFork { name: copy.name.clone(), id, ancestor };
+            forks.extend(ancestors.into_iter().map(fork_of));
         }
-        if !forks.is_empty() {
-            (self.link)(forks).await?;
-        }
-        Ok(are_live)
+        if forks.is_empty() { Ok(()) } else { (self.link)(forks).await }
     }
 
     /// Ends the streams that have been erased by now, and deletes those to which this run has written.

@@ -306,8 +306,7 @@ async fn an_erasure_of_a_free_name_refuses_a_first_record_that_is_on_its_way() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 290")]
 async fn an_erasure_of_a_prefix_refuses_a_first_record_that_is_on_its_way() {
     let answer = first_record_after("prefix=users/1/").await;
-    assert_eq!(answer["error"]["code"], "deleted_since", "bug 290");
+    assert_eq!(answer["error"]["code"], "deleted_since");
 }

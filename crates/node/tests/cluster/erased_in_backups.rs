@@ -9,8 +9,8 @@ use freshet_core::cluster::{ClusterVersion, SupportedVersions};
 use freshet_core::codec::Versioned;
 use freshet_core::erasure::{ErasurePlan, PlannedPrefix};
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Op, Refusal};
-use freshet_core::{Seq, StreamName, erasure_log};
+use freshet_core::stream::{Answer, Append, Expiry, Op, Outcome, Refusal};
+use freshet_core::{Bodies, LogicalTime, Seq, StreamName, erasure_log};
 use freshet_node::{Node, StreamOutcome, StreamSelection};
 use freshet_storage::backup::{Backup, BackupError, ErasedStreams, LeftOut};
 use freshet_storage::{Put, frame};
@@ -322,20 +322,26 @@ async fn erase_after_a_killed_restore(node: &Node, vault: &Vault) -> Backup {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 270")]
 async fn an_erasure_deletes_the_fork_that_a_killed_restore_has_just_written() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     erase_after_a_killed_restore(node, &Vault::of(&rig)).await;
-    assert_eq!(live(node).await, [""; 0], "bug 270");
+    assert_eq!(live(node).await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_run_after_a_killed_one_names_the_fork_that_an_erasure_has_missed_and_links_it() {
+async fn a_run_names_an_earlier_runs_live_copy_of_an_erased_fork_and_the_next_erasure_deletes_it() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     let vault = Vault::of(&rig);
     let backup = erase_after_a_killed_restore(node, &vault).await;
+    let (prefix, new_prefix, erased) = ("shared/".into(), "shared/".into(), ErasedStreams::Include);
+    restore(
+        node,
+        (&vault, &backup),
+        StreamSelection { prefix, new_prefix, erased, ..<_>::default() },
+    )
+    .await;
     write(node, &["users/4/chat"]).await;
 
     let outcomes = restore(node, (&vault, &backup), StreamSelection::default()).await;
@@ -344,6 +350,160 @@ async fn the_run_after_a_killed_one_names_the_fork_that_an_erasure_has_missed_an
     assert_eq!(read_all(node, &named("users/4/chat")).await.unwrap(), ["private"]);
     erase(node, "users/4/").await;
     assert_eq!(live(node).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_holds_though_it_overtakes_the_last_call_of_a_killed_restore() {
+    for (is_by_name, overwrite) in [(false, false), (true, false), (false, true), (true, true)] {
+        for last_call in 0.. {
+            let rig = Rig::new();
+            let node = &rig.start(1).await[0];
+            write(node, &["users/4/chat"]).await;
+            fork(node, "shared/1", "users/4/chat").await;
+            let vault = Vault::of(&rig);
+            let backup = vault.take().await;
+            delete(node, &["shared/1", "users/4/chat"][..if overwrite { 1 } else { 2 }]).await;
+            rig.host.sleep(Duration::from_secs(1)).await;
+
+            let calls = Cell::new(0);
+            let send_until_killed = async |items| {
+                if calls.replace(calls.get() + 1) < last_call {
+                    return Ok(send(node, items).await);
+                } else if is_by_name {
+                    node.streams(Tenant::DEFAULT)
+                        .erase(named("users/4/chat"), &|_| true)
+                        .await
+                        .unwrap();
+                } else {
+                    erase(node, "users/4/").await;
+                }
+                send(node, items).await;
+                Err(BackupError::NoCluster)
+            };
+            let selection = StreamSelection { overwrite, ..<_>::default() };
+            if restore_through(send_until_killed, node, (&vault, &backup), selection).await.is_ok()
+            {
+                assert_eq!(live(node).await, ["shared/1", "users/4/chat"]);
+                break;
+            }
+            rig.host.sleep(Duration::from_secs(1)).await;
+            assert_eq!(live(node).await, [""; 0], "call {last_call}, {is_by_name}, {overwrite}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_holds_whenever_during_it_the_replacement_of_a_killed_restore_arrives() {
+    for is_by_name in [false, true] {
+        for delay in (0..).map(|it| Duration::from_millis(10 * it)) {
+            let rig = Rig::new();
+            let node = &rig.start(1).await[0];
+            write(node, &["users/4/chat"]).await;
+            let vault = Vault::of(&rig);
+            let backup = vault.take().await;
+            let was_too_late = Cell::new(false);
+            let send_until_killed = async |items: Vec<ConditionalItem>| {
+                if !items.iter().any(|it| matches!(it.item.op, Op::Replace(_))) {
+                    return Ok(send(node, items).await);
+                }
+                let erasure = async {
+                    let began = rig.host.now();
+                    match is_by_name {
+                        true => {
+                            _ = node
+                                .streams(Tenant::DEFAULT)
+                                .erase(named("users/4/chat"), &|_| true)
+                                .await
+                                .unwrap()
+                        }
+                        false => erase(node, "users/4/").await,
+                    }
+                    was_too_late.set(rig.host.now() - began < delay);
+                };
+                tokio::join!(erasure, async {
+                    rig.host.sleep(delay).await;
+                    send(node, items).await
+                });
+                Err(BackupError::NoCluster)
+            };
+            let selection = StreamSelection { overwrite: true, ..<_>::default() };
+            restore_through(send_until_killed, node, (&vault, &backup), selection)
+                .await
+                .unwrap_err();
+            assert_eq!(live(node).await, [""; 0], "after {delay:?}, {is_by_name}");
+            if was_too_late.get() {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_each_restored_copy_of_one_fork() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    write(node, &["users/4/chat"]).await;
+    fork(node, "shared/1", "users/4/chat").await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    for new_prefix in ["a/", "b/"].map(String::from) {
+        let beside = StreamSelection { prefix: "shared/".into(), new_prefix, ..<_>::default() };
+        restore(node, (&vault, &backup), beside).await;
+    }
+    assert_eq!(live(node).await, ["a/1", "b/1", "shared/1", "users/4/chat"]);
+    erase(node, "users/4/").await;
+    assert_eq!(live(node).await, [""; 0]);
+}
+
+async fn look_up(node: &Node, name: &str) -> LogicalTime {
+    match node.call(named(name), Op::LookUpName).await {
+        Ok(Answer::LookedUp { last_deletion }) => last_deletion,
+        other => panic!("{other:?}"),
+    }
+}
+
+async fn first_record(node: &Node, name: &str, condition: LogicalTime) -> Outcome {
+    let bodies = Bodies::one(b"private").unwrap();
+    let op = Op::Append(Append { bodies, or_create: Some(Expiry::Never), ..Append::default() });
+    node.streams(Tenant::DEFAULT).call_conditional(named(name), op, Some(condition).into()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erased_prefix_alone_refuses_late_first_records_and_does_so_after_a_failover_too() {
+    let rig = Rig::new();
+    let mut nodes = rig.start(3).await;
+    let mut late = Vec::new();
+    for name in (0..60).map(|it| format!("users/{}/{it}", ["4", "42"][it % 2])) {
+        late.push((look_up(&nodes[0], &name).await, name));
+    }
+    erase(&nodes[1], "users/4").await;
+    // The name is used again.
+    first_record(&nodes[0], "users/4/0", look_up(&nodes[0], "users/4/0").await).await.unwrap();
+    for part in late.chunks(20) {
+        for (condition, name) in part {
+            let outcome = first_record(&nodes[0], name, *condition).await;
+            match name.starts_with("users/4/") {
+                true => {
+                    assert!(matches!(outcome, Err(Refusal::DeletedSince { .. })), "{outcome:?}")
+                }
+                false => assert!(outcome.is_ok(), "{outcome:?}"),
+            }
+        }
+        nodes.remove(0);
+        rig.host.sleep(Duration::from_secs(10)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erased_prefix_refuses_a_late_first_record_after_a_rebuild() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let condition = look_up(&node, "users/4/chat").await;
+    erase(&node, "users/4/").await;
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    let outcome = first_record(&rig.start(1).await[0], "users/4/chat", condition).await;
+    assert!(matches!(outcome, Err(Refusal::DeletedSince { .. })), "{outcome:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -196,7 +196,7 @@ impl Transcript {
             Op::Inspect => Request::Inspect,
             Op::Trim { before } => Request::Trim { before: before.0 },
             Op::Delete => Request::Delete,
-            Op::LookUp | Op::LookUpName => Request::LookUp,
+            Op::LookUp | Op::LookUpName | Op::LookUpToReplace => Request::LookUp,
             Op::Claim { .. } => Request::Claim,
             Op::Configure(change) => {
                 let expiry = change.expiry.expect("a history needs all settings changed at once");

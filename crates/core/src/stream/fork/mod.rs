@@ -18,6 +18,7 @@
 //! then adds the reference again, to a [stand-in](crate::stand_in) if the source is gone.
 
 mod ancestry;
+mod copy_id;
 mod fork_ref;
 mod kept;
 mod lineage;
@@ -27,6 +28,7 @@ mod request;
 mod step;
 
 pub use ancestry::StreamAncestry;
+pub use copy_id::{copy_id, original_of};
 pub use fork_ref::{ForkRef, ForkRefCheck};
 pub use kept::KeptRecords;
 pub use lineage::{Ancestor, Lineage, SourceRange};

@@ -69,6 +69,9 @@ pub enum ForkStep {
     /// Asks for a new tombstone if the name is free. That refuses the first appends which are on their way,
     /// since they are conditional on an earlier [look-up](crate::stream::Op::LookUpName).
     FenceName,
+    /// Asks the name's owner, whose map must have reached `seen`, to make all that it has decided durable. The name
+    /// only serves to reach that owner.
+    Flush { seen: LogPosition },
 }
 
 /// The reply to a [`ForkStep`], or to a read of a fork's inherited records.
@@ -109,13 +112,19 @@ pub enum ForkReply {
     RefIntact,
     LineageExtended,
     NameFenced,
+    /// All that was decided before this time is durable.
+    Flushed(LogicalTime),
 }
 
 impl ForkStep {
     pub fn is_change(&self) -> bool {
         !matches!(
             self,
-            Self::Probe | Self::ReadSource(_) | Self::ListRelatives { .. } | Self::FindRoot
+            Self::Probe
+                | Self::ReadSource(_)
+                | Self::ListRelatives { .. }
+                | Self::FindRoot
+                | Self::Flush { .. }
         )
     }
 

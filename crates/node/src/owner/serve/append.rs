@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_admission::MemoryPool;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::erasure_log;
-use freshet_core::stream::fork::ForkStep;
+use freshet_core::stream::fork::{ForkReply, ForkStep};
 use freshet_core::stream::{
     self, Answer, Append, Change, Context, Decision, Entry, Info, Op, Outcome, Read, Refusal,
     Shortage, SkippedTime, Stamp, StreamHead, TailState,
@@ -108,9 +108,16 @@ impl Sequencer {
         let traits = CallTraits::of(&kind);
         let now = turn.wall;
         let batch = turn.batch(pending.hash());
-        let context = self.context_of(&pending.call, shard, &stream.head, batch, now);
+        let mut context = self.context_of(&pending.call, shard, &stream.head, batch, now);
         if stream.head.next_deadline().is_some() {
             self.apply_expiry_and_retention(stream, batch, &kind, &context);
+        }
+        // The map is read under the batch's lock. So a flush that follows a fence covers all that has missed the fence.
+        if stream.head.is_free() || matches!(kind, CallKind::Do(Op::Replace(_))) {
+            let time_of = |map: &ClusterMap| {
+                map.prefix_fences().time_of(self.context.identity.seed, &stream.name)
+            };
+            context.fenced = self.context.map_watcher.peek(time_of);
         }
 
         let decision = self.apply_rules(stream, kind, &context);
@@ -204,6 +211,7 @@ impl Sequencer {
             floor: batch.floor(now),
             after: LogicalTime { epoch: call.epoch, batch: batch.number() + 1 },
             forgotten: shard.manifest.forgotten(),
+            fenced: LogicalTime::default(),
             last_loss: None,
             call: call.id,
             first_sent: call.first_sent,
@@ -226,7 +234,7 @@ impl Sequencer {
                 Decision::Answer(Err(Refusal::TimeStepped))
             }
             CallKind::Subscribe(read, _) => stream::decide(&stream.head, Op::Read(read), context),
-            CallKind::Fork(step) if self.must_await_ref_repair(&step) => {
+            CallKind::Fork(step) if self.must_await_map(&step) => {
                 Decision::Answer(Err(Refusal::Unavailable))
             }
             CallKind::Fork(step) => {
@@ -281,6 +289,13 @@ impl Sequencer {
             {
                 return self.barrier.send_after_check(responder, Ok(answer));
             }
+            Ok(Answer::Fork(ref reply)) if matches!(**reply, ForkReply::Flushed(_)) => {
+                return self.barrier.send_after_batch(
+                    turn.batch(stream.key.hash),
+                    responder,
+                    outcome,
+                );
+            }
             Err(Refusal::Gone) => check_first_fork_ref(&self.context, stream),
             Err(Refusal::TooManyForks) => check_sample_of_fork_refs(&self.context, stream),
             Ok(_) if traits.wants_no_forks => check_all_fork_refs(&self.context, stream),
@@ -331,7 +346,7 @@ impl Sequencer {
     }
 
     /// The owner decides this, since only its map is sure to show a loss in its shard.
-    fn must_await_ref_repair(&self, step: &ForkStep) -> bool {
+    fn must_await_map(&self, step: &ForkStep) -> bool {
         let map_watcher = &self.context.map_watcher;
         match *step {
             // An erasure counts on every fork to have its reference.
@@ -340,6 +355,10 @@ impl Sequencer {
             }
             ForkStep::RestoreRef { loss, .. } | ForkStep::RestoreRefInStandIn { loss, .. } => {
                 map_watcher.peek(|map| Some(map.position) < loss)
+            }
+            ForkStep::Flush { seen } if map_watcher.peek(|map| map.position < seen) => {
+                map_watcher.refresh_soon();
+                true
             }
             _ => false,
         }

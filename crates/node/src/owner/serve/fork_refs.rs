@@ -1,7 +1,7 @@
 //! Queues checks of a stream's fork references, when those references keep a request from
 //! succeeding or a deleted stream from going away.
 
-use freshet_core::stream::fork::Fork;
+use freshet_core::stream::fork::{Fork, original_of};
 
 use super::stream::ResidentStream;
 use crate::context::NodeContext;
@@ -12,8 +12,12 @@ const SAMPLE_SIZE: usize = 64;
 /// Queues a check of whether the stream's first fork still exists. One live fork is enough to keep
 /// the stream's records, so one check will do: if that fork is gone, removing its reference calls
 /// this again for the next.
+///
+/// A restore's reference is left to compaction, since a check would abort the import that is about to follow it.
 pub(super) fn check_first_fork_ref(context: &NodeContext, stream: &ResidentStream) {
-    if let Some((id, fork_ref)) = stream.head.fork_refs().next() {
+    if let Some((id, fork_ref)) = stream.head.fork_refs().next()
+        && original_of(id).is_none()
+    {
         context.ref_checks.push(fork_ref.ref_check(&stream.name, id));
     }
 }

@@ -62,7 +62,7 @@ pub(super) fn usage(
             return StreamUsage { call: Use::Tail, tailed: TailState::Now };
         }
         CallKind::Subscribe(..) => Use::Tail,
-        CallKind::Do(Op::Inspect | Op::LookUp | Op::LookUpName)
+        CallKind::Do(Op::Inspect | Op::LookUp | Op::LookUpName | Op::LookUpToReplace)
         | CallKind::Fork(_)
         | CallKind::Unsubscribe => Use::None,
         CallKind::Do(_) => Use::Once,

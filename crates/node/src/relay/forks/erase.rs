@@ -17,6 +17,7 @@ use freshet_core::stream::{Answer, Append, Expiry, Op, Refusal, Start};
 use freshet_core::{Bodies, Seq, StreamId, StreamName, stand_in};
 use futures::future::{join_all, try_join_all};
 
+use super::prefix_fence::fence_prefix;
 use super::ref_checks::drop_ref_unless_alive;
 use super::requests::{find_orphans, fork_step, relatives};
 use crate::admission::Requester;
@@ -159,6 +160,8 @@ impl Erasure<'_> {
     ///
     /// That is logged twice. The first record covers an erasure that is cut short. The second is later than
     /// every change of the streams, which shows them to be erased even in a backup that has both.
+    ///
+    /// Without roots this is the first step of a prefix's erasure, which logs the prefix and then fences it.
     pub async fn erase(
         &self,
         roots: Vec<ErasureRoot>,
@@ -172,10 +175,16 @@ impl Erasure<'_> {
         let is_covered = |name| ErasureMark::covering(seed, name).any(|it| marks.contains(&it));
         let others = Vec::from_iter(roots.iter().filter(|root| !is_covered(&root.name)));
         marks.extend(try_join_all(others.into_iter().map(|root| self.mark_of(root))).await?);
-        if !roots.is_empty() {
-            self.log(&marks).await?;
+        self.log(&marks).await?;
+        if roots.is_empty() {
+            if let Some(planned) = planned {
+                fence_prefix(self.calls, self.requester, &planned.prefix).await?;
+            }
+            return Ok(ErasedPage::default());
         }
-        self.delete_and_log(roots, &marks).await
+        let page = self.delete_with_forks(roots).await?;
+        self.log(&marks).await?;
+        Ok(page)
     }
 
     /// The prefix's marks that have not been logged since the plan. A record since then covers every backup from
@@ -229,16 +238,23 @@ impl Erasure<'_> {
             }
             self.calls.context.host.sleep(ERASURE_RETRY_PAUSE).await;
         }
-        self.delete_and_log(self.find_roots(name).await?, &[mark]).await
-    }
-
-    async fn delete_and_log(
-        &self,
-        roots: Vec<ErasureRoot>,
-        marks: &[ErasureMark],
-    ) -> Result<ErasedPage, Refusal> {
-        let page = self.delete_with_forks(roots).await?;
-        self.log(marks).await?;
+        let mut page = ErasedPage::default();
+        for stored in [name.clone(), self.stand_in_for(name)] {
+            // A restore may replace the stream just before its deletion, which then deletes nothing.
+            let mut missed = None;
+            while let Some(root) = self.find_root(name, &stored).await?
+                && missed.replace(root.id) != Some(root.id)
+            {
+                let ErasedPage { deleted, kept, .. } = self.delete_with_forks(vec![root]).await?;
+                page.deleted += deleted;
+                page.kept.extend(kept);
+                if deleted > 0 {
+                    break;
+                }
+            }
+        }
+        page.kept.dedup();
+        self.log(&[mark]).await?;
         Ok(page)
     }
 

@@ -4,6 +4,7 @@
 mod create;
 mod erase;
 mod inherited;
+mod prefix_fence;
 mod ref_checks;
 mod requests;
 mod restore;

@@ -1,13 +1,14 @@
 //! Restoring the references that one fork needs, as a [repair](freshet_core::cluster::RefRepair) does for all.
 
 use freshet_core::erasure::RestoredFork;
-use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{Ancestor, ForkRef, ForkReply, ForkStep, Lineage};
+use freshet_core::stream::{Answer, Op, Refusal};
 use freshet_core::{LogPosition, LogicalTime, Seq, StreamId, StreamName, stand_in};
 
 use super::ref_checks::drop_ref_if_gone;
 use super::requests::{find, fork_step};
 use crate::admission::Requester;
+use crate::peer::wire::CallKind;
 use crate::relay::calls::CallTable;
 
 /// Makes all ancestors of the fork with this `id` keep what is left of the records in its `lineage`. A
@@ -95,7 +96,13 @@ pub(crate) async fn link_restored_fork(
     requester: Requester,
     RestoredFork { name, id, ancestor }: RestoredFork,
 ) -> Result<(), Refusal> {
-    let empty = ForkRef::new(name, Seq(0)..Seq(0), LogicalTime::default());
+    // The fork's import is conditional on an earlier look-up. So a check that drops the reference refuses the import.
+    let since = match calls.submit(requester, name.clone(), CallKind::Do(Op::LookUpName)).await {
+        Ok(Answer::LookedUp { last_deletion }) => last_deletion,
+        Ok(_) | Err(Refusal::Gone) => LogicalTime::default(),
+        Err(refusal) => return Err(refusal),
+    };
+    let empty = ForkRef::new(name, Seq(0)..Seq(0), since);
     // The ancestor may be alive, and an erasure tells it from its stand-in by their IDs.
     add_to_stand_in(calls, requester, (&ancestor, calls.next_id()), id, empty, None).await
 }
