@@ -180,7 +180,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### The WAL and its recovery
 
-- [Bug 7](bug-07-long-gaps.md): a long gap in a WAL passed for its end. In a ring, lost objects show as missing keys. A long run of forgotten writes is left to the audit.
+- [Bug 7](bug-07-long-gaps.md): a long gap in a WAL passed for its end. In a ring, lost objects show as missing keys.
 - [Bug 25](bug-25-lost-end-of-a-wal.md): the loss of a WAL's end went unnoticed. Two objects now hold each batch. If the store forgets both writes, nothing can tell.
 - [Bug 54](bug-54-failover-after-an-outage.md): a recovery commits the dead node's uncommitted checkpoints instead of replaying their batches.
 - [Bug 73](bug-73-last-log-bucket.md): a WAL's end is fixed only after the last bucket has had a second to answer.
@@ -214,22 +214,22 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 239](bug-239-readable-by-all.md): data and backups in a directory are for their user alone.
 - [Bug 244](bug-244-prune-on-a-full-disk.md): a directory of backups has a ballast, so that a prune can write its note.
 - [Bug 245](bug-245-restarts-starved-an-erasure.md): a repair and a purge report each shard as it finishes.
-- [Bug 270](bug-270-killed-restore-and-an-erasure.md), partly open: an erasure misses the empty forks that a killed restore has just created.
+- [Bug 270](bug-270-killed-restore-and-an-erasure.md): an erasure missed what a killed restore had just written.
 - [Bug 271](bug-271-late-erasure-hides-newer-streams.md): a repeated erasure kept newer streams out of a restore.
 - [Bug 272](bug-272-copy-that-lacked-keys.md): `adopt-copy` ended a WAL without a report at keys that the copy had missed.
-- [Bug 273](bug-273-offsets-after-a-whole-restore.md), open: a restored cluster accepts offsets from after its backup.
+- [Bug 273](bug-273-offsets-after-a-whole-restore.md): a restored cluster accepted offsets from after its backup. It now begins an era.
 - [Bug 274](bug-274-deleted-erasure-log.md): the erasure log could be deleted, and a restore then brought back what was erased.
 - [Bug 275](bug-275-first-keys-without-a-witness.md): the loss of every key of a WAL was silent just after a first adoption.
-- [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over. A slow listing leaves bug 7 open.
+- [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over. If it is slow, all keys are read.
 - [Bug 277](bug-277-one-copy-after-a-slow-spell.md): batches had one copy for seconds after a slow spell.
-- [Bug 290](bug-290-late-first-record.md), partly open: a late first record creates its stream after an erasure by prefix.
+- [Bug 290](bug-290-late-first-record.md): a late first record created its stream after an erasure, and how a prefix is fenced.
 - [Bug 227](bug-227-note-with-another-key.md): an untrusted record of a note ends no restore, and hides none.
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.
 - [Bug 225](bug-225-second-run-undid-an-erasure.md): erasures are logged as keyed hashes, and no restore undoes them.
 - [Bug 207](bug-207-wals-left-by-a-move.md), partly open: `adopt-copy` names the folders in which the original's WALs stay.
 - [Bug 208](bug-208-positions-in-a-copied-folder.md), partly open: a copied `freshet-data/` begins a life of its own.
-- [Bug 279](bug-279-feed-after-an-undone-deletion.md), open: a running feed drops the new records of a stream whose deletion a rollback has undone.
+- [Bug 279](bug-279-feed-after-an-undone-deletion.md): a running feed dropped the new records of a stream whose deletion a rollback had undone.
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.
 - [Bug 19](bug-19-prefix-restore.md): `restore --prefix` applies what was due, and checks before it deletes.
 - [Bug 20](bug-20-orphaned-forks.md): a backup tells a fork whose reference is lost from one that is too new.

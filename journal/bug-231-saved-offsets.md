@@ -46,6 +46,5 @@ One hash of 16 bytes and about 7 bytes on the link for each call. IDs take 5 byt
 ## What is left
 
 - A position that is saved as a plain number has no guard, and nor has an offset that an earlier release gave out.
-- A whole cluster that is restored keeps its streams' IDs, so it accepts an offset from after the backup once the stream has grown that far. That is [bug 273](bug-273-offsets-after-a-whole-restore.md).
 - A restored stream that ends in lost numbers refuses the original's offsets among those, which is safe but needless.
 - Two streams of one name have the same tag once in 8 x 10^11 times.

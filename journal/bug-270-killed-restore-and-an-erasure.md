@@ -1,6 +1,6 @@
 # Bug 270: an erasure misses the forks that a killed restore has just written
 
-A restore links a fork to its ancestors' names [only after its first append](bug-225-second-run-undid-an-erasure.md), since the link needs the new stream's ID.
+A restore linked a fork to its ancestors' names [only after its first append](bug-225-second-run-undid-an-erasure.md), since the link needed the new stream's ID.
 On a real node, a restore of 300 forks was killed as soon as one of them existed. An erasure of their sources then succeeded, and left all 300 readable.
 The next run reported all 300 as `erased`, and passed over them. So they were never linked, and a second erasure missed them too.
 
@@ -10,7 +10,7 @@ The next run reported all 300 as `erased`, and passed over them. So they were ne
 | Fail | The same case would fail for good. |
 | **Link them, and skip them with a warning** | Built. It deletes nothing, and a repeat of the erasure finds them. It costs a look-up for each erased stream. |
 
-The test is `the_run_after_a_killed_one_names_the_fork_that_an_erasure_has_missed_and_links_it`.
+That run no longer needs to link them, but it still warns.
 
 ## No record before the link
 
@@ -19,16 +19,18 @@ The test is `an_erasure_leaves_no_record_of_a_fork_after_whichever_call_its_rest
 
 It costs one more append for each fork. `--overwrite` now replaces a small fork in two steps, as it does a large stream. A fork's producer has a new name, so a copy that release 0.1.0 has begun counts as somebody else's stream.
 
-## What is left
+## The link before the stream
 
-The erasure between two runs still misses the empty stream, and must be repeated. `an_erasure_deletes_the_fork_that_a_killed_restore_has_just_written` shows it.
-The next run leaves that stream empty, unless an `--overwrite` finishes it from a local copy. A run that writes during an erasure, and is killed before its next look at the log, can still leave records.
+An erasure still missed the empty stream, and any stream that a run wrote during the erasure and just before its kill. Two changes close both:
 
-A whole fix would make the links before the stream, as for a real fork. That needs three things which were not built:
+- **A link names [the copy of an original](../crates/core/src/stream/fork/copy_id.rs),** which the copy's head knows by its tag. So it needs no new ID, and is made first.
+  Each attempt has a link of its own. With one for each original, two copies under different names would have shared one.
+- **An import is conditional on a look-up,** and the restore reads the erasure log between the two. An erasure logs, and then fences the name, [the prefix](bug-290-late-first-record.md) or the link's free name.
+  A prefix's fence also refuses a replacement, and an erasure by name looks again if its stream was replaced.
 
-- An import gets its ID only when a node submits it, so the ancestors must travel with the import.
-- A stand-in checks its first reference as soon as it is soft-deleted, which would abort the creation that the reference is for.
-- That check fences nothing while another stream has the name, so a replacement could follow the removal of its link.
+That costs one look-up for each stream, and saves three calls for each fork. The tests are `an_erasure_deletes_the_fork_that_a_killed_restore_has_just_written`, and the two that begin with `an_erasure_holds`.
+
+One window stays, and holds no record. While an unrelated stream has a fork's name, a check can drop the link without a fence. `--overwrite` then replaces that stream by an empty one, and links it again before any record. A kill just then leaves it empty.
 
 | Other ways that were weighed | What each leaves |
 |---|---|

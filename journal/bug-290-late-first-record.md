@@ -9,9 +9,9 @@ and its tombstone refused the copy. A late bare create could only make an empty 
 **The fix** covers an erasure by name: it first leaves a tombstone if the name is free. That costs one more call, and for a free name one commit. Feeds report it as a deletion.
 The test is `an_erasure_of_a_free_name_refuses_a_first_record_that_is_on_its_way`.
 
-## What is left
+## By prefix
 
-An erasure by prefix cannot know the name. The copy must outlast both its client's patience and the erasure, and a record that was ever stored still never comes back.
+An erasure by prefix cannot know the name.
 
 | Option | Why it was not built |
 |---|---|
@@ -19,5 +19,17 @@ An erasure by prefix cannot know the name. The copy must outlast both its client
 | The same in memory only | A failover forgets it, and frozen nodes and failovers come together. |
 | Refusing look-ups from before a failover | Every first record in flight at a failover would end as `unknown`. |
 | A life for each look-up, which an erasure waits out | It rests on clocks, and on a bound for every client's patience. |
+| Raising each shard's time of forgotten tombstones | Each erasure would refuse every tenant's first records in flight, and write a table in each shard. |
+| A count of erasures inside the look-up's answer | Exact, and owners would keep nothing. But the TypeScript and Python clients compare answers to tell streams apart, and the count would break that order. |
 
-`an_erasure_of_a_prefix_refuses_a_first_record_that_is_on_its_way` shows it, and is marked as expected to fail.
+**What was built** is a [fence in the cluster map](../crates/core/src/cluster/prefix_fences.rs), which follows splits and failovers by itself:
+
+1. Every owner makes a batch durable, and tells its number.
+2. A command puts the prefix's keyed hashes and each shard's logical time into the map. A free name under the prefix counts as deleted at that time.
+3. Every owner makes another batch durable, once its map has the fence. Whatever was decided without the fence is then in the erasure's listing.
+
+By count, that costs two WAL commits and one command for each erasure. Once a cluster has a fence, a call on a free name takes a SHA-256 for each segment. Neither was timed.
+The map keeps up to 128 fences, and joins older ones into one for all names. So a look-up that is older than those is refused once, and a first record that is in doubt by then fails. A rebuild fences all names.
+
+The price is that an erasure by prefix needs the database. An append without a condition is not refused, since it looks like a new one.
+The tests are `an_erasure_of_a_prefix_refuses_a_first_record_that_is_on_its_way` and the two that begin with `an_erased_prefix`.

@@ -38,8 +38,8 @@ Any doubt then led to a whole survey. In a small ring that was one failover in f
 
 ## What is left
 
-- **A listing that takes over 1 s** leaves a long run to the audit. A writer without a database begins rings at slots that no sealer can know, so only a listing can find them, and the failover has 10 s.
-  The wait could be longer, but then every slow listing would delay a healthy failover by as much.
+- **With a slow listing,** a ring is missed if no witness has told of it, its first key is lost, and every write that names it in an earlier ring is forgotten.
+  Each key that a sealer can name in time then holds what it would after a kill at the last heartbeat, and P4 forbids waiting for the listing.
 - A failover now waits for a silent key that holds the writer's last object, even an empty one.
 - With three buckets, one that is down is not waited for: surviving that is their purpose. If another forgets its last writes then, what answers is all that a store without those writes would answer.
 - A lost key beside a forgotten write is the loss of both copies, and looks like a lost unused key.
@@ -50,13 +50,13 @@ Any doubt then led to a whole survey. In a small ring that was one failover in f
 A slow listing is no case that cannot be told apart: a sealer knows that its listing is unanswered, and waiting is safe in both histories. With LISTs of 2 s, a tester read 2 of 100 acknowledged records with status 200.
 
 `9d57bfed` therefore had every seal wait. That closed this loss, but with LISTs of 30 s every failover took 30 s, and broke P4 on a store that had lost nothing. The fault test of that had to become an expected failure,
-and five others had to let the listing through. So the wait was taken back, those tests are as before, and bug 7 stays open. A fix must keep both promises.
+and five others had to let the listing through. So the wait was taken back, and those tests are as before. A fix must keep both promises.
 
 | Instead of always waiting | What stands against it |
 |---|---|
 | Wait only if the end lies well beyond the last heartbeat | The store can forget all writes from the heartbeat on. A writer that was cut from the database then looks like one that was killed. |
 | Wait only if the last heartbeat is old | It is 1.5 s old at any seal. A writer cuts about 60 slots in that time, and the reads cover 64. |
-| Read every key instead | A writer without a database begins rings at slots that no sealer can know. |
+| **Read every key instead** | Built, in `wal/ring_search.rs`, as a race with a listing that is a second late. It was thought impossible, since a writer without a database begins rings unseen. But the next ring must begin within a lap of the trim point, so its first key is one of 1,382. By count that is up to 2,764 GETs in 11 round trips, and only while listings are slow. |
 | Keep the writer within 64 slots of a prefix that it has told a witness | Not built. It would end the need for a listing, but appends would depend on heartbeats or reports again, and the store can forget a report too. |
 
 The survey of the newest objects also gives up on one key after 3 s, and on all after 10 s. If those are the only witnesses, the run is left to the audit.

@@ -23,7 +23,8 @@ With over a thousand old ones for each new one in a commit, each takes a LIST an
 
 **What is open.**
 
-- A rebuild's checkpoints are only read back, and so is a handoff's if its listing takes over 0.5 s. A failover's is proved, since [its shards are served meanwhile](serving-before-the-checkpoint.md).
+- A handoff's checkpoint is only read back if its listing takes over 0.5 s. To wait would keep its shards closed for as long as the listing takes, and to end the epoch would seal healthy nodes whenever listings are slow.
+  The handoff would have to reopen its shards, or leave its WAL to the next owner. Neither is built. A rebuild's checkpoints are proved. So is a failover's, since [its shards are served meanwhile](serving-before-the-checkpoint.md).
 - A store may cut a page short. The client then joins two answers, which could be from two buckets.
 
 **The tests** are `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`, its twins for a compaction and a recovery, `a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint`, and `crates/storage/tests/upload_proof.rs`.

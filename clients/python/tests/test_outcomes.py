@@ -417,6 +417,19 @@ class Plain(TestCase):
         with fails_with("rolled_back"):
             list(self.client.feed("", live=False))
 
+    def test_a_feed_fails_if_a_deleted_stream_comes_back_and_grows(self):
+        self.client.create("undeleted")
+        stream = {"stream": "undeleted", "id": self.client.info("undeleted").id, "closed": False}
+        write = {"first": 0, "next": 1, "records": [1], "timestamps_ms": [5], "deleted": False}
+        deletion = {"change": {**stream, "next": 0, "deleted": True}}
+        lines = deletion, {"change": {**stream, **write}}, {"position": "end", "up_to_date": True}
+        self.network.plan += [answer(200, *lines)]
+        with fails_with("rolled_back"):
+            list(self.client.feed("", live=False))
+        self.client.delete("undeleted")
+        self.network.plan += [answer(200, *lines)]
+        self.assertEqual(len(list(self.client.feed("", live=False))), 1)
+
     def test_a_proxys_answer_is_never_taken_for_a_nodes(self):
         client = self.connect(patience=0)
         client.create("proxied")

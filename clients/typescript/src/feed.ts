@@ -1,7 +1,9 @@
 // The change feed: every stream under a prefix, followed from a position.
 
 import type { Cluster, NodeRequest } from "./cluster.js";
-import { type ErrorFields, FreshetError } from "./error.js";
+import { type ErrorFields, FreshetError, hasCode } from "./error.js";
+import { Executor } from "./executor.js";
+import { info } from "./operations.js";
 import { decodeRecords, type PageRecords, type StreamRecord } from "./records.js";
 import { resumingLines } from "./tail.js";
 
@@ -77,8 +79,7 @@ export class RepeatFilter {
     if (seen?.id === id) {
       // Timestamps never fall within a stream, so a newer record under an old number is no repeat.
       if (change.records.some((it) => it.seq < seen.next && it.timestampMs > seen.lastMs)) {
-        const message = `${stream} has other records than the feed gave, so the cluster has been put back to an earlier state; follow it from the start`;
-        throw new FreshetError({ code: "rolled_back", message });
+        throw rolledBack(stream);
       }
       if (whenDeleted) return undefined;
       if (next === seen.next) lastMs = seen.lastMs;
@@ -92,6 +93,12 @@ export class RepeatFilter {
     this.#recent.set(stream, { id, next, closed, lastMs });
     if (deleted) this.#recent.set(deletion, seen?.id === id ? seen : { id, next, closed, lastMs });
     return change;
+  }
+
+  /** Whether the change goes beyond all that was given of a stream before its deletion. */
+  outgrowsDeletion({ stream, id, next, closed, deleted }: Change): boolean {
+    const seen = this.#get(`${id}\n${stream}`);
+    return seen !== undefined && !deleted && (next > seen.next || (closed && !seen.closed));
   }
 
   #get(key: string): SeenChange | undefined {
@@ -129,7 +136,12 @@ export async function* feedEvents<T>(
   for await (const line of resumingLines(cluster, request, isProgress)) {
     if (line.error) throw new FreshetError(line.error);
     if (line.change) {
-      const change = filter.news(decodeChange<T>(line.change));
+      const decoded = decodeChange<T>(line.change);
+      // A repeat can have records that were first joined into the deletion. But a deleted ID never lives again.
+      if (filter.outgrowsDeletion(decoded) && (await exists(cluster, decoded))) {
+        throw rolledBack(decoded.stream);
+      }
+      const change = filter.news(decoded);
       if (change) yield change;
     } else if (line.position !== undefined) {
       from = line.position;
@@ -142,6 +154,20 @@ export async function* feedEvents<T>(
       await options.onDeletionsForgotten();
     }
   }
+}
+
+async function exists(cluster: Cluster, { stream, id }: Change): Promise<boolean> {
+  try {
+    return (await new Executor(cluster).one(info(stream))).id === id;
+  } catch (error) {
+    if (hasCode(error, "not_found", "gone", "forbidden")) return false;
+    throw error;
+  }
+}
+
+function rolledBack(stream: string): FreshetError {
+  const message = `${stream} has other records than the feed gave, so the cluster has been put back to an earlier state; follow it from the start`;
+  return new FreshetError({ code: "rolled_back", message });
 }
 
 function decodeChange<T>(fields: NonNullable<FeedLine["change"]>): Change<T> {

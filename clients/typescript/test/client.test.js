@@ -641,7 +641,6 @@ const cases = {
     await assert.rejects(values(client.feed("", { live: false })), { code: "rolled_back" });
   },
 
-  // Expected to fail: bug 279.
   async "a feed fails if a deleted stream comes back and grows"({ client, plan }) {
     await client.create("undeleted");
     const { id } = await client.info("undeleted");
@@ -658,8 +657,10 @@ const cases = {
     const deletion = { change: { stream: "undeleted", id, next: 0, deleted: true } };
     const end = { position: "end", up_to_date: true };
     plan.push(faults.lines(record(0, 5), deletion, record(1, Date.now()), end));
-    const check = assert.rejects(values(client.feed("", { live: false })), { code: "rolled_back" });
-    await assert.rejects(check, /Missing expected rejection/, "bug 279 is fixed");
+    await assert.rejects(values(client.feed("", { live: false })), { code: "rolled_back" });
+    await client.delete("undeleted");
+    plan.push(faults.lines(record(0, 5), deletion, record(1, 6), end));
+    assert.equal((await values(client.feed("", { live: false }))).length, 2);
   },
 
   async "a proxy's answer is never taken for a node's"({ connect, plan }) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshet_core::Era;
 use freshet_core::feed::{FeedEvent, FeedRequest, FeedStart};
 use freshet_core::stream::Refusal;
 use futures::StreamExt;
@@ -72,7 +73,12 @@ impl FeedReader {
                     .insert(FrameReader::open(node, "/v1/feed", None, &self.request).await?)
             }
         };
-        let event = response.next::<Result<FeedEvent, Refusal>>().await??;
+        let mut event = response.next::<Result<FeedEvent, Refusal>>().await??;
+        if let FeedEvent::Change(change) = &mut event {
+            let era =
+                response.headers.get("freshet-era").and_then(|it| it.to_str().ok()?.parse().ok());
+            change.era = Era(era.unwrap_or_default());
+        }
         if let FeedEvent::Position { position, .. } = &event {
             let from = FeedStart::Position(position.clone());
             if let Some(backoff) = self.backoff.take_if(|_| from != self.request.from) {

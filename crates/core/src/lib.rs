@@ -30,8 +30,8 @@ pub use headers::{BadHeaders, Headers};
 pub use life::ClusterLife;
 pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
 pub use numbers::{
-    BatchNo, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId,
-    Timestamp,
+    BatchNo, Era, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch,
+    StreamId, Timestamp,
 };
 pub use offset::{BadOffset, Offset, StreamTag};
 pub use portion::portion;

@@ -141,3 +141,43 @@ unique_id! {
     /// object in the bucket is ever overwritten.
     ObjectId
 }
+
+/// An era has room for 68 billion commands.
+const POSITION_BITS: u32 = 36;
+/// A restore skips a random number of eras, so that two restores of one backup differ. With at most this many,
+/// epochs stay exact in JavaScript through a chain of 32 restores, and usually of 64.
+const LONGEST_STEP: u64 = 4096;
+
+/// What tells a restored cluster's offsets from its original's.
+///
+/// A cluster that is restored whole keeps its streams' IDs, and gives the numbers from after the backup to other
+/// records. So it begins a new era, and a stream's [tag](crate::StreamTag) depends on the era. The era is the high bits
+/// of every log position, and so of every epoch. Hence whoever has a stream's state knows it.
+/// It is 0 in a cluster that descends from no whole restore.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Era(pub u64);
+
+impl Era {
+    /// The position at which a cluster begins that is restored from a backup of this era.
+    pub fn start_of_later(self, random: u64) -> LogPosition {
+        LogPosition((self.0 + 1 + random % LONGEST_STEP) << POSITION_BITS)
+    }
+}
+
+impl LogPosition {
+    pub fn era(self) -> Era {
+        Era(self.0 >> POSITION_BITS)
+    }
+}
+
+impl StreamEpoch {
+    pub fn era(self) -> Era {
+        LogPosition(self.0).era()
+    }
+}
+
+impl NodeEpoch {
+    pub fn era(self) -> Era {
+        LogPosition(self.0).era()
+    }
+}

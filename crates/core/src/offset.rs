@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Seq, StreamId};
+use crate::{Era, Seq, StreamId};
 
 /// Digits in each half of an offset's text.
 const DIGITS: usize = 16;
@@ -27,10 +27,17 @@ impl StreamTag {
     /// The tag of a plain number, which is meant for whichever stream has the name.
     pub const ANY: Self = Self(0);
 
+    /// The stream's tag in the era in which it was created.
+    pub fn of(id: StreamId) -> Self {
+        Self::in_era(id, id.node.era())
+    }
+
     /// Clients have saved the results, so this function must never change.
-    pub fn of(StreamId { node, serial }: StreamId) -> Self {
+    pub fn in_era(StreamId { node, serial }: StreamId, era: Era) -> Self {
         let id = u128::from(node.0) << 64 | u128::from(serial);
-        Self(TAGS.start + xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes()) % (TAGS.end - TAGS.start))
+        let age = era.0.saturating_sub(node.era().0);
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&id.to_le_bytes(), age);
+        Self(TAGS.start + hash % (TAGS.end - TAGS.start))
     }
 
     pub fn at(self, seq: Seq) -> Offset {

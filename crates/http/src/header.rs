@@ -9,6 +9,7 @@ macro_rules! names {
 names! {
     CROSS_ORIGIN_RESOURCE_POLICY = "cross-origin-resource-policy",
     FRESHET_AS_OF = "freshet-as-of",
+    FRESHET_ERA = "freshet-era",
     FRESHET_BYTES = "freshet-bytes",
     FRESHET_CHANGED_AT = "freshet-changed-at",
     FRESHET_FIRST_OFFSET = "freshet-first-offset",

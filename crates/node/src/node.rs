@@ -12,7 +12,7 @@ use freshet_core::listing::ListPage;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::timing::STORE_STALL_TIMEOUT;
-use freshet_core::{ClusterLife, HashSeed, LogPosition, NodeEpoch, StreamName, Timestamp};
+use freshet_core::{ClusterLife, Era, HashSeed, LogPosition, NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Host, Network, Task, ThreadPool};
 use freshet_meta::Wanted;
 use freshet_meta::{Database, Unavailable};
@@ -200,6 +200,10 @@ impl Node {
     /// `None` for a cluster from before there were lives.
     pub fn life(&self) -> Option<ClusterLife> {
         self.supervisor.context.claims.pairing().life
+    }
+
+    pub fn era(&self) -> Era {
+        self.map().position.era()
     }
 
     /// The key that maps subjects to tenants. It is derived from the cluster's secret, because a

@@ -15,15 +15,16 @@ use freshet_core::cluster::{
 };
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::{
-    ClusterLife, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, Timestamp,
+    BatchNo, ClusterLife, Era, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, Timestamp,
 };
 use freshet_host::{Host, Instant, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
 use freshet_storage::keys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::lsm::{LostWalEnd, RunReader, TableSizes};
+use freshet_storage::lsm::{LostWalEnd, Manifest, RunReader, TableSizes};
 use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
+use freshet_storage::upload_proof::{CommittedObjects, UploadProofs};
 use freshet_storage::wal::{
     BatchRange, DeferredReader, GapReport, LogStores, ReadPurpose, RecoveryBudget, StoreOpener,
     WalReader, WantedEntries, add_stored_witnesses, fence_all_keys,
@@ -53,6 +54,10 @@ pub struct RebuildConsent {
 pub enum RebuildError {
     #[error("the database holds a cluster already; check --sql, or add --replace to overwrite it")]
     DatabaseInUse,
+    #[error(
+        "the database belongs to a cluster that was restored from a backup; give --sql an empty one"
+    )]
+    LaterEra,
     #[error("the bucket holds no cluster; check --store")]
     NoCluster,
     #[error(
@@ -97,6 +102,19 @@ pub async fn rebuild(
     consent: RebuildConsent,
     report: impl Fn(String),
 ) -> Result<(), RebuildError> {
+    rebuild_in_era(host, (store, open_log_store), database, config, consent, false, report).await
+}
+
+/// Like [`rebuild`]. If it `begins_era`, the streams refuse the offsets that they had yet to reach.
+pub(crate) async fn rebuild_in_era(
+    host: Host,
+    (store, open_log_store): (Arc<dyn Store>, StoreOpener),
+    database: Arc<dyn Database>,
+    config: NodeConfig,
+    consent: RebuildConsent,
+    begins_era: bool,
+    report: impl Fn(String),
+) -> Result<(), RebuildError> {
     let mut old_end = LogPosition(0);
     if retry_until_answered(&host, || database.identity()).await.is_some() {
         let old = retry_until_answered(&host, || database.metadata_snapshot(&Wanted::Epochs)).await;
@@ -114,7 +132,16 @@ pub async fn rebuild(
     let wait = if claim.generation > Generation(1) { TAKEOVER_WAIT } else { Duration::ZERO };
     // The claim had landed before its contest began.
     let leases_end = host.now() + wait.saturating_sub(CLAIM_CONTEST_PERIOD);
-    let job = RebuildJob { open_log_store, database, config, consent, claim, old_end, leases_end };
+    let job = RebuildJob {
+        open_log_store,
+        database,
+        config,
+        consent,
+        claim,
+        old_end,
+        leases_end,
+        begins_era,
+    };
     let rebuilt =
         bucket.with_landmark(keys::claim(claim.generation), |it| rebuild_from(it, job, report));
     rebuilt.await.ok_or(RebuildError::Swapped)?
@@ -131,13 +158,23 @@ struct RebuildJob {
     old_end: LogPosition,
     /// When no node of the old database answers reads any more.
     leases_end: Instant,
+    begins_era: bool,
 }
 
 /// Does the rest of a rebuild. The `bucket` is tied to the job's claim, since a WAL would seem empty
 /// in any other.
 async fn rebuild_from(
     bucket: RetryingStore,
-    RebuildJob { open_log_store, database, config, consent, claim, old_end, leases_end }: RebuildJob,
+    RebuildJob {
+        open_log_store,
+        database,
+        config,
+        consent,
+        claim,
+        old_end,
+        leases_end,
+        begins_era,
+    }: RebuildJob,
     report: impl Fn(String),
 ) -> Result<(), RebuildError> {
     let host = bucket.host().clone();
@@ -164,7 +201,22 @@ async fn rebuild_from(
     }
     let version = roots.version()?.max(SupportedVersions::THIS_RELEASE.oldest);
     let sizes = TableSizes { version, ..config.sizes() };
-    let replayer = Arc::new(Replayer { bucket, log_stores, runs, budget, config, sizes, consent });
+    let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
+    let reached = reached.max().unwrap_or_default();
+    let ended_era = begins_era.then_some(reached.era());
+    let (claim_key, proofs) = (keys::claim(claim.generation), UploadProofs::default());
+    let replayer = Arc::new(Replayer {
+        ended_era,
+        claim_key,
+        proofs,
+        bucket,
+        log_stores,
+        runs,
+        budget,
+        config,
+        sizes,
+        consent,
+    });
     let mut recoveries = futures::stream::iter(by_node.into_values())
         .map(|roots| host.spawn(ThreadPool::Compute, replayer.clone().recover(roots)))
         .buffer_unordered(CONCURRENT_RECOVERIES)
@@ -185,10 +237,13 @@ async fn rebuild_from(
         host.sleep(wait).await;
     }
 
-    let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
     // Only a later position replaces a database, so this orders rebuilds that find the same markers.
     let margin = POSITION_MARGIN + claim.generation.0;
-    let position = reached.fold(old_end, LogPosition::max) + margin;
+    let start = ended_era.map_or(reached, |era| era.start_of_later(host.random()));
+    let position = start.max(old_end) + margin;
+    if position.era() != start.era() {
+        return Err(RebuildError::LaterEra);
+    }
     let shards = roots.all().iter().map(free_shard).collect();
     let mut map = ClusterMap::rebuilt(position, shards, version);
     for Root { body, .. } in roots.all() {
@@ -348,6 +403,9 @@ fn free_shard(root: &Root) -> Shard {
 }
 
 struct Replayer {
+    ended_era: Option<Era>,
+    claim_key: String,
+    proofs: UploadProofs,
     bucket: RetryingStore,
     log_stores: LogStores,
     runs: UnnamedRuns,
@@ -374,6 +432,9 @@ impl Replayer {
             cut_short: Vec::new(),
         };
         let shards = Vec::from_iter(roots.iter().map(Root::free_shard));
+        let manifests =
+            shards.iter().map(|it| Manifest::from_rows(it.range, &rebuilt.tables).map(Arc::new));
+        let manifests = manifests.collect::<Result<_, _>>()?;
         for (log, awaiting) in deferred_logs(&shards) {
             let wanted = WantedEntries::of(seed, &awaiting);
             let mut reader = DeferredReader::open(bucket, log_stores, budget, &log, wanted).await;
@@ -397,6 +458,17 @@ impl Replayer {
         if let Err(gap) = reader.outcome() {
             rebuilt.cut_short_at(gap, node, &shards).await?;
             fence_all_keys(&buckets, log, trim).await;
+        }
+        if self.ended_era.is_some() {
+            rebuilt.end_at(BatchNo(0), self.ended_era, &shards).await?;
+        }
+
+        // If the address leads to two buckets at once, an upload and its read-back may both have gone astray.
+        let run_reader = RunReader::new(bucket.clone(), config.cache_sizes()).into();
+        let committed = CommittedObjects { run_reader, seed, manifests };
+        let uploads = rebuilt.lease.unconfirmed_keys();
+        if !self.proofs.prove(bucket, &self.claim_key, Some(&committed), uploads).await {
+            return Err(RebuildError::Swapped);
         }
         Ok(rebuilt.tables)
     }
@@ -450,22 +522,33 @@ impl RebuiltShards<'_> {
         node: NodeEpoch,
         shards: &[Shard],
     ) -> Result<(), RebuildError> {
-        let Replayer { bucket, config, consent, .. } = self.replayer;
-        if !consent.accept_loss {
+        if !self.replayer.consent.accept_loss {
             return Err(RebuildError::Gap(gap.reason));
         }
         tracing::warn!(%node, gap = gap.reason, "going on without the rest of this log");
         let shards = self.still_whole(shards);
+        self.cut_short.extend(shards.iter().map(|shard| shard.range));
+        self.end_at(gap.from, None, &shards).await
+    }
+
+    /// Adds the runs that stand in for the batches `from` this one on.
+    async fn end_at(
+        &mut self,
+        from: BatchNo,
+        ended_era: Option<Era>,
+        shards: &[Shard],
+    ) -> Result<(), RebuildError> {
+        let Replayer { bucket, config, .. } = self.replayer;
         let lost = LostWalEnd {
             run_reader: &RunReader::new(bucket.clone(), config.cache_sizes()),
             lease: &self.lease,
             seed: self.seed,
             sizes: self.replayer.sizes,
-            from: gap.from,
+            from,
+            ended_era,
         };
-        let skips = lost.write_runs(&shards, &self.tables).await?;
+        let skips = lost.write_runs(shards, &self.tables).await?;
         self.tables.extend(skips);
-        self.cut_short.extend(shards.iter().map(|shard| shard.range));
         Ok(())
     }
 }

@@ -10,6 +10,8 @@ from typing import Any, NamedTuple, TypedDict
 
 from ._cluster import Cluster, Request
 from ._error import FreshetError, parse_error
+from ._executor import Executor
+from ._operations import Inspect
 from ._records import Record, decode_next_offset, decode_records
 from ._tail import resuming_lines
 
@@ -79,11 +81,7 @@ class RepeatFilter:
         if seen and seen.id == change.id:
             # Timestamps never fall within a stream, so a newer record under an old number is no repeat.
             if any(it.seq < seen.next and it.timestamp_ms > seen.last_ms for it in change.records):
-                raise FreshetError(
-                    "rolled_back",
-                    f"{change.stream} has other records than the feed gave, so the cluster has been "
-                    "put back to an earlier state; follow it from the start",
-                )
+                raise _rolled_back(change)
             is_news = change.deleted or change.next > seen.next or change.closed > seen.closed
             if when_deleted or not is_news:
                 return None
@@ -98,8 +96,32 @@ class RepeatFilter:
             self._recent[_deletion_key(change)] = last_given
         return change
 
+    def outgrows_deletion(self, change: Change) -> bool:
+        """Whether the change goes beyond all that was given of a stream before its deletion."""
+        seen = self._get(_deletion_key(change))
+        if not seen or change.deleted:
+            return False
+        return change.next > seen.next or change.closed > seen.closed
+
     def _get(self, key: str) -> _SeenChange | None:
         return self._recent.get(key) or self._older.get(key)
+
+
+def _rolled_back(change: Change) -> FreshetError:
+    return FreshetError(
+        "rolled_back",
+        f"{change.stream} has other records than the feed gave, so the cluster has been "
+        "put back to an earlier state; follow it from the start",
+    )
+
+
+async def _exists(cluster: Cluster, change: Change) -> bool:
+    try:
+        return (await Executor(cluster).one(Inspect(change.stream))).id == change.id
+    except FreshetError as error:
+        if error.code in ("not_found", "gone", "forbidden"):
+            return False
+        raise
 
 
 def _deletion_key(change: Change) -> str:
@@ -135,7 +157,12 @@ async def feed_events(
             if "error" in line:
                 raise parse_error(line["error"])
             if "change" in line:
-                if change := repeats.news(_decode_change(line["change"])):
+                decoded = _decode_change(line["change"])
+                # A repeat can have records that were first joined into the deletion. But a deleted
+                # ID never lives again.
+                if repeats.outgrows_deletion(decoded) and await _exists(cluster, decoded):
+                    raise _rolled_back(decoded)
+                if change := repeats.news(decoded):
                     yield change
             elif "position" in line:
                 body["from"] = line["position"]

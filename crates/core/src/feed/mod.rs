@@ -17,7 +17,7 @@ pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Seg
 pub use self::signing::FeedSigner;
 pub use self::status::{GroupName, GroupStatus, WorkerStatus};
 use crate::stream::{Change, Entry, Refusal};
-use crate::{Offset, Record, Seq, Span, StreamId, StreamName, StreamTag};
+use crate::{Era, Offset, Record, Seq, Span, StreamId, StreamName, StreamTag};
 
 /// Which streams a feed follows, and what it shows of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,12 +72,15 @@ pub struct StreamChange {
     pub is_json: bool,
     /// The records that the changes added, if the feed shows records.
     pub spans: Vec<Span>,
+    /// The cluster's. Whoever hands the change to a user sets it, since it is sent only once for a whole feed.
+    #[serde(skip)]
+    pub era: Era,
 }
 
 impl StreamChange {
     /// [`Self::next`] as an offset, with which a read or a trim reaches no later stream of the name.
     pub fn next_offset(&self) -> Offset {
-        StreamTag::of(self.id).at(self.next)
+        StreamTag::in_era(self.id, self.era).at(self.next)
     }
 
     /// About the size of a change without its name and its records, in memory or as JSON.
@@ -91,6 +94,7 @@ impl StreamChange {
         Self {
             name: entry.name.clone(),
             id: entry.stream,
+            era: Era::default(),
             next: write.map_or(Seq(0), |write| write.span.end()),
             closed: write.is_some_and(|write| write.close),
             deleted: write.is_none(),

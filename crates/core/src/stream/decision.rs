@@ -6,7 +6,7 @@ use super::{
     Answer, Append, Change, Info, OffsetTerm, Outcome, ProducerState, Read, Refusal, SkippedTime,
     StreamHead,
 };
-use crate::{BatchNo, LogPosition, LogicalTime, Offset, StreamId, Timestamp};
+use crate::{BatchNo, Era, LogPosition, LogicalTime, Offset, StreamId, Timestamp};
 
 /// Everything that a decision depends on besides the head and the op.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,6 +52,10 @@ impl Context<'_> {
     /// The logical time before the open batch. Every deletion that is decided from now on is later.
     pub(super) fn before_open_batch(&self) -> LogicalTime {
         LogicalTime { batch: BatchNo(self.after.batch - BatchNo(1)), ..self.after }
+    }
+
+    pub fn era(&self) -> Era {
+        self.after.epoch.era()
     }
 
     /// The offset that the stream must accept.

@@ -36,7 +36,9 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         {
             refuse(Refusal::Unavailable)
         }
-        ForkStep::AddRef { id, fork, since, point, .. } => add_ref(head, id, fork, since, point),
+        ForkStep::AddRef { id, fork, since, point, .. } => {
+            add_ref(head, id, fork, since, point, context)
+        }
         ForkStep::Create { id, lineage, originals, create, at, seen } => {
             create_fork(head, id, (lineage, originals), create, at, seen, context)
         }
@@ -88,7 +90,9 @@ fn probe(head: &StreamHead, context: &Context) -> Decision {
     match (head.info(context.after.epoch), head.lineage()) {
         _ if head.is_soft_deleted() => refuse(Refusal::Gone),
         _ if let Err(refusal) = check_last_deletion(head, context) => refuse(refusal),
-        (Some(_), _) if context.required_offset().is_some_and(|it| !head.accepts(it)) => {
+        (Some(_), _)
+            if context.required_offset().is_some_and(|it| !head.accepts(it, context.era())) =>
+        {
             refuse(Refusal::Exists)
         }
         (Some(info), Some(lineage)) => answer_with(ForkReply::Taken(info, lineage.clone())),
@@ -103,11 +107,13 @@ fn add_ref(
     fork: StreamName,
     since: LogicalTime,
     point: Option<Seq>,
+    context: &Context,
 ) -> Decision {
     let depth = head.lineage().map_or(0, |lineage| lineage.depth).saturating_add(1);
     let ref_added = |fork_ref: ForkRef| {
         let distant = head.lineage().map(Lineage::ancestors_to_pass_on).unwrap_or_default();
-        let unnamed = head.shared_ends().skip(distant.len()).take(StreamAncestry::MAX_ORIGINALS);
+        let unnamed =
+            head.shared_ends(context.era()).skip(distant.len()).take(StreamAncestry::MAX_ORIGINALS);
         let originals = unnamed.map(|end| end.at_most(fork_ref.records.end)).collect();
         ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched }
     };

@@ -9,7 +9,7 @@ use super::{
     Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
     Producers, Settings, Stamp, TailState, Ttl,
 };
-use crate::{LogicalTime, Offset, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
+use crate::{Era, LogicalTime, Offset, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
 
 /// How many sequence numbers a stream skips if its length is unknown. At a million records a
 /// second, what was lost would have to span twelve days to hold more.
@@ -266,7 +266,7 @@ impl StreamHead {
     }
 
     /// Whether a fork reference with this ID is to this stream, which may be [a restored copy](super::fork::copy_id()).
-    pub(super) fn is_fork(&self, id: StreamId) -> bool {
+    pub fn is_fork(&self, id: StreamId) -> bool {
         let restored = self.ancestry().filter(|it| it.lineage.is_none() && !self.is_free());
         self.is(id)
             || restored
@@ -407,26 +407,38 @@ impl StreamHead {
 /// Offsets.
 impl StreamHead {
     /// Whether a reader at this offset has had the same records as a reader of this stream at that number.
-    pub fn accepts(&self, offset: Offset) -> bool {
-        [StreamTag::ANY, StreamTag::of(self.id)].contains(&offset.tag)
-            || self.shared_ends().any(|end| end.reaches(offset))
+    pub fn accepts(&self, offset: Offset, era: Era) -> bool {
+        [StreamTag::ANY, StreamTag::in_era(self.id, era)].contains(&offset.tag)
+            || self.shared_ends(era).any(|end| end.reaches(offset))
     }
 
     /// The last offset that the stream shares with each stream of its ancestry, nearest first.
-    pub(super) fn shared_ends(&self) -> impl Iterator<Item = Offset> {
+    pub(super) fn shared_ends(&self, era: Era) -> impl Iterator<Item = Offset> {
         // A restored stream has its original's records only as far as the restore, its first producer,
-        // has got. That stops for good if another client appends meanwhile.
-        let copied = self.producers.end_of_first().filter(|_| self.lineage().is_none());
-        let ends = self.ancestry().into_iter().flat_map(StreamAncestry::shared_ends);
+        // has got. That stops for good if another client appends meanwhile. A whole restore has applied that limit.
+        let is_limited = self.lineage().is_none() && self.id.node.era() == era;
+        let copied = self.producers.end_of_first().filter(|_| is_limited);
+        let ends = self.ancestry().into_iter().flat_map(move |it| it.shared_ends(era));
         ends.map(move |end| copied.map_or(end, |copied| end.at_most(copied)))
     }
 
+    /// The delta with which the stream goes on accepting, in a later era, the offsets that it has had in this `era`.
+    pub fn at_end_of(&self, era: Era) -> Self {
+        let mut delta = Self { id: self.id, ..Self::default() };
+        delta.note_cleared(self.cleared().unwrap_or_default());
+        delta.fork_links.get_or_insert_default().ancestry = StreamAncestry {
+            lineage: self.lineage().cloned(),
+            originals: self.originals_of_copy(era),
+        };
+        delta
+    }
+
     /// The [originals](StreamAncestry::originals) of a copy of all of this stream's records.
-    pub fn originals_of_copy(&self) -> Vec<Offset> {
-        let own_end = StreamTag::of(self.id).at(self.next);
+    pub fn originals_of_copy(&self, era: Era) -> Vec<Offset> {
+        let own_end = StreamTag::in_era(self.id, era).at(self.next);
         [own_end]
             .into_iter()
-            .chain(self.shared_ends())
+            .chain(self.shared_ends(era))
             .take(StreamAncestry::MAX_ORIGINALS)
             .collect()
     }

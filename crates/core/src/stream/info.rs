@@ -23,7 +23,11 @@ pub struct Info {
 impl Info {
     /// The position before this stream's record `seq`.
     pub fn offset(&self, seq: Seq) -> Offset {
-        StreamTag::of(self.id).at(seq)
+        self.tag().at(seq)
+    }
+
+    pub fn tag(&self) -> StreamTag {
+        StreamTag::in_era(self.id, self.epoch.era())
     }
 }
 

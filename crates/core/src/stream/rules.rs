@@ -79,7 +79,9 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (_, None) if head.is_soft_deleted() => refuse(Refusal::Gone),
         // The offset's stream is gone, so the op must not create another.
         (_, None) if offset.is_some() => refuse(Refusal::NotFound),
-        (_, Some(_)) if offset.into_iter().chain(end).any(|it| !head.accepts(it)) => {
+        (_, Some(_))
+            if offset.into_iter().chain(end).any(|it| !head.accepts(it, context.era())) =>
+        {
             refuse(Refusal::OtherStream)
         }
         (Op::LookUp | Op::LookUpName, Some(_)) => {

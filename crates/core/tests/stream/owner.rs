@@ -110,6 +110,7 @@ impl Owner {
     fn context(&self, first_sent: Option<LogicalTime>) -> Context<'static> {
         let moment = self.moment();
         Context {
+            fenced: LogicalTime::default(),
             skipped: Default::default(),
             floor: Timestamp(0),
             now: Timestamp(self.now_ms),

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use freshet_client::{Headers, Record, Seq, Span, StreamChange, StreamId, StreamTag, Timestamp};
+use freshet_client::{Headers, Record, Seq, Span, StreamChange, StreamTag, Timestamp};
 use serde_json::Value;
 
 pub struct PrintedRecord<'a> {
@@ -28,8 +28,9 @@ pub fn records(spans: &[Span]) -> impl Iterator<Item = PrintedRecord<'_>> {
 /// Writes a line of JSON for each of the change's records, with its stream's name and ID.
 pub fn write_records(change: &StreamChange, out: &mut impl Write) -> io::Result<()> {
     let fields = format!(r#""stream":{},"id":"{}","#, Value::from(change.name.as_str()), change.id);
-    records(&change.spans)
-        .try_for_each(|record| record.write_described(out, &fields, change.id, change.is_json))
+    records(&change.spans).try_for_each(|record| {
+        record.write_described(out, &fields, change.next_offset().tag, change.is_json)
+    })
 }
 
 impl PrintedRecord<'_> {
@@ -45,7 +46,7 @@ impl PrintedRecord<'_> {
         &self,
         out: &mut impl Write,
         fields: &str,
-        stream: StreamId,
+        tag: StreamTag,
         json: bool,
     ) -> io::Result<()> {
         write!(out, r#"{{{fields}"seq":{},"timestamp_ms":{},"#, self.number, self.timestamp.0)?;
@@ -57,6 +58,6 @@ impl PrintedRecord<'_> {
             Ok(text) => write!(out, r#""text":{}"#, Value::from(text))?,
             Err(_) => write!(out, r#""base64":"{}""#, BASE64_STANDARD.encode(self.body))?,
         }
-        writeln!(out, r#","next_offset":"{}"}}"#, StreamTag::of(stream).at(Seq(self.number + 1)))
+        writeln!(out, r#","next_offset":"{}"}}"#, tag.at(Seq(self.number + 1)))
     }
 }

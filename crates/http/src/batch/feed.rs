@@ -165,8 +165,9 @@ impl FeedFrames {
         self.changes_sent += changes.len();
         self.changes_until_position = self.changes_until_position.saturating_sub(changes.len());
         let start = frame.len();
+        let era = self.node.era();
         for change in changes {
-            self.encoding.feed_frame(&Ok(FeedEvent::Change(change)), frame);
+            self.encoding.feed_frame(&Ok(FeedEvent::Change(StreamChange { era, ..change })), frame);
         }
         self.bytes_until_position = self.bytes_until_position.saturating_sub(frame.len() - start);
     }

@@ -27,7 +27,7 @@ use crate::auth::{Access, Right};
 use crate::cluster_id;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
-use crate::header::FRESHET_AS_OF;
+use crate::header::{FRESHET_AS_OF, FRESHET_ERA};
 use crate::notation;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
@@ -171,6 +171,7 @@ impl BatchCall {
             Self::Feed(encoding) => {
                 let frames = feed::frames(encoding.feed(&body)?, encoding, access, node, context);
                 response(encoding.media_type(json::LINES_MEDIA_TYPE))
+                    .text(FRESHET_ERA, node.era().0.to_string())
                     .content(ResponseBody::Streaming(frames.await?))
             }
             Self::FeedCommit(encoding) => {

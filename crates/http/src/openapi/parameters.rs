@@ -99,6 +99,11 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Producer-Expected-Seq", Number, "The append that must come first."),
     ("Producer-Received-Seq", Number, "The one that came."),
     ("Freshet-As-Of", Text, "When the tail began. Send it when you resume the tail."),
+    (
+        "Freshet-Era",
+        Text,
+        "Changes with a whole restore. The binary encoding's offsets follow from it.",
+    ),
     ("Freshet-First-Seq", Number, "The number of the first record stored or returned."),
     ("Freshet-Record-Count", Number, "How many were."),
     ("Freshet-First-Offset", Offset, "The oldest record that is kept."),

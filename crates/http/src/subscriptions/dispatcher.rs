@@ -492,7 +492,7 @@ impl WakeDispatcher {
                     "subscription_id": id,
                     "wake_id": state.wake_id(),
                     "generation": state.generation,
-                    "streams": state.offered_streams(),
+                    "streams": state.offered_streams(self.service.node.era()),
                     "callback_url": format!("{}subscriptions/{escaped_id}/callback", state.root_url),
                     "callback_token": keys.token(&self.name, &state.wake_id()),
                 })

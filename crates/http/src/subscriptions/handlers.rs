@@ -319,7 +319,7 @@ impl SubscriptionHandler<'_> {
                     "wake_id": state.wake_id(),
                     "generation": state.generation,
                     "token": self.service.keys().token(self.store.name, &state.wake_id()),
-                    "streams": state.offered_streams(),
+                    "streams": state.offered_streams(self.service.node.era()),
                     "lease_ttl_ms": state.config.lease_ttl_ms,
                 });
                 return Ok(json_response(StatusCode::OK, &claim));
@@ -364,7 +364,11 @@ impl SubscriptionHandler<'_> {
             }
             self.service.check(state.wake_principal()).map_err(ApiError::unauthorized)?;
             for AckedOffset { stream, offset } in &report.acks {
-                state.acknowledge(stream, notation::offset("each ack", offset.as_bytes())?);
+                state.acknowledge(
+                    stream,
+                    notation::offset("each ack", offset.as_bytes())?,
+                    self.service.node.era(),
+                );
             }
             state.note_delivered();
             state.renew_lease(now);
@@ -404,7 +408,11 @@ impl SubscriptionHandler<'_> {
         let mut body = json!(state.config);
         body["id"] = json!(id);
         body["subscription_id"] = json!(id);
-        body["streams"] = state.links.iter().map(|(name, it)| it.to_json(name, it.tail)).collect();
+        body["streams"] = state
+            .links
+            .iter()
+            .map(|(name, it)| it.to_json(name, it.tail, self.service.node.era()))
+            .collect();
         body["wake_stream"] = json!(state.config.wake_stream());
         body["created_at"] = json!(notation::write_time(state.created_at));
         let paused = match is_restored {

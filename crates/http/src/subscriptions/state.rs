@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::{NodeEpoch, Offset, Seq, StreamId, StreamName, StreamTag, Timestamp};
+use freshet_core::{Era, NodeEpoch, Offset, Seq, StreamId, StreamName, StreamTag, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -115,12 +115,12 @@ impl StreamLink {
         self.tail > self.acked
     }
 
-    fn tag(&self) -> StreamTag {
-        self.stream.map_or(StreamTag::ANY, StreamTag::of)
+    fn tag(&self, era: Era) -> StreamTag {
+        self.stream.map_or(StreamTag::ANY, |id| StreamTag::in_era(id, era))
     }
 
-    pub fn to_json(&self, name: &StreamName, tail: Seq) -> Value {
-        let text = |seq| self.tag().at(seq).to_string();
+    pub fn to_json(&self, name: &StreamName, tail: Seq, era: Era) -> Value {
+        let text = |seq| self.tag(era).at(seq).to_string();
         json!({
             "path": name,
             "link_type": if self.is_explicit { "explicit" } else { "glob" },
@@ -238,18 +238,21 @@ impl SubscriptionState {
     }
 
     /// The `streams` of a webhook or a claim.
-    pub fn offered_streams(&self) -> Value {
-        self.links.iter().filter_map(|(name, it)| Some(it.to_json(name, it.offered?))).collect()
+    pub fn offered_streams(&self, era: Era) -> Value {
+        self.links
+            .iter()
+            .filter_map(|(name, it)| Some(it.to_json(name, it.offered?, era)))
+            .collect()
     }
 
     /// A worker may have read beyond the offered tail. That counts only if the link has a stream, since it
     /// could not tell that stream's successor otherwise. An offset of another stream acknowledges none of this one's records.
-    pub fn acknowledge(&mut self, name: &StreamName, Offset { seq, tag }: Offset) {
+    pub fn acknowledge(&mut self, name: &StreamName, Offset { seq, tag }: Offset, era: Era) {
         let Some(link) = self.links.get_mut(name) else { return };
         let Some(offered) = link.offered else { return };
         let known = match link.stream {
             None => seq.min(offered),
-            Some(_) if [StreamTag::ANY, link.tag()].contains(&tag) => seq,
+            Some(_) if [StreamTag::ANY, link.tag(era)].contains(&tag) => seq,
             Some(_) => return,
         };
         link.acked = link.acked.max(known);
@@ -345,7 +348,7 @@ mod tests {
         let seen = |stream, tail| TailObservation { name: name.clone(), stream, first: tail, tail };
         state.link_explicitly(&seen(None, Seq(0)));
         state.begin_wake();
-        state.acknowledge(&name, Seq(3).into());
+        state.acknowledge(&name, Seq(3).into(), Era(0));
         state.observe_inspection(&seen(None, Seq(0)));
         state.observe_inspection(&seen(Some(StreamId::default()), Seq(2)));
         assert_eq!(state.links[&name].acked..state.links[&name].tail, Seq(0)..Seq(2));
@@ -359,12 +362,12 @@ mod tests {
             let stream = Some(StreamId { serial, ..StreamId::default() });
             state.observe(&TailObservation { name: name.clone(), stream, first: Seq(0), tail });
             state.begin_wake();
-            state.offered_streams()[0]["tail_offset"].as_str().unwrap().parse().unwrap()
+            state.offered_streams(Era(0))[0]["tail_offset"].as_str().unwrap().parse().unwrap()
         };
         let (old, new) = (offered(&mut state, 1, Seq(3)), offered(&mut state, 2, Seq(5)));
-        state.acknowledge(&name, old);
+        state.acknowledge(&name, old, Era(0));
         assert_eq!(state.links[&name].acked, Seq(0));
-        state.acknowledge(&name, new);
+        state.acknowledge(&name, new, Era(0));
         assert_eq!(state.links[&name].acked, Seq(5));
     }
 

@@ -10,7 +10,9 @@ use std::ops::Range;
 use freshet_core::batch::{self, ConditionalItem, Invalid, Item};
 use freshet_core::stream::fork::copy_id;
 use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Outcome, ProducerId, Refusal, Stamp};
-use freshet_core::{Bodies, Headers, LogicalTime, Record, Seq, StreamId, StreamName, StreamTag};
+use freshet_core::{
+    Bodies, Era, Headers, LogicalTime, Record, Seq, StreamId, StreamName, StreamTag,
+};
 use freshet_storage::ReadError;
 use freshet_storage::backup::{
     BackupReader, SavedStream, Spool, SpoolError, SpooledCopy, SpooledOp,
@@ -192,10 +194,10 @@ impl StreamCopy {
         self.step == CopyStep::Write && self.written.counter == 0
     }
 
-    /// The ID under which its ancestors' names are to refer to it.
-    pub fn link_id(&self) -> StreamId {
+    /// The ID under which its ancestors' names are to refer to it. The `era` is the backup's.
+    pub fn link_id(&self, era: Era) -> StreamId {
         let condition = (!self.is_begun()).then_some(self.last_deletion);
-        copy_id(StreamTag::of(self.saved.head.id), &self.name, condition)
+        copy_id(StreamTag::in_era(self.saved.head.id, era), &self.name, condition)
     }
 
     pub fn has_new_appends(&self) -> bool {
@@ -219,7 +221,11 @@ impl StreamCopy {
         }
     }
 
-    pub async fn next_item(&mut self, reader: &BackupReader) -> Result<ConditionalItem, CopyError> {
+    pub async fn next_item(
+        &mut self,
+        reader: &BackupReader,
+        era: Era,
+    ) -> Result<ConditionalItem, CopyError> {
         if self.step == CopyStep::Rehearse {
             self.probes = self.rehearse(reader).await?;
             self.step = CopyStep::Probe;
@@ -242,7 +248,7 @@ impl StreamCopy {
             _ => matches!(op, Op::Import(_)).then_some(self.last_deletion),
         };
         let offsets = matches!(op, Op::Import(_) | Op::Replace(_))
-            .then(|| Box::new(OffsetTerm::CopyOf(self.saved.head.originals_of_copy())));
+            .then(|| Box::new(OffsetTerm::CopyOf(self.saved.head.originals_of_copy(era))));
         Ok(ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion, offsets })
     }
 

@@ -545,3 +545,28 @@ async fn a_log_that_ends_before_its_last_heartbeat_is_not_taken_for_whole() {
     let map = sealer.map();
     assert!(map.stop_reason(map.shard_of(sealer.seed().hash(&name))).is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_rebuild_is_written_while_the_address_leads_to_two_buckets_at_once() {
+    let rig = without_checkpoints();
+    let name = write_a_record(&rig.start(1).await[0]).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.divert("runs/", empty_store());
+    let consent = freshet_node::RebuildConsent { replace: true, ..<_>::default() };
+    let rebuild = |store| {
+        let (host, database, config) = (rig.host.clone(), rig.database.clone(), rig.config.clone());
+        freshet_node::rebuild(
+            host,
+            store,
+            Arc::new(|_| unreachable!()),
+            database,
+            config,
+            consent,
+            drop,
+        )
+    };
+    let refused = rebuild(faults).await;
+    assert!(matches!(refused, Err(freshet_node::RebuildError::Swapped)), "{refused:?}");
+    rebuild(Faults::new(rig.store.clone(), rig.database.clone())).await.unwrap();
+    assert_eq!(read_all(&rig.try_start().await.unwrap(), &name).await.unwrap(), ["paid"]);
+}

@@ -694,7 +694,6 @@ async fn a_copy_that_another_client_has_cut_short_accepts_no_offset_among_that_o
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 273")]
 async fn a_restored_cluster_refuses_the_originals_offsets_from_after_the_backup() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
@@ -707,5 +706,44 @@ async fn a_restored_cluster_refuses_the_originals_offsets_from_after_the_backup(
     let (_rig, restored) = vault.restore(&backup).await;
     append(&restored, &name(0), 0, "another").await;
     let read = restored.call(name(0), Op::read(saved.into())).await;
-    assert!(read.is_err(), "bug 273: {read:?}");
+    assert_eq!(read, Err(Refusal::OtherStream));
+}
+
+#[tokio::test(start_paused = true)]
+async fn offsets_up_to_each_backups_end_stay_valid_through_two_whole_restores_and_in_forks() {
+    use freshet_core::stream::fork::Fork;
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    append(node, &name(0), 0, "a").await;
+    node.fork(name(1), Fork::of(name(0))).await.unwrap();
+    let first = end_of(node, name(0)).await;
+    let vault = Vault::of(&rig);
+    let (rig, node) = &vault.restore(&vault.take().await).await;
+    append(node, &name(0), 1, "b").await;
+    node.fork(name(2), Fork::of(name(0))).await.unwrap();
+    let second = end_of(node, name(0)).await;
+    let vault = Vault::of(rig);
+    let backup = vault.take().await;
+    append(node, &name(0), 2, "lost").await;
+    let lost = end_of(node, name(0)).await;
+
+    let (rig, node) = vault.restore(&backup).await;
+    append(&node, &name(0), 2, "c").await;
+    let third = end_of(&node, name(0)).await;
+    crate::erasure::purge(&rig, &node).await;
+    drop(node);
+    crate::rebuild::lose_and_rebuild(&rig).await;
+    let node = &rig.start(1).await[0];
+    for (stream, accepted) in [(0, 3), (1, 1), (2, 2)] {
+        for (index, offset) in [first, second, third, lost].into_iter().enumerate() {
+            let read = node.call(name(stream), Op::read(offset.into())).await;
+            assert_eq!(
+                read.err(),
+                (index >= accepted).then_some(Refusal::OtherStream),
+                "{stream}, {index}"
+            );
+        }
+    }
+    assert_eq!(rig.verify().await.problems, [""; 0]);
 }

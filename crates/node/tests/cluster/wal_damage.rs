@@ -120,11 +120,12 @@ impl DeadLog {
     /// A log with a loss that only the audit has found, and the node that has stopped its shards.
     async fn stopped_by_an_audit() -> (Self, Node) {
         let log = Self::of(130, false).await;
-        log.harm(3..76, Harm::Forgotten).await;
+        log.harm(3..131, Harm::Forgotten).await;
         let faults = log.faults();
         let listings = faults.hold("list log/1-");
         let node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         assert_eq!(read_all(&node, &name(0)).await.unwrap(), bodies(2));
+        log.restore(76..131).await;
         drop(listings);
         log.rig.until("the stop", async || node.map().has_stopped(log.node)).await;
         (log, node)
@@ -618,12 +619,14 @@ async fn a_store_that_forgets_all_of_a_writers_last_writes_is_noticed() {
 #[tokio::test(start_paused = true)]
 async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_never_swept() {
     let log = DeadLog::of(130, false).await;
-    log.harm(6..76, Harm::Forgotten).await;
+    // The later objects show only after the failover, as those of a log bucket that was down do.
+    log.harm(6..131, Harm::Forgotten).await;
     // The node that misses the gap dies before its listing is answered.
     let faults = log.faults();
     let _listings = faults.hold("list log/");
     let hasty = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
     assert_eq!(read_all(&hasty, &name(0)).await.unwrap(), bodies(5));
+    log.restore(76..131).await;
     assert!(!log.rig.verify().await.clean, "verify does not wait for the cluster's audit");
     drop(hasty);
 
@@ -642,12 +645,13 @@ async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_nev
 async fn a_resume_after_an_audit_gives_no_lost_records_number_to_another_record() {
     for fatal_call in [None, Some("sql commit"), Some("put runs/")] {
         let log = DeadLog::of(130, false).await;
-        log.harm(6..76, Harm::Forgotten).await;
+        log.harm(6..131, Harm::Forgotten).await;
         let faults = log.faults();
         let listings = faults.hold("list log/1-");
         let mut node = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         create(&node, &name(1)).await;
         append(&node, &name(1), 0, "early").await;
+        log.restore(76..131).await;
         drop(listings);
         log.rig.until("the stop", async || node.map().has_stopped(log.node)).await;
         let hold = fatal_call.map(|call| faults.hold(call));
@@ -848,10 +852,12 @@ async fn a_backup_stops_at_a_loss_that_an_audit_has_reported_until_it_is_accepte
 #[tokio::test(start_paused = true)]
 async fn a_sweep_waits_for_an_audit_that_is_slow() {
     let log = DeadLog::of(130, false).await;
-    log.harm(6..76, Harm::Forgotten).await;
+    log.harm(6..131, Harm::Forgotten).await;
     let faults = log.faults();
     let listings = faults.hold("list log/1-");
     let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), bodies(5));
+    log.restore(76..131).await;
     let sweeps = || faults.calls("list runs/").len();
     log.rig.until("two sweeps", async || sweeps() >= 2).await;
     assert!(!new_owner.map().members.contains_key(&log.node), "the recovery has not ended");
@@ -1098,4 +1104,41 @@ async fn a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_f
     };
     let (answer, _running) = tokio::join!(node.call(name(0), stamped(0, "paid")), fail_over);
     assert!(answer.is_err(), "bug 25: {answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_run_of_forgotten_writes_stops_the_shards_though_no_listing_is_answered() {
+    for forgotten in [6..76, 6..129] {
+        let log = DeadLog::of(130, false).await;
+        log.harm(forgotten, Harm::Forgotten).await;
+        let faults = log.faults();
+        let _listings = faults.hold("list log/");
+        let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+        let read = read_all(&new_owner, &name(0)).await;
+        assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ring_that_no_witness_has_told_of_is_found_though_no_listing_is_answered() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_millis(500);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _silence = (faults.hold("sql"), faults.hold("put progress/"));
+    for counter in 0..400 {
+        append(&node, &name(0), counter, "x").await;
+    }
+    drop(node);
+    let objects = wal_objects(&*rig.store).await;
+    let ring_of = |key: &str| keys::WalKeys::parse_key(key).unwrap().1.ring;
+    assert!(ring_of(&objects[objects.len() - 4].key).0 > 400);
+    for object in &objects[12..objects.len() - 4] {
+        object.harm(&*rig.store, Harm::Forgotten).await;
+    }
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let _listings = faults.hold("list log/");
+    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let read = read_all(&new_owner, &name(0)).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
 }

@@ -11,9 +11,9 @@ use super::reader::{BackupReader, SavedStream};
 use crate::ReadError;
 
 /// The links that no lineage shows, since a restore or a loss has cut them. They are in the
-/// [stand-ins](stand_in), and here by their forks' IDs.
+/// [stand-ins](stand_in), and here by their forks' names. Each has its reference's ID, and the ancestor.
 #[derive(Default)]
-pub struct Ancestry(BTreeMap<StreamId, Vec<(StreamName, StreamId)>>);
+pub struct Ancestry(BTreeMap<StreamName, Vec<(StreamId, StreamName, StreamId)>>);
 
 impl Ancestry {
     pub async fn read(reader: &BackupReader) -> Result<Self, BackupError> {
@@ -24,8 +24,12 @@ impl Ancestry {
             if let Origin::Created { settings, .. } = &head.origin
                 && let Some(source) = stand_in::whole_source_of(&name, &settings.content_type)
             {
-                for (fork, _) in head.fork_refs() {
-                    this.0.entry(fork).or_default().push((source.clone(), head.id));
+                for (id, fork_ref) in head.fork_refs() {
+                    this.0.entry(fork_ref.fork.clone()).or_default().push((
+                        id,
+                        source.clone(),
+                        head.id,
+                    ));
                 }
             }
         }
@@ -39,7 +43,6 @@ impl Ancestry {
         saved: &SavedStream,
     ) -> Result<BTreeSet<(StreamName, StreamId)>, ReadError> {
         let mut ancestors = BTreeSet::new();
-        let mut ids = vec![saved.head.id];
         let mut next = saved.head.lineage().cloned();
         while let Some(lineage) = next.take() {
             let named = Vec::from_iter(lineage.ancestors());
@@ -47,10 +50,18 @@ impl Ancestry {
                 let head = reader.head(&last.name).await?;
                 next = head.lineage().filter(|_| head.id == last.id).cloned();
             }
-            ids.extend(named.iter().map(|ancestor| ancestor.id));
             ancestors.extend(named.into_iter().map(|ancestor| (ancestor.name, ancestor.id)));
         }
-        ancestors.extend(ids.iter().filter_map(|id| self.0.get(id)).flatten().cloned());
+        for (name, id) in ancestors.clone().into_iter().chain([(saved.name.clone(), saved.head.id)])
+        {
+            let Some(links) = self.0.get(&name) else { continue };
+            let head = reader.head(&name).await?;
+            for (fork, ancestor, stand_in) in links {
+                if *fork == id || head.id == id && head.is_fork(*fork) {
+                    ancestors.insert((ancestor.clone(), *stand_in));
+                }
+            }
+        }
         Ok(ancestors)
     }
 }

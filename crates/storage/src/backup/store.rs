@@ -32,7 +32,7 @@ pub struct Backup {
     pub bytes: u64,
     pub(super) seed: HashSeed,
     /// The latest position of the command log that any of the cluster's markers showed.
-    pub(super) position: LogPosition,
+    pub position: LogPosition,
     /// In the order of their ranges, which cover all hashes.
     pub(super) shards: Vec<MarkedShard>,
     /// What a store's clock showed at a moment between `time` and `until`: that of the backups, or if they

@@ -2,6 +2,9 @@
 //!
 //! Nothing tells which streams the lost batches wrote to, or how much. So the run has a row for
 //! every stream of the shard, which skips numbers as a salvage does, and marks them as lost.
+//!
+//! To a restored cluster, all that followed its backup is lost. It uses those numbers again in a new [era](Era), so each
+//! row says instead how far the stream had got in the old one.
 
 use std::slice;
 use std::sync::Arc;
@@ -9,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::cluster::Shard;
 use freshet_core::codec::DecodeError;
-use freshet_core::{BatchNo, HashSeed, LogicalTime};
+use freshet_core::{BatchNo, Era, HashSeed, LogicalTime};
 use freshet_host::Backoff;
 use freshet_meta::TableRow;
 use futures::future::try_join_all;
@@ -30,6 +33,8 @@ pub struct LostWalEnd<'a> {
     pub sizes: TableSizes,
     /// The first lost batch.
     pub from: BatchNo,
+    /// The era that ends here, in place of a skip of numbers.
+    pub ended_era: Option<Era>,
 }
 
 impl LostWalEnd<'_> {
@@ -85,10 +90,13 @@ impl LostWalEnd<'_> {
                 continue;
             }
             // If the damaged run is restored, it may turn out to have records beyond `head.next`.
-            if scan.doubt().may_be_longer {
+            if scan.doubt().may_be_longer && self.ended_era.is_none() {
                 head.absorb(head.after_lost_changes(now));
             }
-            let delta = head.after_lost_changes(now);
+            let delta = match self.ended_era {
+                Some(era) => head.at_end_of(era),
+                None => head.after_lost_changes(now),
+            };
             if head.next < delta.next {
                 writer.records.refer(Extent::lost(head.next..delta.next, delta.touched));
             }

@@ -23,6 +23,7 @@ mod object;
 mod progress;
 mod protocol;
 mod reader;
+mod ring_search;
 mod ring_store;
 mod sealer;
 mod survey;

@@ -27,6 +27,7 @@ use super::end_copy::EndCopy;
 use super::known_log::KnownLog;
 use super::listing::WalListing;
 use super::object::decode_batch;
+use super::ring_search::survey_all_rings;
 use super::sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use crate::keys::WalKeys;
@@ -82,8 +83,10 @@ pub struct WalReader {
     foreign_version: Option<u8>,
     /// Since when a conclusion has stood at this end, but for the answers that it can do without.
     concluded: Option<(BatchNo, Instant)>,
-    /// A seal's listing, until it has been compared with the end. It is empty if it was too slow.
+    /// A seal's listing, until it has been compared with the end.
     listing: Option<Shared<Task<Arc<[WalListing]>>>>,
+    /// From then on, all keys are read while the listing is unanswered.
+    listing_due: Instant,
     has_fenced: bool,
     /// Whether a fence has been found or stored.
     has_fence: bool,
@@ -170,6 +173,7 @@ impl WalReader {
             foreign_version: None,
             concluded: None,
             listing: has_listing.then(|| begin_listing(buckets, log).shared()),
+            listing_due: buckets.host().now() + timing::WAL_LISTING_PATIENCE,
             has_fenced: false,
             has_fence: false,
             has_only_replaced: true,
@@ -340,7 +344,7 @@ impl WalReader {
     }
 
     /// Returns whether the newest objects in the WAL's listing show that it goes on beyond the end that has
-    /// been found.
+    /// been found. If the listing is slow, it races with reads of all keys.
     async fn look_beyond_end(&mut self) -> bool {
         let (Some((WalEnding::Ends(end), _)), Some(listing)) =
             (self.sealer.conclusion(), self.listing.clone())
@@ -348,10 +352,23 @@ impl WalReader {
             return false;
         };
         let read = self.first..end + u64::from(self.log.window) + LOOK_AHEAD;
-        let listings = listing.await;
-        let surveys =
-            listings.iter().map(|it| it.survey_newest(self.sealer.rings(), read.clone(), end));
-        for survey in join_all(surveys).await.into_iter().filter(|it| it.stated > end) {
+        let (buckets, rings, log, trim) =
+            (&self.buckets, self.sealer.rings(), self.log, self.first);
+        let overdue = buckets.host().sleep(self.listing_due - buckets.host().now());
+        let by_listing = async {
+            let listings = listing.await;
+            join_all(listings.iter().map(|it| it.survey_newest(rings, read.clone(), end))).await
+        };
+        let by_reads = async {
+            overdue.await;
+            survey_all_rings(buckets, log, rings, trim).await
+        };
+        let surveys = tokio::select! {
+            biased;
+            surveys = by_listing => surveys,
+            surveys = by_reads => surveys,
+        };
+        for survey in surveys.into_iter().filter(|it| it.stated > end) {
             self.sealer.witnessed(survey.stated, &survey.rings);
         }
         self.listing = None;
@@ -625,11 +642,8 @@ impl WalReader {
     }
 }
 
-/// Lists a WAL beside its first reads. A listing may be slow on a healthy store, and is then left to the audit.
+/// Lists a WAL beside its first reads.
 fn begin_listing(buckets: &WalBuckets, log: WalKeys) -> Task<Arc<[WalListing]>> {
-    let (host, listings) =
-        (buckets.host().clone(), WalListing::of_each_bucket(buckets.clone(), log));
-    buckets.host().spawn(ThreadPool::Store, async move {
-        host.timeout(timing::WAL_LISTING_PATIENCE, listings).await.unwrap_or_default().into()
-    })
+    let listings = WalListing::of_each_bucket(buckets.clone(), log);
+    buckets.host().spawn(ThreadPool::Store, listings.map(Arc::from))
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
-use crate::{Offset, Seq, StreamTag};
+use crate::{Era, Offset, Seq, StreamTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedAncestry", into = "EncodedAncestry")]
@@ -12,6 +12,7 @@ pub struct StreamAncestry {
     pub lineage: Option<Lineage>,
     /// The streams that the lineage does not name, nearest first, each as the last offset that it shares
     /// with this one: a restored stream's original, and whatever that or a fork's source began with.
+    /// After a whole restore, they are the stream itself and all of its ancestry in the earlier [eras](Era).
     pub originals: Vec<Offset>,
 }
 
@@ -20,12 +21,12 @@ impl StreamAncestry {
     pub const MAX_ORIGINALS: usize = 128;
 
     /// The last offset that the stream shares with each of the others, nearest first.
-    pub fn shared_ends(&self) -> impl Iterator<Item = Offset> {
+    pub fn shared_ends(&self, era: Era) -> impl Iterator<Item = Offset> {
         // A fork point may lie among the records that the source has itself inherited.
         let ancestors = self.lineage.iter().flat_map(Lineage::ancestors);
-        let named = ancestors.scan(Seq(u64::MAX), |end, ancestor| {
+        let named = ancestors.scan(Seq(u64::MAX), move |end, ancestor| {
             *end = ancestor.fork_point.min(*end);
-            Some(StreamTag::of(ancestor.id).at(*end))
+            Some(StreamTag::in_era(ancestor.id, era).at(*end))
         });
         named.chain(self.originals.iter().copied())
     }

@@ -41,7 +41,9 @@ impl ForkLinks {
     }
 
     pub(in crate::stream) fn absorb(&mut self, newer: Self) {
-        // Only the delta with the creation has originals, and that one replaces all earlier ones.
+        if !newer.ancestry.originals.is_empty() {
+            self.ancestry.originals = newer.ancestry.originals;
+        }
         newer.ancestry.lineage.into_iter().for_each(|lineage| self.note_lineage(lineage));
         self.soft_deleted = self.soft_deleted.or(newer.soft_deleted);
         newer.dropped.into_iter().for_each(|fork| self.drop_fork_ref(fork));

@@ -214,6 +214,7 @@ mod tests {
     fn is_new(state: &ExportState, serial: u64, stored_ms: u64) -> Result<bool> {
         let (timestamp, bodies) = (Timestamp(stored_ms), Bodies::one(b"1").unwrap());
         let mut change = StreamChange {
+            era: Default::default(),
             name: StreamName::new("orders/1").unwrap(),
             id: StreamId { serial, ..StreamId::default() },
             next: Seq(1),

@@ -17,7 +17,8 @@ pub fn last_event_id(headers: &HeaderMap) -> Result<Option<Offset>, ApiError> {
 
 fn parse(id: &str) -> Option<Offset> {
     let Some((offset, stream)) = id.split_once(':') else { return id.parse().ok() };
-    Some(StreamTag::of(StreamId::parse(stream)?).at(offset.parse::<Offset>().ok()?.seq))
+    let (offset, stream) = (offset.parse::<Offset>().ok()?, StreamId::parse(stream)?);
+    Some(if offset.tag == StreamTag::ANY { StreamTag::of(stream).at(offset.seq) } else { offset })
 }
 
 /// Writes the ID of the event for this chunk. It runs once for each reader, so it avoids

@@ -40,6 +40,7 @@ pub(super) async fn skip_numbers(
                 seed: context.identity.seed,
                 sizes: context.table_sizes(),
                 from: BatchNo(0),
+                ended_era: None,
             };
             let runs = upload_and_prove(&context, &owned, &lease, StorePriority::Recovery, || {
                 lost.write_runs(&shards, &tables)

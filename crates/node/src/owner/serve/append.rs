@@ -121,7 +121,8 @@ impl Sequencer {
         }
 
         let decision = self.apply_rules(stream, kind, &context);
-        pending.responder.tag = StreamTag::of(decision.stream(&stream.head, context.call));
+        pending.responder.tag =
+            StreamTag::in_era(decision.stream(&stream.head, context.call), context.era());
         if !self.reserve_memory(stream, &mut pending.responder, &decision) {
             pending.responder.send_overloaded(Shortage::Memory, &self.context.host);
             return None;

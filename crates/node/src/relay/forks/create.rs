@@ -99,7 +99,7 @@ impl ForkCreator {
         match *probed {
             ForkReply::Vacant(since) => {
                 let Answer::Found(source) = source? else { return Err(Refusal::Unavailable) };
-                *source_tag = StreamTag::of(source.id);
+                *source_tag = source.tag();
                 self.add_ref_and_create(requester, name, fork, source, since).await
             }
             ForkReply::Taken(info, lineage) if fork.describes(&info, &lineage) => {

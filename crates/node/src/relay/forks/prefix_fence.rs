@@ -55,7 +55,7 @@ async fn try_to_flush_owners(
     map: &ClusterMap,
 ) -> Result<ShardTimes, Refusal> {
     if let Some(outage) = map.shards().iter().find_map(|shard| map.outage(shard)) {
-        return Err(Refusal::Damaged(outage.into()));
+        return Err(Refusal::Damaged(outage));
     }
     let owners = map.owners();
     let ends = try_join_all(owners.iter().map(|&it| flush(calls, requester, map, it))).await?;

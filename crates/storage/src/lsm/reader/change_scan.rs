@@ -130,6 +130,7 @@ impl ChangeQuery<'_> {
         ChangedStream { hash, head, first_stored, .. }: &ChangedStream,
     ) -> Result<(Option<StreamChange>, Option<ScanPoint>), ReadError> {
         let mut change = StreamChange {
+            era: Default::default(),
             name: name.clone(),
             id: head.id,
             next: head.next,
