@@ -58,6 +58,8 @@ pub struct Traffic {
     pub stock_fraction: f64,
     /// The part of the turns that replay their history.
     pub replay_fraction: f64,
+    /// That part rises from nothing during this time, since at first every session is cold.
+    pub ramp: Duration,
     /// The TTL of nine answers in ten.
     pub ttl: Duration,
     /// The TTL of the others, which are seen to expire.

@@ -23,7 +23,8 @@ use crate::check::Wrong;
 const SHORT_TTL_FRACTION: f64 = 0.1;
 /// The part of the answers with a short TTL that are watched until they expire.
 const WATCHED_FRACTION: f64 = 0.1;
-/// A stream counts as expiring late if it is there so long after its TTL.
+/// A stream may outlive its TTL by a 16th, and its reader may count for as long. It expires late if it is
+/// still there this much after that.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(3);
 const STREAMS_READ_BACK: usize = 200;
 
@@ -55,7 +56,9 @@ impl Users {
 
     /// Replays a history, and adds the user's message.
     pub async fn ask(&self, user: u64, due: Instant) -> Result<(), Wrong> {
-        if rand::random_bool(self.context.traffic().replay_fraction) {
+        let (traffic, start) = (self.context.traffic(), *self.context.common.start.wait().await);
+        let has_ramped = traffic.ramp.mul_f64(rand::random()) <= due - start;
+        if has_ramped && rand::random_bool(traffic.replay_fraction) {
             self.replay(user, due).await?;
         }
         self.cold_writer.append(&self.history(user).await?, Timed::Append, Instant::now(), false);
@@ -140,7 +143,7 @@ impl Users {
             Err(Refusal::NotFound) if last_use.elapsed() >= ttl => {}
             other => return Err(unexpected("an inspection within the TTL", other)),
         }
-        sleep_until(last_use + ttl + EXPIRY_MARGIN).await;
+        sleep_until(last_use + ttl + ttl / 8 + EXPIRY_MARGIN).await;
         match self.cold_writer.call(name, Op::Inspect).await {
             Ok(Answer::Found(_)) => self.context.count(Counted::ExpiredLate, 1),
             Err(Refusal::NotFound) => self.context.count(Counted::Expired, 1),

@@ -55,8 +55,8 @@ pub struct TargetLoadOptions {
     /// The TTL of the others
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
     short_ttl: Duration,
-    /// Time under load before measuring starts
-    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    /// Time under load before measuring starts. Replays begin gradually, during three quarters of it
+    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
     pub(super) warm_up: Duration,
     /// Time to measure for
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
@@ -130,6 +130,7 @@ impl TargetLoadOptions {
             online_devices: scaled(Traffic::TARGET_ONLINE_DEVICES),
             stock_fraction: f64::from(self.stock_percent) / 100.0,
             replay_fraction: f64::from(self.replay_percent) / 100.0,
+            ramp: self.warm_up / 4 * 3,
             ttl: self.ttl,
             short_ttl: self.short_ttl,
             round: self.round,
