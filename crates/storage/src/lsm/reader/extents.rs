@@ -9,7 +9,11 @@ use futures::future::try_join_all;
 
 use super::{BlockAddress, RunReader};
 use crate::lsm::{DirectoryBlock, Extent, Part, RowKey, Run, StreamRef, Table};
-use crate::{ReadError, StorePriority};
+use crate::{ReadError, StorePriority, timing};
+
+/// How many directories may be fetched for reads at once. It is under half of the GETs that reads get, so the reads
+/// that have found their extents can also fetch them. The others wait before they have cost a GET.
+pub(super) const SEARCHES_AT_ONCE: u32 = 384;
 
 /// The extents that a read wants.
 pub(crate) struct ExtentQuery<'a> {
@@ -125,6 +129,15 @@ impl RunReader {
         Ok(found)
     }
 
+    /// Waits for a read's turn at something, unless that takes so long that its client will have been refused.
+    pub(super) async fn within_read_wait<T>(
+        &self,
+        turn: impl Future<Output = T>,
+    ) -> Result<T, ReadError> {
+        let turn = self.bucket.host().timeout(timing::READ_MEMORY_WAIT, turn).await;
+        turn.ok_or_else(|| ReadError::Unavailable("too many reads are waiting for it".to_owned()))
+    }
+
     async fn extents_in(
         &self,
         tenant: Tenant,
@@ -150,6 +163,11 @@ impl RunReader {
                 return Ok(found);
             }
             rest = &rest[addresses.len()..];
+            let mut _turn = None;
+            if !addresses.iter().all(|address| self.has_block(table, address.block)) {
+                let turn = self.searches.acquire(tenant.into(), 1);
+                _turn = Some(self.within_read_wait(turn).await?);
+            }
             let priority = StorePriority::Replay;
             let blocks = match &addresses[..] {
                 [only] => {

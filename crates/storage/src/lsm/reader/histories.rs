@@ -1,8 +1,11 @@
-//! Histories: the last records of short streams that have been replayed, kept in one piece in the block cache.
+//! Histories: the last records of short streams that have been replayed, each cached in one piece.
 //!
 //! A chat replays its conversation at every turn, and each turn's record lands in another run. Cached blocks would
 //! not last, since every merge replaces them. A history is cached by its stream, and its owner adds the records of
 //! each checkpoint to it. A checkpointed record never changes, so a history can be too short but never wrong.
+//!
+//! Histories have a cache of their own, with the first call on the blocks' memory. A cold replay reads some 25 times as
+//! many bytes of blocks as its history takes, and in one cache those would evict each history before its next turn.
 
 use std::ops::Range;
 
@@ -66,7 +69,7 @@ impl RunReader {
         selection: &Selection,
         bytes: usize,
     ) -> Option<Vec<Span>> {
-        let (cached, wanted) = (self.blocks.get_arrived(key.0)?, selection.reach());
+        let (cached, wanted) = (self.histories.get_arrived(key.0)?, selection.reach());
         let CachedHistory { records, raw_bytes, compressed, added } =
             CachedHistory::decode(&cached);
         if wanted.start < records.start || records.end < wanted.end {
@@ -105,7 +108,7 @@ impl RunReader {
         let (records, raw_bytes) = (first.first..last.end(), raw.len());
         let cached =
             CachedHistory { records, raw_bytes, compressed: &compressed, added: &[] }.encode(&[]);
-        self.blocks.insert(key.0, cached.len() as u32, cached);
+        self.histories.insert(key.0, cached.len() as u32, cached);
     }
 
     /// Adds spans that a checkpoint has just taken. Returns false if there is no history that they can be added to.
@@ -114,7 +117,7 @@ impl RunReader {
         key: HistoryKey,
         spans: impl Iterator<Item = &'a Span>,
     ) -> bool {
-        let Some(cached) = self.blocks.get_arrived(key.0) else { return false };
+        let Some(cached) = self.histories.get_arrived(key.0) else { return false };
         let mut history = CachedHistory::decode(&cached);
         let mut new = Vec::new();
         for span in spans {
@@ -129,7 +132,7 @@ impl RunReader {
             history.records.end = span.end();
         }
         let cached = history.encode(&new);
-        self.blocks.insert(key.0, cached.len() as u32, cached);
+        self.histories.insert(key.0, cached.len() as u32, cached);
         true
     }
 }

@@ -26,6 +26,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 
 use bytes::Bytes;
+use freshet_admission::FairQueue;
 use freshet_core::ObjectId;
 use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
@@ -67,11 +68,14 @@ pub struct RunReader {
     segment_budget: SegmentBudget,
     indexes: Cache<Arc<Index>>,
     blocks: Arc<Cache<Bytes>>,
+    histories: Cache<Bytes>,
     opened_blocks: OpenedBlocks,
     recent_writes: Mutex<RecentWrites>,
     /// A block has been asked for, or an object written, since the last rest.
     in_use: AtomicBool,
     read_memory: Arc<ReadMemory>,
+    /// Has a permit for each search of a directory on behalf of a read.
+    searches: FairQueue,
 }
 
 impl RunReader {
@@ -88,10 +92,12 @@ impl RunReader {
             segment_budget: SegmentBudget::default(),
             indexes,
             blocks,
+            histories: Cache::new(history_part(sizes.block_bytes), 4),
             opened_blocks: OpenedBlocks::new(sizes.block_bytes),
             recent_writes,
             in_use,
             read_memory,
+            searches: FairQueue::new(extents::SEARCHES_AT_ONCE),
         }
     }
 
@@ -110,16 +116,19 @@ impl RunReader {
     }
 
     pub fn cached_bytes(&self) -> u64 {
-        self.indexes.bytes() + self.blocks.bytes() + self.recent_writes.lock().bytes() as u64
+        let (indexes, blocks) = self.index_and_block_bytes();
+        (indexes + blocks + self.recent_writes.lock().bytes()) as u64
     }
 
+    /// Histories count as blocks.
     pub fn index_and_block_bytes(&self) -> (usize, usize) {
-        (self.indexes.bytes() as usize, self.blocks.bytes() as usize)
+        (self.indexes.bytes() as usize, (self.blocks.bytes() + self.histories.bytes()) as usize)
     }
 
-    /// Lets the cache of blocks grow to so many bytes, or shrinks it to them.
+    /// Lets the blocks and histories grow to so many bytes together, or shrinks them to that.
     pub fn limit_blocks(&self, bytes: usize) {
-        self.blocks.set_limit(bytes);
+        self.histories.set_limit(history_part(bytes));
+        self.blocks.set_limit(bytes.saturating_sub(self.histories.bytes() as usize));
     }
 
     fn note_use(&self) {
@@ -133,6 +142,7 @@ impl RunReader {
     pub fn release_if_idle(&self) {
         if !self.in_use.swap(false, Relaxed) {
             self.blocks.clear();
+            self.histories.clear();
             *self.recent_writes.lock() = RecentWrites::default();
         }
     }
@@ -178,6 +188,11 @@ impl RunReader {
     pub(super) fn recent_writes(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
         self.recent_writes.lock().get(object, range)
     }
+}
+
+/// The most that histories may take of the memory for blocks.
+fn history_part(block_bytes: usize) -> usize {
+    block_bytes / 4 * 3
 }
 
 /// Runs lookups in several runs at once, and returns their answers from the newest that

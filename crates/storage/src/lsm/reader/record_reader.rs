@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use super::read_memory::BlockReservation;
 use super::{BlockAddress, ExtentQuery, ExtentTable, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
-use crate::{ReadError, StorePriority, timing};
+use crate::{ReadError, StorePriority};
 
 /// Enough in flight to keep 600 MB/s coming from a store whose slower GETs take 200 ms.
 const READ_AHEAD_BYTES: usize = 128 << 20;
@@ -187,10 +187,7 @@ impl<'a> RecordReader<'a> {
         let flow = Flow { tenant: self.tenant, class: is_long(extents).into(), weight: 1 };
         let reservation =
             run_reader.read_memory.reserve(flow, self.manifest.range.start, addresses);
-        match run_reader.bucket().host().timeout(timing::READ_MEMORY_WAIT, reservation).await {
-            None => Err(ReadError::Unavailable("too many reads are waiting for it".to_owned())),
-            reservation => Ok(reservation),
-        }
+        run_reader.within_read_wait(reservation).await.map(Some)
     }
 
     /// Where the first of the records are, in order, with none missing and none twice. It finds
