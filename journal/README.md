@@ -133,6 +133,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [What the fixes of the bugs cost](cost-of-the-fixes.md): an append takes twice as long, for about the same CPU.
 - [The baseline](baseline.md): versions are measured against `4cf0f4d`, the first that worked end to end.
 - [The history of runs](benchmark-runs.md): the benchmarks keep one table of current figures, and their runs are here. One node's highest throughput has fallen.
+- [An eighth of two billion streams](an-eighth-of-the-target.md): the workload, its seeding and its store, and why replays collapsed under it.
 - [The target load](the-target-load.md): eight machines carry 250,000 appends/s, and the runs that first failed say why.
 - [A thousand nodes](a-thousand-nodes.md): one PostgreSQL behind PgBouncer serves 1,000 nodes with about one core.
 

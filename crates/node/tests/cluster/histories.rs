@@ -94,3 +94,20 @@ async fn pages_from_a_history_are_those_that_the_runs_give() {
     }
     assert_eq!(answers[0], answers[1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_history_outlasts_the_blocks_of_other_reads() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 32 << 20;
+    let node = &rig.start(1).await[0];
+    let long = "x".repeat(150_000);
+    for stream in 0..100 {
+        create(node, &name(stream)).await;
+        append(node, &name(stream), 0, if stream == 0 { "hello" } else { &long }).await;
+    }
+    rig.until_trimmed().await;
+    for stream in (0..100).chain([0]) {
+        assert_eq!(read_all(node, &name(stream)).await.unwrap().len(), 1);
+    }
+    assert_eq!(rig.host.count(Event::HistoryRead), 1);
+}

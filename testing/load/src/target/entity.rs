@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_core::stream::Chunk;
@@ -56,6 +57,7 @@ pub struct Entity {
     /// The number of the first record that this load appends, whose producer's counter is 0.
     pub first: u64,
     pub known: Cell<Known>,
+    pub ttl: Cell<Option<Duration>>,
     pub pipeline: RefCell<Pipeline>,
     /// If the stream is tailed, when each record was due that its tailer has not had yet.
     pub undelivered: RefCell<Option<VecDeque<Instant>>>,
@@ -64,13 +66,20 @@ pub struct Entity {
 impl Entity {
     pub fn new(name: StreamName, content: Content, via: Via, records: u64) -> Rc<Self> {
         let known = Known { sent: records, acknowledged: records, ..Known::default() }.into();
-        let (pipeline, undelivered) = Default::default();
-        Rc::new(Self { name, content, via, first: records, known, pipeline, undelivered })
+        let (ttl, pipeline, undelivered) = Default::default();
+        Rc::new(Self { name, content, via, first: records, known, ttl, pipeline, undelivered })
     }
 
     /// The number of the record that the tailer is to get next.
     pub fn next_delivery(&self) -> u64 {
         self.known.get().sent - self.undelivered.borrow().as_ref().map_or(0, VecDeque::len) as u64
+    }
+
+    /// Describes the stream's tail, with what shows whether the stream may have expired while the tail was stuck.
+    pub fn describe_tail(&self) -> String {
+        let undelivered = self.undelivered.borrow();
+        let lag = undelivered.iter().flatten().next().map(Instant::elapsed).unwrap_or_default();
+        format!("a tail that is {lag:.1?} behind, of a stream with the TTL {:?},", self.ttl.get())
     }
 
     /// Checks that a chunk has the right records from number `from` on. Returns where it leaves its reader.

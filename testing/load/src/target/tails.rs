@@ -111,7 +111,7 @@ impl Tails {
                 let position = match chunk {
                     Ok(chunk) => tailer.entity.check_chunk(tailer.entity.next_delivery(), &chunk),
                     Err(refusal) if is_passing(&refusal) => return Err(Setback::Unavailable.into()),
-                    Err(refusal) => Err(unexpected("a tail", refusal)),
+                    Err(refusal) => Err(unexpected(&tailer.entity.describe_tail(), refusal)),
                 };
                 let outcome = position.and_then(|to| self.advance(tailer, to, now));
                 context.judge(&tailer.entity.name, outcome);

@@ -189,6 +189,7 @@ impl Writer {
     }
 
     pub async fn create(&self, entity: &Entity, ttl: Option<Duration>) -> Result<(), Wrong> {
+        entity.ttl.set(ttl);
         let Via::Stock(node) = entity.via else {
             let expiry = ttl.map_or(Expiry::Never, |ttl| Expiry::Idle { seconds: ttl.as_secs() });
             return match self.call(&entity.name, calls::create(expiry, false)).await {
