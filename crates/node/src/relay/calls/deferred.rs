@@ -4,17 +4,20 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use freshet_core::stream::Refusal;
-use freshet_host::yield_now;
+use freshet_host::{ThreadPool, yield_now};
+use futures::future::join_all;
 
 use super::pending::Deferral;
 use super::queue::CallQueue;
 use super::route_table::RouteTable;
 use super::table::CallTable;
+use crate::peer::wire::CallKey;
 use crate::timing::relay::{MIN_CALL_TIME, PACER_ROUND};
 
 /// How many calls are sent before other tasks get the thread.
 const CALLS_PER_YIELD: usize = 256;
 
+#[derive(Clone)]
 pub(crate) struct DeferredCalls {
     calls: Arc<CallTable>,
 }
@@ -31,16 +34,31 @@ impl DeferredCalls {
             pacer.wait_until_active().await;
             pacer.begin_rounds(host.now());
             host.sleep(PACER_ROUND).await;
-            for keys in pacer.take_windows(host.now()).chunks(CALLS_PER_YIELD) {
-                for &key in keys {
-                    self.calls.with_queue(key.hash, |routes, queue| {
-                        if let Some(index) = queue.position(key.serial) {
-                            self.send(routes, queue, index);
-                        }
-                    });
-                }
-                yield_now().await;
+            // The node's own owner decides each call on the thread that sends it, so one task would be too few.
+            let threads = self.calls.context.config.threads;
+            let mut parts = vec![Vec::new(); threads];
+            for key in pacer.take_windows(host.now()) {
+                parts[key.hash.0 as usize % threads].push(key);
             }
+            let mut parts = parts.into_iter().filter(|part| !part.is_empty());
+            let Some(own) = parts.next() else { continue };
+            let spawn = |part| host.spawn(ThreadPool::Requests, self.clone().send_all(part));
+            let others = Vec::from_iter(parts.map(spawn));
+            self.clone().send_all(own).await;
+            join_all(others).await;
+        }
+    }
+
+    async fn send_all(self, keys: Vec<CallKey>) {
+        for keys in keys.chunks(CALLS_PER_YIELD) {
+            for &key in keys {
+                self.calls.with_queue(key.hash, |routes, queue| {
+                    if let Some(index) = queue.position(key.serial) {
+                        self.send(routes, queue, index);
+                    }
+                });
+            }
+            yield_now().await;
         }
     }
 

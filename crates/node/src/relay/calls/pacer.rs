@@ -59,6 +59,10 @@ struct PacedFlow {
     paused_until: Instant,
     /// From then on, the flow ends with the first window that takes all of its calls.
     paced_until: Instant,
+    /// Whether the resource has been short since the flow began, so that all new calls must join it. Otherwise
+    /// its calls only keep their streams' order, behind the last window of an earlier flow. If those held up
+    /// other streams, a flow could never end while any stream has several calls on their way.
+    is_short: bool,
 }
 
 impl CallPacer {
@@ -100,7 +104,7 @@ impl CallPacer {
         [Shortage::Link, Shortage::Log]
             .into_iter()
             .filter(|&shortage| shortage == Shortage::Link || call.kind.is_change())
-            .find(|&shortage| flows.contains_key(&(class.tenant, shortage)))
+            .find(|&shortage| flows.get(&(class.tenant, shortage)).is_some_and(|it| it.is_short))
     }
 
     /// Whether a held call, which could now go to the owner in `epoch`, must be deferred for a catch-up.
@@ -140,6 +144,28 @@ impl CallPacer {
         link: &Arc<PeerLink>,
         shortage: Shortage,
     ) {
+        self.add(pending, hash, link, shortage, true);
+    }
+
+    /// Defers a call only because the one before it in its stream is deferred for this `shortage`.
+    pub fn defer_behind(
+        &self,
+        pending: &mut RelayedCall,
+        hash: NameHash,
+        link: &Arc<PeerLink>,
+        shortage: Shortage,
+    ) {
+        self.add(pending, hash, link, shortage, false);
+    }
+
+    fn add(
+        &self,
+        pending: &mut RelayedCall,
+        hash: NameHash,
+        link: &Arc<PeerLink>,
+        shortage: Shortage,
+        is_short: bool,
+    ) {
         let was_refused = pending.sent.take().is_some();
         let refused_before = pending.deferral.take().and_then(|deferral| deferral.refused_on);
         let refused_on = was_refused.then(|| link.clone()).or(refused_before);
@@ -158,6 +184,7 @@ impl CallPacer {
         let flow = flows.entry((class.tenant, shortage)).or_insert_with(PacedFlow::new);
         flow.calls.insert(id.serial, (hash, kind.bytes()));
         flow.was_refused |= was_refused;
+        flow.is_short |= is_short;
     }
 
     /// The entry of the link's owner, which is paced from now on.
@@ -219,7 +246,7 @@ impl PacedOwner {
         let was_slow = now - began > PACER_SLOW_ROUND;
         self.flows.retain(|_, flow| !flow.calls.is_empty());
         self.flows.values_mut().for_each(|flow| flow.take_window(now, was_slow, released));
-        // New calls join a flow while it exists, so under a steady load it never stays empty.
+        // New calls join a flow while its resource is short, so under a steady load it never stays empty.
         self.flows.retain(|_, flow| !flow.calls.is_empty() || now < flow.paced_until);
         self.catch_ups.retain(|&tenant, catch_up| {
             let is_busy = was_slow || !scheduler.delay(tenant, Patience::Waits).is_zero();
@@ -238,6 +265,7 @@ impl PacedFlow {
             was_refused: false,
             paused_until: Instant::default(),
             paced_until: Instant::default(),
+            is_short: false,
         }
     }
 

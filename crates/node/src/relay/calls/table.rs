@@ -288,8 +288,10 @@ impl CallTable {
             let previous = queue.ordered_before(index);
             let is_in_order = previous.is_none_or(|it| it.is_in_flight_on(link, *epoch));
             let previous_shortage = previous.and_then(|it| Some(it.deferral.as_ref()?.shortage));
-            if let Some(shortage) = backpressure.or(previous_shortage) {
+            if let Some(shortage) = backpressure {
                 return queue.update(index, |it| self.pacer.defer(it, hash, link, shortage));
+            } else if let Some(shortage) = previous_shortage {
+                return queue.update(index, |it| self.pacer.defer_behind(it, hash, link, shortage));
             }
             if is_in_order {
                 queue.update(index, |it| it.send(link, *epoch, self.context.host.now()));
