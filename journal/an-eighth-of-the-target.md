@@ -71,5 +71,5 @@ to 1,500. That compares all three changes and the gradual start with none of the
 
 - **The nodes have no CPU to spare.** The profile is flat: compaction has 19%, the store's threads 11%, and decompression is the largest function.
 - **A cold history costs two GETs for each run that it lies in.**
-- **A cluster that had fallen behind did not catch up** within any of these runs, although its use of the CPU fell.
+- **A cluster that had fallen behind did not catch up** within any of these runs, although its use of the CPU fell. [One cause](pacing-that-never-ended.md) has been removed since.
 - At a tenth of the replays the store took 255 MB/s, for about 20 MB/s of compressed records.
