@@ -24,9 +24,17 @@ One node got 40,000 appends a second, and was stopped for 8 s with SIGSTOP:
 
 Old and new ran side by side, on a machine that was overloaded by other work. These are the seconds from the end of the stop until delivery p99 was under 300 ms.
 
-| | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| Before | Never: it delivered a quarter of the load | 22 | 22 |
-| With both changes | Never, but it delivered all of the load | 22 | 7 |
+| | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Before | Never: it delivered a quarter of the load | 22 | 22 | Never |
+| With both changes | Never, but it delivered all of the load | 22 | 7 | **Never** |
 
 No test holds this.
+
+## What is left
+
+Run 4 was stuck in another way. Calls were no longer held. Instead, appends whose predecessors were missing waited their 2 s at the owner, while other
+batch calls were refused with 429 for memory. Probably the waiting calls take the memory that their predecessors need. The generator makes that worse than
+Freshet's clients would: it keeps up to 128 calls in flight for each thread, and never shrinks that window. Whether those clients can get there is not known.
+
+We also tried letting a refusal for an ended lease hold up no other stream. Two of three runs were then stuck likewise, so it showed no gain, and was not kept.

@@ -11,10 +11,6 @@ use super::{BlockAddress, RunReader};
 use crate::lsm::{DirectoryBlock, Extent, Part, RowKey, Run, StreamRef, Table};
 use crate::{ReadError, StorePriority, timing};
 
-/// How many directories may be fetched for reads at once. It is under half of the GETs that reads get, so the reads
-/// that have found their extents can also fetch them. The others wait before they have cost a GET.
-pub(super) const SEARCHES_AT_ONCE: u32 = 384;
-
 /// The extents that a read wants.
 pub(crate) struct ExtentQuery<'a> {
     pub stream: StreamRef<'a>,

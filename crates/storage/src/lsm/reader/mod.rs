@@ -47,6 +47,10 @@ use self::segment_budget::SegmentBudget;
 use super::{Index, Table, WrittenTable};
 use crate::{ReadError, RetryingStore, StorePriority};
 
+/// How many directories may be fetched for reads at once. It is under half of the GETs that reads get, so the reads
+/// that have found their extents can also fetch them. The others wait before they have cost a GET.
+const SEARCHES_AT_ONCE: u32 = 384;
+
 #[derive(Clone, Copy, Debug)]
 pub struct CacheSizes {
     pub index_bytes: usize,
@@ -97,7 +101,7 @@ impl RunReader {
             recent_writes,
             in_use,
             read_memory,
-            searches: FairQueue::new(extents::SEARCHES_AT_ONCE),
+            searches: FairQueue::new(SEARCHES_AT_ONCE),
         }
     }
 
