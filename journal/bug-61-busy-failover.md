@@ -41,4 +41,8 @@ The last row fails too, so no order of working off the backlog can pass the test
 database kept healthy streams for 3.4 s and tails for 3.7 s. With the line that was 1.8 and 0.8 s, but the nodes were at 50% of their CPU before it, and not at 94%. In another run with the line,
 other programs took half of the nodes' cores, and tails were up to 16 s late.
 
+**Double faults.** At `5316ee4e`, three nodes of one thread had 15,000 appends a second and 12,000 tails. Other programs took half of their cores, at a load average of 80 to 130, and the generator's cores were full too.
+A single kill or pause kept streams away for at most 3.5 s. When a node died and then its sealer, both were recovered within 2 s. Yet healthy streams waited 9.2 s, tails 8.4 s, and one stream of the generator 16.9 s.
+The survivor had all of the shards on half of a core, which is the likely cause; it was not traced. At a load average of about 50 the same fault took 4.9 s at `0dfade82`, and 5.7 s at `db75a769`, in one run each.
+
 **What failed.** A line that stands still while the node is busy gave 1.3 to 3.3 s at 150, with strays of 6 s. But its calls then reach their deadlines and are refused, and under a lasting load it never ends.
