@@ -58,7 +58,8 @@ impl Content {
         out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
         out.extend_from_slice(br#","id":""#);
         let id = rng.next_u64();
-        out.extend((0..12).map(|digit| b"0123456789abcdef"[(id >> (4 * digit)) as usize % 16]));
+        let digits = if matches!(self.sizes, Sizes::Messages) { 16 } else { 12 };
+        out.extend((0..digits).map(|digit| b"0123456789abcdef"[(id >> (4 * digit)) as usize % 16]));
         out.extend_from_slice(br#"","text":""#);
         while out.len() < text_end {
             out.extend_from_slice(WORDS[rng.next_u32() as usize % WORDS.len()].as_bytes());
