@@ -56,6 +56,7 @@ Four nodes of four cores, on a machine of 32. One run each.
 
 The last run ended when a tail found its answer's stream gone. Deliveries were then 74 s behind, and a tenth of the answers had a TTL of a minute. So the
 stream had probably expired before its tail was served, but that was not established. The error now gives the TTL and the tail's lag.
+Four smaller overloads, with waits of up to 56 s and that TTL or one of an hour, lost no stream.
 
 ## Why replays collapsed
 
@@ -73,3 +74,5 @@ to 1,500. That compares all three changes and the gradual start with none of the
 - **A cold history costs two GETs for each run that it lies in.**
 - **A cluster that had fallen behind did not catch up** within any of these runs, although its use of the CPU fell. [One cause](pacing-that-never-ended.md) has been removed since.
 - At a tenth of the replays the store took 255 MB/s, for about 20 MB/s of compressed records.
+- **In a deep overload, replays starve batch appends.** One thread that was offered 120,000 appends and 1,800 replays a second served nearly all replays, and 5,000 appends.
+  After a minute a batch call got 408, which blames the client for a slow body (`--nodes 1 --scale 0.06 --streams 1000000 --histories 3000 -- --threads 1 --memory 10GiB`, with the generator on the same two cores).
