@@ -21,6 +21,11 @@ All five ran side by side, three times, on a machine at a load of 20. The rings 
 
 The profile came from other rates, sizes and numbers of streams than the measurement, but from the same generator.
 
+## Thin LTO with a profile
+
+`scripts/optimise` uses thin LTO, not fat. **What that gains has not been measured.** In the one attempt on a quiet machine, at `9e78df2d`, the script failed after 634 s, for a reason that was not recorded.
+So that commit's figures in [the benchmarks](../docs/benchmarks.md) are of the plain release build, in which a stock append costs as much as at `67822936`.
+
 ## Tuning by hand
 
 Four changes were timed together, since each is below the noise. The shares are those of the profile before.

@@ -60,6 +60,29 @@ On 80 nodes the writers take 44 of the 162 CPU-seconds, and the standbys 119. Th
 The writers' machines were only 29% idle, and a bare PUT's p99 was 202 ms, where it was 154 beside the eight nodes. So busy hosts are a part of it,
 and we cannot tell how large a part. But no run on 80 nodes with the mix has come near the target.
 
+## More writers and more batches
+
+The default `--writer-load` went from 40,000 to 30,000 for each thread. And a writer cuts a batch for each 750 calls, between 50 and 100 a second (`owner/wal/cut_rate.rs`).
+In batch calls, three writers then deliver within 5% of a bare PUT's p99, for [a quarter more in requests](../docs/benchmarks.md) than `67822936`. Neither change was timed by itself.
+
+With stock clients, one machine of 32 cores could not show what they give, because both versions are overloaded on it. These are release builds, in turn:
+
+    freshet-lab bench steady --nodes 9 --tenants 4 --rate 250000 --tailers 300000 --streams 2000000 --zipf 0.6 --sizes mixed \
+      --workers 10 --warm-up 30s --duration 15s -- --threads 4 --memory 10GiB
+
+| | `67822936` | `9e78df2d` | Target |
+|---|---|---|---|
+| Runs that ended within the 190 s that each was given | 1 of 2, in 177 s | 1 of 3, in 186 s | |
+| Delivery p50; p99 | 8.3; 23.9 s | **20.0; 68.5 s** | A p99 of 200 ms |
+| A bare PUT's p99; that of the generator's lag | 152; 4.6 ms | 153; 5.9 ms | |
+| CPU-seconds per million appends | 82.2 | 80.5 | |
+| Writers | 9 | 9 | |
+| PUTs; GETs a second | 684; 873 | 623; 1,014 | |
+| Requests a month | $9,767 | **$9,317** | $5,500 |
+
+The nodes used 20 cores, and shared the machine with ten threads of the generator and the store. A backlog adds writers, so this is not the bill of a cluster that keeps up.
+We do not know why the newer version's waits were longer. It is one run of each, and the cores waited for their host for 78 s in the newer one's turn, against 3 s.
+
 ## What a writer is
 
 **Nothing marks a writer but its shards.** We first sketched a set of writers in the cluster map, with a command to change it. But
