@@ -1,4 +1,4 @@
-# The release is built with a profile's guidance
+# A profile's guidance saves a third, but releases do not use it yet
 
 ## The problem
 
@@ -23,8 +23,10 @@ The profile came from other rates, sizes and numbers of streams than the measure
 
 ## Thin LTO with a profile
 
-`scripts/optimise` uses thin LTO, not fat. **What that gains has not been measured.** In the one attempt on a quiet machine, at `9e78df2d`, the script failed after 634 s, for a reason that was not recorded.
-So that commit's figures in [the benchmarks](../docs/benchmarks.md) are of the plain release build, in which a stock append costs as much as at `67822936`.
+Two builds with fat LTO take 50 minutes of CPU, much of it on one core. So `scripts/optimise`, which is in the history at `9e78df2d`, used thin LTO. **It never finished, and has been removed.**
+In one attempt its training ended well, and rustc 1.95 then crashed in LLVM's `emitFunctionBody`. A second failed after 634 s, and its log was not kept.
+The next step is that script with `--profile dist`, with which the row above was built by hand. LLVM's continuous mode (`%c`) gave truncated profiles, so the nodes must exit by themselves.
+That commit's figures in [the benchmarks](../docs/benchmarks.md) are of the plain release build, in which a stock append costs as much as at `67822936`.
 
 ## Tuning by hand
 
