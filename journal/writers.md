@@ -127,3 +127,18 @@ six healthy owners [sealed](many-nodes-at-once.md#on-separate-machines-it-got-wo
 - A failed writer's shards move twice.
 - A slow store counts as a backlog too, and adds writers that cannot help.
 - The number does not rise while some shard's load is unmeasured, as when its adoption hangs.
+
+## The higher load is taken back
+
+Three fifths of that load ran once with each setting, one after the other:
+
+    freshet-lab bench steady --nodes 9 --tenants 4 --rate 150000 --tailers 180000 --streams 1200000 --zipf 0.6 --sizes mixed \
+      --workers 10 --warm-up 30s --duration 10s -- --threads 4 --memory 6GiB
+
+| `--writer-load` | Delivery p50; p99 | Appends that overtook another | Writers at the end |
+|---|---|---|---|
+| 120,000 | 25 s; 56 s | 2,148,972 | 9 |
+| 40,000 | 171 ms; 471 ms | 2,652 | 9 |
+
+A short test ran beside the first, so this is no proof. But three writers probably cannot load that many cold heads, and more are added only once they are far behind.
+The default is 40,000 again, so the bill of a large cluster is as it was. A higher one needs a measure of load in which cold and unbatched calls count for more.

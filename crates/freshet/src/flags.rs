@@ -157,7 +157,7 @@ pub struct ServeFlags {
     zone: Option<String>,
     /// The requests a second that a node should own before another is given shards. Only nodes with
     /// shards write a log, which is most of the bill. With 0 all have shards. Give every node the
-    /// same [default: 30000 for each thread, up to eight]
+    /// same [default: 20000 with one thread, and 40000 with more]
     #[arg(long, env = "FRESHET_WRITER_LOAD", value_name = "N")]
     writer_load: Option<u32>,
     /// The largest record, from 1KiB to 8MiB. A larger JSON value is refused, and a larger body of
@@ -268,10 +268,11 @@ impl ServeFlags {
     }
 }
 
-/// Owning 30,000 requests a second takes about a third of a thread, which leaves room for the load to
-/// triple. Threads beyond eight do not raise it, since the time of a failover grows with a writer's load.
+/// Owning 20,000 requests a second takes about a third of a thread, which leaves room for the load to
+/// triple. Further threads do not raise it, since the time of a failover grows with a writer's load,
+/// and a few writers collapsed under stock clients: see `journal/writers.md`.
 fn default_writer_load(threads: usize) -> u32 {
-    30_000 * threads.min(8) as u32
+    20_000 * threads.min(2) as u32
 }
 
 pub fn memory_limit_bytes() -> u64 {
