@@ -3,7 +3,7 @@
 ## The problem
 
 Nothing could undo a deletion, or outlive the bucket. A copy by `aws s3 sync` is not consistent: the cluster deletes WAL slots within
-seconds and young runs within minutes, so the copy lacks objects that its markers need. The [restore drill](../docs/operating.md#a-restore-drill)
+seconds and young runs within minutes, so the copy lacks objects that its markers need. The [restore drill](../docs/recovering.md#a-restore-drill)
 gets round that by holding production's commits, and a failover waits meanwhile.
 
 ## Options

@@ -8,7 +8,7 @@ never recover a dead node again.
 **Cause.** The new node wrote the pairing in version 2, which the old ones cannot read, and joined although it could link to none of them.
 
 **Fix.** Before it writes anything, a node looks for heartbeats of another version. If an unsealed epoch has one, the node waits for as long as a seal would take,
-and exits if such a heartbeat has been renewed. [The upgrade](../docs/operating.md#upgrades) is to stop every node first. A rolling one now halts at its first node, and harms nothing.
+and exits if such a heartbeat has been renewed. [The upgrade](../docs/upgrades.md) is to stop every node first. A rolling one now halts at its first node, and harms nothing.
 
 **Test.** `a_node_writes_nothing_and_does_not_start_until_those_of_an_earlier_release_have_stopped`.
 

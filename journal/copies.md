@@ -64,7 +64,7 @@ watcher, a copy could win whenever that node was paused.
 - **Clients follow the map too.** The Rust client goes straight to a shard's owner, and in a copied map that is a production node.
   So `adopt-copy` seals every node in the copy.
 - **A copy of a busy cluster is refused,** unless both halves are of one moment: a later bucket has marks that the database fails, and an
-  earlier one lacks objects. The [drill](../docs/operating.md#a-restore-drill) holds production's commits for its last pass.
+  earlier one lacks objects. The [drill](../docs/recovering.md#a-restore-drill) holds production's commits for its last pass.
 
 ## How it was checked
 

@@ -32,7 +32,7 @@ that keeps some of it, so deleting its streams cures the shard. A damaged stream
   Abandoning a salvage that loses a row of a written stream would keep the shard writable. We did not build it: it must
   also cover every head in memory at the commit, and could start over without end.
 
-[The operator's guide](../docs/operating.md#damaged-runs) says what cannot be known. The tests are
+[The operator's guide](../docs/recovering.md#damaged-runs) says what cannot be known. The tests are
 `cargo test -p freshet-node --test cluster damage`.
 
 **On a real node,** in one run of a development build on a shared machine: 20,000 streams of 4 KB, one bit flipped

@@ -1,4 +1,4 @@
-"""The restore drill of docs/operating.md, as it is written, and nodes with mixed-up flags, beside a cluster under the steady load."""
+"""The restore drill of docs/recovering.md, as it is written, and nodes with mixed-up flags, beside a cluster under the steady load."""
 
 import asyncio
 import itertools
@@ -26,7 +26,7 @@ REFUSALS = ("looks like a copy", "in use by running nodes", "the database is beh
 class Copies:
     def __init__(self, cluster, recorder):
         self.cluster, self.recorder, self.claim = cluster, recorder, recorder.claim
-        self.copy, self.restore = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/operating.md").read_text().split("### A restore drill")[1], re.S)[:2]
+        self.copy, self.restore = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/recovering.md").read_text().split("### A restore drill")[1], re.S)[:2]
 
     def sql(self, database):
         return f"postgres://freshet@{self.cluster.database_hosts(0)}/{database}"

@@ -1,4 +1,4 @@
-"""What "Damaged logs" in docs/operating.md says of a dead node's log that has a gap."""
+"""What "Damaged logs" in docs/recovering.md says of a dead node's log that has a gap."""
 
 import asyncio
 import re

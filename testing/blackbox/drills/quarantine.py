@@ -1,4 +1,4 @@
-"""What docs/operating.md says of work that keeps crashing nodes. A proxy kills the node when it asks the store for the poison."""
+"""What docs/recovering.md says of work that keeps crashing nodes. A proxy kills the node when it asks the store for the poison."""
 
 import asyncio
 

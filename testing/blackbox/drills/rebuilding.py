@@ -1,4 +1,4 @@
-"""What "Rebuilding the database" in docs/operating.md says of a WAL with a gap, of the old database, and of deletions."""
+"""What "Rebuilding the database" in docs/recovering.md says of a WAL with a gap, of the old database, and of deletions."""
 
 import asyncio
 import json

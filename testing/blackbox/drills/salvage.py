@@ -1,4 +1,4 @@
-"""What docs/operating.md says of a damaged run whose loss is accepted: records may be gone, but no answer is false."""
+"""What docs/recovering.md says of a damaged run whose loss is accepted: records may be gone, but no answer is false."""
 
 import asyncio
 import base64

@@ -84,7 +84,7 @@ class ReplicatedCluster(Cluster):
         assert await until(synchronous, 30), "the standby did not catch up"
 
     async def fail_over(self):
-        """As docs/operating.md says to. The former primary becomes the spare, with its data."""
+        """As docs/postgres.md says to. The former primary becomes the spare, with its data."""
         await self.primary.crash()
         await self.standby.control("promote")
         self.primary, self.standby, self.spare = self.standby, self.spare, self.primary

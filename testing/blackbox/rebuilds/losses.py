@@ -1,4 +1,4 @@
-"""Losses of the database, each mended by `freshet rebuild` as docs/operating.md says, and rebuilds that must give way."""
+"""Losses of the database, each mended by `freshet rebuild` as docs/recovering.md says, and rebuilds that must give way."""
 
 import asyncio
 import signal

@@ -1,4 +1,4 @@
-//! The commands of `docs/losing-a-region.md`, as they are written.
+//! The commands under "Losing a region" in `docs/recovering.md`, as they are written.
 
 use std::env;
 
@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-const RUNBOOK: &str = include_str!("../../../../docs/losing-a-region.md");
+const GUIDE: &str = include_str!("../../../../docs/recovering.md");
 const STREAMS: usize = 20;
 
 fn store_env(cluster: &Cluster) -> Result<[(&'static str, String); 4]> {
@@ -44,7 +44,8 @@ async fn a_lost_region_is_replaced_and_gives_its_last_records_when_it_returns() 
     let (mut old, mut new, vault) = tokio::try_join!(with_nodes(2), with_nodes(0), with_nodes(0))?;
     let (folder, bucket) = (TempDir::new()?, format!("s3://{}", fake_s3::BUCKET));
     let (backups_env, new_sql) = (store_env(&vault)?, new.state().sql_url);
-    let mut blocks = RUNBOOK.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next());
+    let (_, runbook) = GUIDE.split_once("\n## Losing a region\n").context("no such section")?;
+    let mut blocks = runbook.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next());
     let mut run_next_block = async |region: &Cluster| {
         let block = blocks.next().context("the runbook has too few commands")?;
         let mut shell = Command::new("bash");
