@@ -30,7 +30,7 @@ The drift that a node follows without asking the other clocks is at most 0.1%, a
 
 ## Attempts to break it
 
-A tester found the first five ways to expire streams early. Each test fails without its fix.
+A trial found the first five ways to expire streams early. Each test fails without its fix.
 
 | Fault | Cause | Fix | Test |
 |---|---|---|---|
@@ -42,7 +42,7 @@ A tester found the first five ways to expire streams early. Each test fails with
 | A node joins in the second after a jump of all clocks | It took the jump for a stop. | If the heartbeats go on, it gives the running nodes 2 s to record the step. | `a_node_that_joins_before_the_others_notice_a_jump_of_every_clock_knows_what_it_skipped` |
 | A rebuild after the author of a step died, found in a review of these fixes | Only the author saved the copy. | Each node looks for it before following a setting, for one GET. | `a_rebuild_knows_of_a_step_whose_author_died_before_copying_it_to_the_bucket` |
 
-The same tester found that one slow clock [left revoked tokens valid](bug-135-revocation-by-a-slow-clock.md) again.
+The same trial found that one slow clock [left revoked tokens valid](bug-135-revocation-by-a-slow-clock.md) again.
 
 ## The same boot, and a late owner
 
@@ -75,7 +75,7 @@ The cost is that one slow clock delays fixed expiries by its lag, and that its n
 
 ## What failed
 
-The first fix took the time from the database, and let the node's clock and the store's outvote a jump. Each new way to expire streams, found by reviews and by testers, brought another rule of voting,
+The first fix took the time from the database, and let the node's clock and the store's outvote a jump. Each new way to expire streams, found by reviews and by trials, brought another rule of voting,
 and most of those brought a new way. Five were left, which are now tests that pass:
 
 | Fault | Test |
@@ -98,7 +98,7 @@ store's are: `clocks_that_are_a_day_wrong_expire_nothing_early`, the two tests a
 A rare seed fails with "outlasted its retention" after a rebuild. The stop then counts from the last setting or table, and a node whose clock is slow by less than that begins with it.
 That is the late expiry under [Cost](#cost), for which `check_ages` does not allow. With rebuilds under clocks that were up to 40 s wrong, 6 of 40 seeds failed so.
 
-A reviewer switched off three parts of the fix in turn. Nine of those cluster tests failed when a joining node took the database's time, four when skipped time was counted, and
+A review switched off three parts of the fix in turn. Nine of those cluster tests failed when a joining node took the database's time, four when skipped time was counted, and
 `what_a_step_has_skipped_ages_nothing_after_a_rebuild` when a rebuild ignored the bucket's copy of the setting.
 
 Two tests were replaced. One demanded that a node take the time of a database that had gone back, and now demands the right time. The other demanded that a lone node, frozen with its clocks, believe the

@@ -20,6 +20,6 @@ once, within their owners' memory for waiting calls.
 **Attempts to break it.** An owner that was within reach, but whose GETs hung, took all 64 permits, and a healthy owner's streams waited.
 `a_batch_tail_does_not_make_healthy_owners_streams_wait_for_a_slow_ones` failed for that. The permits are now divided among the owners. So a response
 can hold one chunk for each owner, all charged to the pool for responses, and streams that happen to share an owner catch up fewer at a time.
-Testers found two more faults: bugs [83](bug-83-last-resolved-again.md) and [90](bug-90-last-and-a-trim.md).
+Trials found two more faults: bugs [83](bug-83-last-resolved-again.md) and [90](bug-90-last-and-a-trim.md).
 
-**A tester's attempt.** With the GETs of one of three real owners hung, the others' 400 streams arrived within 0.3 s, and the rest whole afterwards.
+**A trial's attempt.** With the GETs of one of three real owners hung, the others' 400 streams arrived within 0.3 s, and the rest whole afterwards.

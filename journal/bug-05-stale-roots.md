@@ -77,12 +77,12 @@ It is the same if all that is left lies in log buckets that no root names, since
 **Attempts to break it.** The three original scripts find no harm. A bucket and backups that `070fa5e` had written, so without receipts, were backed up,
 rebuilt, pruned and restored with every record.
 
-In a second round, on real processes, a tester began with data of `070fa5e`, and took backups through kills, drains, joins and slow deletions. All 18 with every marker
+In a second round, on real processes, a trial began with data of `070fa5e`, and took backups through kills, drains, joins and slow deletions. All 18 with every marker
 were whole, and all 16 with a latest marker removed were refused.
 
-**Attempts to break the adoptions in receipts.** With a marker and its receipt lost, after a kill and after a clean stop, with and without log buckets, a tester's 4 backups and 4 rebuilds were all refused. Through drains, joins and full stops, none of 28 backups and 4 rebuilds was refused wrongly.
+**Attempts to break the adoptions in receipts.** With a marker and its receipt lost, after a kill and after a clean stop, with and without log buckets, a trial's 4 backups and 4 rebuilds were all refused. Through drains, joins and full stops, none of 28 backups and 4 rebuilds was refused wrongly.
 
-**Attempts to break the labels.** A tester found a false alarm that they had brought in. A node that replayed a dead node's WAL shard by shard labelled its runs with that WAL's end, as if it were its own.
+**Attempts to break the labels.** A trial found a false alarm that they had brought in. A node that replayed a dead node's WAL shard by shard labelled its runs with that WAL's end, as if it were its own.
 Backups then failed, and a rebuild asked for `--accept-loss`, on a sound bucket. Only a checkpoint of the node's own WAL now raises the label.
 The test is `a_node_that_has_replayed_a_long_deferred_log_is_not_thought_to_have_lost_its_own`.
 The simulation met it too. In seed 101000397 at `bff8453b`, a node whose WAL ended at batch 296 had labelled its runs with 336, and the rebuild was refused. With this fix alone added, the label is 288 and the seed passes.

@@ -25,4 +25,4 @@ Each node epoch now leaves an empty object in `epochs/` of its log buckets, and 
 `files_that_are_put_back_do_not_meet_the_wal_of_the_history_that_they_left`, which failed before. It costs a listing and a PUT in each log bucket for each join.
 A copy that runs beside its original, where neither has had a join since, still must not reach the original's log buckets.
 
-In a second round, on real processes, a tester put back a database and a bucket of `070fa5e`. They were refused twice, and worked once the log buckets were emptied.
+In a second round, on real processes, a trial put back a database and a bucket of `070fa5e`. They were refused twice, and worked once the log buckets were emptied.

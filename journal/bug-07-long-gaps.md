@@ -56,10 +56,10 @@ Waiting for [a heartbeat for each batch](bug-25-lost-end-of-a-wal.md#what-is-ope
 **Attempts to break it.** A copy of a live bucket broke it: see [bug 80](bug-80-copied-progress-reports.md). Late and torn reports were only reasoned about:
 it takes two keys that are stale or silent to hide what the writer relies on, and then the listing and the audit remain.
 
-**The changed tests** were checked by a reviewer. `DeadLog::of` deletes the reports, which leaves its tests the same evidence as before. The audit's tests assert the same as before
+**The changed tests** were checked in a review. `DeadLog::of` deletes the reports, which leaves its tests the same evidence as before. The audit's tests assert the same as before
 on a longer gap. But no test was left with a gap of 40 and no report, so `a_gap_within_the_writers_reach_is_found_without_a_report_or_a_listing` now has that.
 
-**Attempts to break the receipts.** With 125 objects lost, no heartbeats or reports, and listings of 2 s, a tester saw the receipts alone stop the shards before any append. All 131 records came back with the objects.
+**Attempts to break the receipts.** With 125 objects lost, no heartbeats or reports, and listings of 2 s, a trial saw the receipts alone stop the shards before any append. All 131 records came back with the objects.
 
-**A review of the changed tests.** A tester judged each as strict as before, but saw that `a_sweep_waits_for_an_audit_that_is_slow` no longer reached an audit: its recovery now waited for the held listing.
-It has the empty reports back, as the tester proposed, and checks that the recovery has ended.
+**A review of the changed tests.** It judged each as strict as before, but saw that `a_sweep_waits_for_an_audit_that_is_slow` no longer reached an audit: its recovery now waited for the held listing.
+It has the empty reports back, as the review proposed, and checks that the recovery has ended.

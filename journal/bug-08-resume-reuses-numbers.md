@@ -28,8 +28,8 @@ before it opens them again. The test is `a_resume_after_an_audit_gives_no_lost_r
 so that an old log still gives the map that it gave. A database and a bucket in which `070fa5e` had resumed were opened and served.
 Like `LogBucketCleared`, the new commands are last variants, which an older node fails to decode and so cannot misread. Numbers can still be used again [before the audit](bug-07-long-gaps.md).
 
-In a second round, a tester resumed after an audit on real processes, under three writers: plainly, with a kill, with a rebuild before or after, and on a map of `070fa5e`.
+In a second round, a trial resumed after an audit on real processes, under three writers: plainly, with a kill, with a rebuild before or after, and on a map of `070fa5e`.
 About 53,000 acknowledged appends stayed. None got a lost number, except after a rebuild that [found no gap report](bug-93-tools-over-a-reported-gap.md), which is fixed.
-The tester judged the changed test and drill of long gaps to be stricter.
+A review judged the changed test and drill of long gaps to be stricter.
 
-**The changed tests** were checked by a reviewer. All five demand the same records, and exactly 2^40 skipped numbers besides, so they are as strict.
+**The changed tests** were checked in a review. All five demand the same records, and exactly 2^40 skipped numbers besides, so they are as strict.

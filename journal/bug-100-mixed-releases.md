@@ -1,6 +1,6 @@
 # Bug 100: one node of this release crippled a running cluster of the last
 
-Found by a tester, who followed the documented rolling upgrade from `070fa5e`.
+Found by a trial, which followed the documented rolling upgrade from `070fa5e`.
 
 **How it showed.** Clients waited for 53 s, until the last old node had gone. And after a single new node had been started and stopped, the old ones could
 never recover a dead node again.
@@ -16,5 +16,5 @@ and exits if such a heartbeat has been renewed. [The upgrade](../docs/upgrades.m
 
 **What is left.** An old node that is paused, or cut from the database, for those 2 s is taken for dead. It is sealed, and cannot join again.
 
-**Attempts to break it.** A tester started new nodes beside a cluster of 070fa5e, under load and after outages of the database. They exited, and the old cluster still recovered a killed node.
+**Attempts to break it.** A trial started new nodes beside a cluster of 070fa5e, under load and after outages of the database. They exited, and the old cluster still recovered a killed node.
 Two upgrades by killing all nodes were ready in 2.5 s, and lost none of 20,800 appends.

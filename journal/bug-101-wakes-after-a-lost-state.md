@@ -1,6 +1,6 @@
 # Bug 101: after an accepted loss, a subscription missed records of healthy streams
 
-**How it showed.** Found by a tester. The node with a subscription's own stream died, its last WAL objects were lost, and the operator resumed it. The matching streams were
+**How it showed.** Found by a trial. The node with a subscription's own stream died, its last WAL objects were lost, and the operator resumed it. The matching streams were
 on another node and had lost nothing, but their last records were in no wake until the next append.
 
 **The cause.** Since [bug 78](bug-78-own-streams-after-a-salvage.md), a subscription goes on from its last state that is not lost. That state named the same dispatcher, which
@@ -13,5 +13,5 @@ position. Looking for the gap while loading would not do: a request may save on 
 
 **Its cost.** One more number in the state, which is 0 where it is missing. The feed is also opened again after a save whose answer was lost.
 
-**Attempts to break it.** A tester's six subscriptions with a failing receiver missed none of 3,490 streams through two kills, a stop and a pause.
-The tester judged the tests that the fix changed as strict as before.
+**Attempts to break it.** A trial's six subscriptions with a failing receiver missed none of 3,490 streams through two kills, a stop and a pause.
+A review judged the tests that the fix changed as strict as before.

@@ -11,4 +11,4 @@ saying that the database looked like a copy. A pooler would do the same.
 
 **Cost.** Until that node starts, a copy of the new database is not told from it by its address.
 
-**Attempts to break it.** A tester rebuilt twice at the database's own address, on real processes. Each time, nodes behind a proxy started and served every record.
+**Attempts to break it.** A trial rebuilt twice at the database's own address, on real processes. Each time, nodes behind a proxy started and served every record.

@@ -12,4 +12,4 @@ Found in a review of the fix of [bug 1](bug-01-wrong-clocks.md).
 
 **Cost.** A node that fails just before such a jump is sealed up to 2 s later.
 
-**Attempts to break it.** A tester made the database's clock jump 24 times, by 1.8 s to a day and both ways. None of three nodes was sealed.
+**Attempts to break it.** A trial made the database's clock jump 24 times, by 1.8 s to a day and both ways. None of three nodes was sealed.

@@ -1,6 +1,6 @@
 # Bug 107: an erasure missed a fork whose reference was given up as lost
 
-**How it showed.** Found by a tester who read the code, and then reproduced. A salvage lost a fork's reference in its source's head. An erasure of the
+**How it showed.** Found by a review of the code, and then reproduced. A salvage lost a fork's reference in its source's head. An erasure of the
 source then succeeded, and the fork stayed, with the records that were appended to it. `freshet cluster resume` did the same, also by losing the
 deletion of a fork whose reference had been dropped.
 
@@ -29,16 +29,16 @@ A reference that keeps less than its fork inherited is marked as incomplete. Oth
 **Its cost.** A new command, and new versions of the map and the peer protocol. Each repair reads the directories of all shards once, which was not measured on a large cluster. All erasures wait
 for it, and so for any shard whose heads cannot be read. Every erasure of a name makes one more call, and each page of a prefix one more listing.
 
-**Attempts to break it.** After lost WALs, with a kill just after the resume, a tester's erasures missed none of 615 live streams. They also worked after salvages, with names of 500 bytes and a reused name. With forks of earlier builds they missed 19 of 150 and 14 of 154.
+**Attempts to break it.** After lost WALs, with a kill just after the resume, a trial's erasures missed none of 615 live streams. They also worked after salvages, with names of 500 bytes and a reused name. With forks of earlier builds they missed 19 of 150 and 14 of 154.
 Erasures waited for 6 to 15 s after a restore or an upgrade, on a busy machine.
 
 ## Forks of earlier releases
 
-A tester showed that the fix did not cover them. Their heads name only their sources. So if a salvage lost B, in a chain of A, B and C, the repair did not get from C to A, and an erasure of A left C.
+A trial showed that the fix did not cover them. Their heads name only their sources. So if a salvage lost B, in a chain of A, B and C, the repair did not get from C to A, and an erasure of A left C.
 
 Now a repair, and so the upgrade, first writes the missing ancestors into such a head, with the new entry `ExtendLineage`. A new fork of such a fork looks them up too. And an erasure tries
 the stand-in of any fork that it does not find, which helps while A still has its reference to B. The tests are `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_after_the_upgrade`
-and `an_erasure_follows_the_reference_to_a_fork_that_was_lost_before_the_upgrade`. No test covers the new fork's look-up. The tester's case, with an earlier release's binary, now erases C.
+and `an_erasure_follows_the_reference_to_a_fork_that_was_lost_before_the_upgrade`. No test covers the new fork's look-up. The trial's case, with an earlier release's binary, now erases C.
 
 That costs the upgrade one write for each fork of a fork, and a call for each of its ancestors. An erasure makes one more call for each reference whose fork is gone.
 
@@ -68,7 +68,7 @@ adds the reference again. The fork also reads its inherited records again. A rep
 The tests are `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_its_fork_ref`, which was expected to fail, `an_erasure_deletes_an_earlier_releases_fork_that_loses_its_creation_after_the_upgrade`
 and `a_fork_that_has_lost_its_creation_inherits_what_it_did_before`.
 
-At first the copy named only the source. A tester lost one run with two creations in it, and the erasure missed the second fork.
+At first the copy named only the source. A trial lost one run with two creations in it, and the erasure missed the second fork.
 `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_all_of_its_source` failed before.
 
 **The cost.** For each batch in which a fork changes, the WAL gets its name twice, its source's name, those ancestors and about 50 bytes. Its row in each run grows likewise. A repair makes a write for each fork, so erasures wait longer for it.
@@ -83,7 +83,7 @@ If both halves of a link were lost before the upgrade's repair had ended, nothin
   `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref` is expected to fail.
 
 A newer fork is missed likewise if one loss takes its creation, all rows of every ancestor that its copies name, and the reference to the last of those.
-A tester showed it at a depth of three, with names of 500 bytes. `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_ancestors` does the same, and is expected to fail.
+A trial showed it at a depth of three, with names of 500 bytes. `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_ancestors` does the same, and is expected to fail.
 
 | Not kept | Why |
 |---|---|

@@ -1,6 +1,6 @@
 # Bug 109: `freshet rm` hid a deletion behind another's failure
 
-**How it showed.** Found by a tester, by reading. `freshet rm a b` reported only the first failure. So it could exit with 6, "try again", although `b` had been
+**How it showed.** Found by a review. `freshet rm a b` reported only the first failure. So it could exit with 6, "try again", although `b` had been
 deleted, or might yet be.
 
 **The fix.** All results are looked at. A deletion in doubt decides the exit code, and the message says how many streams are gone and how many failed.
@@ -9,5 +9,5 @@ deleted, or might yet be.
 
 **Its cost.** None.
 
-**Attempts to break it.** With one owner frozen, a tester's `rm` said "3 of 6 streams are gone" and exited with 7. With that owner dead and the database down, it gave the same count and exited with 6.
-The tester judged the tests that the fix changed as strict as before.
+**Attempts to break it.** With one owner frozen, a trial's `rm` said "3 of 6 streams are gone" and exited with 7. With that owner dead and the database down, it gave the same count and exited with 6.
+A review judged the tests that the fix changed as strict as before.

@@ -1,6 +1,6 @@
 # Bug 113: a recovery that was overtaken logged the deleted WAL as lost
 
-Found by a tester, who cut one of three nodes from the store for 25 s.
+Found by a trial, which cut one of three nodes from the store for 25 s.
 
 **How it showed.** The node logged `stopped a sealed node's shards`, and that an object of its WAL was lost. Nothing was stopped or lost, and the status and the metrics were right.
 
@@ -12,4 +12,4 @@ Found by a tester, who cut one of three nodes from the store for 25 s.
 
 **Cost.** One query for each attempt that finds a gap.
 
-**Attempts to break it.** After a tester's cut of 25 s from the store, no false report was logged. A WAL that was really lost still stopped its shards, and was logged.
+**Attempts to break it.** After a trial's cut of 25 s from the store, no false report was logged. A WAL that was really lost still stopped its shards, and was logged.

@@ -1,6 +1,6 @@
 # Bug 114: a late join or commit took streams from a busy worker
 
-**How it showed.** Found by a tester, who attacked the fix of [bug 108](bug-108-late-leave.md). A worker's first join was held up, its retry succeeded, and it began a slow change.
+**How it showed.** Found by a trial, which attacked the fix of [bug 108](bug-108-late-leave.md). A worker's first join was held up, its retry succeeded, and it began a slow change.
 Then the first copy arrived, and another worker was given the very stream that it was at work on, within its lease. A late commit from before a restart did the same.
 No change is missed. The previous release does it too.
 
@@ -17,7 +17,7 @@ in TypeScript and Python.
 A group's records have version 131, and a binary commit has version 3. The earlier ones are still read. A new client needs new nodes. A commit without a counter is believed as before,
 so that older clients work, and a group's stored commits keep their meaning.
 
-**Attempts to break it.** A tester's four workers came and went for 110 s, with lost commits and 156 late copies. No two worked on one stream at once, and none of 3,210 records was missed.
+**Attempts to break it.** A trial's four workers came and went for 110 s, with lost commits and 156 late copies. No two worked on one stream at once, and none of 3,210 records was missed.
 
 **After a leave.** The fix's author noticed that a late commit made a worker that had left a member again, so that its share waited for a whole lease. A group now remembers the generation and the counter with which
 its last 32 workers left, and ignores their earlier commits. That adds up to 5 KB to a snapshot. The test is `a_late_commit_brings_back_no_worker_that_has_left`.
@@ -25,4 +25,4 @@ its last 32 workers left, and ignores their earlier commits. That adds up to 5 K
 A late join still makes such a member, and so does a commit from before those 32. The group cannot tell that join from one of a worker that restarts and dies at once. It breaks no promise:
 no stream is with two workers, no change is missed, and the share is free after the lease.
 
-**Without their fixes,** a reviewer saw all three Rust tests fail.
+**Without their fixes,** a review saw all three Rust tests fail.

@@ -1,6 +1,6 @@
 # Bug 116: the first node of a restart took most of the shards
 
-**How it showed.** Found by a tester, in the promise check. After a restart of all three nodes at 75% of their CPU, one took 27 of 32 shards, and streams were away
+**How it showed.** Found by a trial, in the promise check. After a restart of all three nodes at 75% of their CPU, one took 27 of 32 shards, and streams were away
 for 20 s. Nothing was lost. Without load it took 22 in six of nine restarts, against none of six at `070fa5e`.
 
 **Cause.** A recovery announces its shards' new owners as it begins, and that choice is kept. The first node to join began its recoveries just before the others had

@@ -11,4 +11,4 @@ again in a later stream of the name, and the check took the time from the earlie
 
 **The cost.** None.
 
-**Attempts to break it.** A tester saw the seed fail before the fix and pass after it, and judged the check as strict as before: it drops only answers that cannot be about the record.
+**Attempts to break it.** A trial saw the seed fail before the fix and pass after it, and judged the check as strict as before: it drops only answers that cannot be about the record.

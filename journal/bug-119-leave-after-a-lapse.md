@@ -1,6 +1,6 @@
 # Bug 119: a worker that had once outlasted its lease could not leave
 
-**How it showed.** Found by a tester, as a regression of [the fix of bug 108](bug-108-late-leave.md). Half of the streams were with nobody for 15 s after a clean stop.
+**How it showed.** Found by a trial, as a regression of [the fix of bug 108](bug-108-late-leave.md). Half of the streams were with nobody for 15 s after a clean stop.
 
 **Cause.** The worker's next renewal made it a member again, as if it had just joined. Its `leave` still had the old generation, and was taken for a late copy.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** In a tester's rerun, the other worker had every stream 0.7 s after the leave, in place of 15 s.
+**Attempts to break it.** In a trial's rerun, the other worker had every stream 0.7 s after the leave, in place of 15 s.

@@ -38,12 +38,12 @@ reached the database by another address than the command were refused ([bug 102]
 
 `Rig::intercept` now passes a joining node's question about its marker on to the node. Tests still get every link and probe, and no assertion changed, so they are as strict.
 
-**Attempts to break the latest fix.** A tester's dump and copied SQLite file at the original's address were refused, while an upgrade, `VACUUM FULL`, a promoted standby and a moved folder needed no command.
+**Attempts to break the latest fix.** A trial's dump and copied SQLite file at the original's address were refused, while an upgrade, `VACUUM FULL`, a promoted standby and a moved folder needed no command.
 But a dump passed for an original that had itself been restored from a dump, on a server from the same image: the identifier and the OIDs are then the same.
 
 **The fix of that.** The lineage also has a random number, which is kept in the comment of a type beside that type's OID. The type is created after everything else, so a restore gives it another OID, and the number is then drawn anew.
 The test is `a_dump_of_a_restored_dump_has_another_lineage_on_a_server_from_the_same_image`. It costs version 4 of the pairing, a durable write wherever the lineage is read, and one start on which the lineage of version 3 is not compared.
 A role that may not create the type has the lineage as it was.
 
-**Attempts to break that.** A tester found that no node started if an event trigger forbade its role to change the schema. That error is now passed over too, and the test is
+**Attempts to break that.** A trial found that no node started if an event trigger forbade its role to change the schema. That error is now passed over too, and the test is
 `the_lineage_can_be_read_though_a_trigger_forbids_changes_to_the_schema`. The fix had also brought in [bug 191](bug-191-grant-changes-the-lineage.md).

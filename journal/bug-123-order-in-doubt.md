@@ -11,4 +11,4 @@
 
 **The cost.** While the first node in `--admin` is cut from the database, orders fail with 7, where the next node used to take them. The node does not tell a refused connection from a lost answer.
 
-**Attempts to break it.** With PostgreSQL frozen, a tester's `weigh`, `drain`, `move`, `unpin` and `accept-loss` exited with 7, and the weight was indeed set later.
+**Attempts to break it.** With PostgreSQL frozen, a trial's `weigh`, `drain`, `move`, `unpin` and `accept-loss` exited with 7, and the weight was indeed set later.

@@ -1,6 +1,6 @@
 # Bug 124: with other rights, the `--overwrite` that a restore advises deleted later appends
 
-**How it showed.** Found by a tester, who attacked the fix of [bug 92](bug-92-second-overwrite.md). A run restored 19 streams and skipped one, clients appended, and the advised
+**How it showed.** Found by a trial, which attacked the fix of [bug 92](bug-92-second-overwrite.md). A run restored 19 streams and skipped one, clients appended, and the advised
 `--overwrite` replaced all 20. `070fa5e` does that with any token.
 
 | The tokens | Cause | Fix |
@@ -13,4 +13,4 @@
 
 **The cost.** A token that may not read cannot go on with an `--overwrite` that was interrupted. A later run takes one more call.
 
-**Attempts to break it.** A tester lost nothing with a token that may only append, or one that may not read. An admin's run followed by another token's replaced all 19 streams, as the manual now says.
+**Attempts to break it.** A trial lost nothing with a token that may only append, or one that may not read. An admin's run followed by another token's replaced all 19 streams, as the manual now says.

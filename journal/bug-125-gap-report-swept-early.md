@@ -1,6 +1,6 @@
 # Bug 125: a gap report was swept before the numbers had been skipped
 
-Found by a reviewer who read the code, and confirmed with a test.
+Found by a review of the code, and confirmed with a test.
 
 **How it showed.** An audit found a loss, and an operator ran `cluster resume`. The [skip](bug-08-resume-reuses-numbers.md) was slow, and the database was lost 45 s later.
 A rebuild then succeeded without `--accept-loss`, and skipped nothing, so the lost records' numbers were free to be used again.
@@ -14,4 +14,4 @@ A rebuild then succeeded without `--accept-loss`, and skipped nothing, so the lo
 
 **Its cost.** Backups fail for as long as the report stays. While a shard's adoption is stuck after such a resume, a sweep begins every 10 s.
 
-**Attempts to break it.** A tester held the uploads of runs or markers for 40 s after a resume. A rebuild then demanded `--accept-loss` and skipped the numbers, where `d01da9af` gave them out again in 40 of 40 streams.
+**Attempts to break it.** A trial held the uploads of runs or markers for 40 s after a resume. A rebuild then demanded `--accept-loss` and skipped the numbers, where `d01da9af` gave them out again in 40 of 40 streams.

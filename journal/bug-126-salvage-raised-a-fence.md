@@ -1,6 +1,6 @@
 # Bug 126: a salvage told a stream's producers that it had been deleted
 
-Found by a reviewer who read the code, and confirmed with a test.
+Found by a review of the code, and confirmed with a test.
 
 **How it showed.** `accept-loss` gave up the row with a stream's creation, and the stream lived on. Its producer's next append was refused with `deleted_since`, which clients report as `not_found`.
 
@@ -10,10 +10,10 @@ Found by a reviewer who read the code, and confirmed with a test.
 
 **The test** is `a_salvage_that_loses_a_creation_tells_no_producer_that_its_stream_was_deleted`, which failed without the fix.
 
-**Attempts to break it.** After a salvage had lost the creation of a reused name, a tester's producer stored its next append, and a late one for the earlier stream was refused.
+**Attempts to break it.** After a salvage had lost the creation of a reused name, a trial's producer stored its next append, and a late one for the earlier stream was refused.
 
 **The second fix.** If no sound row told of the earlier stream any more, a late append for it was stored in the present one, and a late deletion deleted that. This entry used to argue that no fix was possible,
-since the surviving rows are the same whether or not there was such a stream. A tester pointed out that they need not be. Now every entry carries a copy of its stream's time, so every row has it, and the salvage takes it from there.
+since the surviving rows are the same whether or not there was such a stream. A review pointed out that they need not be. Now every entry carries a copy of its stream's time, so every row has it, and the salvage takes it from there.
 The tests are `a_late_append_for_a_stream_that_a_salvage_has_forgotten_reaches_no_later_one`, which was expected to fail, and `a_salvage_that_loses_a_creation_keeps_the_time_of_the_names_last_deletion`.
 
 Rows from before this fix have no copy, and are judged as above. Release `070fa5e` gave out no such times, so no request can name a stream that it deleted.

@@ -2,7 +2,7 @@
 
 **Partly open.**
 
-**How it showed.** Found by a tester. With 200 ms for each call to the database, or a stall of 0.45 s in every 1.65 s, a dead or paused node was never sealed.
+**How it showed.** Found by a trial. With 200 ms for each call to the database, or a stall of 0.45 s in every 1.65 s, a dead or paused node was never sealed.
 Its streams got 503 until the database was quick again. At 150 ms a failover took 3.4 s. `070fa5e` does the same.
 
 | Cause | Fix | Test |

@@ -1,6 +1,6 @@
 # Bug 131: a feed ended on `deleted` for a stream that existed
 
-**How it showed.** Found by a tester. A name was deleted and created again just before a TypeScript or Python feed began at `now`, and the feed's connection then broke.
+**How it showed.** Found by a trial. A name was deleted and created again just before a TypeScript or Python feed began at `now`, and the feed's connection then broke.
 The node repeated the old stream's deletion and the new stream's changes. The client gave only the deletion, so a sink that goes by name dropped a live stream.
 
 **Cause.** Since [bug 47](bug-47-chat-history-and-feed-repeats.md), the filter of repeats remembered each ID by itself. It let the step back through, and dropped the steps forward again.
@@ -11,4 +11,4 @@ The node repeated the old stream's deletion and the new stream's changes. The cl
 
 **Cost.** The later stream's repeated records are given twice then. A sink that has acted on the deletion needs them.
 
-**Attempts to break it.** In a tester's rerun, 0 of 300 names ended on `deleted`, in place of 13. Feeds and workers also held through cuts, kills and reused names.
+**Attempts to break it.** In a trial's rerun, 0 of 300 names ended on `deleted`, in place of 13. Feeds and workers also held through cuts, kills and reused names.

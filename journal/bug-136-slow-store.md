@@ -1,6 +1,6 @@
 # Bug 136: on a slow store, a node that was cut from it was never sealed
 
-**How it showed.** Found by a tester. The store became 300 ms slower, and one node of three was cut from it. That node's streams got 503 until the fault ended.
+**How it showed.** Found by a trial. The store became 300 ms slower, and one node of three was cut from it. That node's streams got 503 until the fault ended.
 At `070fa5e` they were back after 4.7 s. The fix of [bug 26](bug-26-appends-to-a-swapped-bucket.md) caused it.
 
 A node seals a stalled one only once the store has worked for itself for a while: its probes, and the lag of its own WAL, must stay under 600 ms.
@@ -44,6 +44,6 @@ and `no_node_is_sealed_while_the_store_is_slow_or_down_for_all` is the test. In 
 A recovery and an adoption make their requests to the store one after the other, and several of those are the checks that keep [bug 26](bug-26-appends-to-a-swapped-bucket.md) fixed.
 [Serving before the checkpoint](serving-before-the-checkpoint.md) took some out of the row. On a paused clock the failover keeps its 10 s at 700 ms for each request, and misses them at 1.5 s.
 `a_failover_takes_under_ten_seconds_on_a_store_that_takes_over_a_second` is expected to fail.
-The tester also saw a node whose GETs hung keep its shards for 23 s on saturated cores. The same causes would explain that, but it was not traced.
+The trial also saw a node whose GETs hung keep its shards for 23 s on saturated cores. The same causes would explain that, but it was not traced.
 
 By count, no order of those requests passes the test. The seal takes up to 4 s, since a healthy node's requests take 1.5 s too. Reading the WAL's end, fencing it, storing a marker beside the first batch and looking for the claim would be 6 s more, and [a failover has eight](serving-before-the-checkpoint.md#at-full-size) such steps.

@@ -1,6 +1,6 @@
 # Bug 137: a node that could not reopen a connection to the database was given shards, and never served them
 
-**How it showed.** Found by a tester. The database refused a node's new connections, as at `max_connections` or after a change of password, and one of its four was closed.
+**How it showed.** Found by a trial. The database refused a node's new connections, as at `max_connections` or after a change of password, and one of its four was closed.
 Another node then died. The shards that went to the first node got 503 until connections were allowed again, although a third node had room.
 
 **Cause.** Each kind of call had its own connection, and only the loss of the heartbeats' one showed.

@@ -1,6 +1,6 @@
 # Bug 139: a node that restarted a second before the others kept all shards
 
-**How it showed.** Found by a tester, in a check of the fix of [bug 116](bug-116-first-node-of-a-restart.md). Three nodes at 55% of their CPU were restarted, one of them 1.5 s before the others.
+**How it showed.** Found by a trial, in a check of the fix of [bug 116](bug-116-first-node-of-a-restart.md). Three nodes at 55% of their CPU were restarted, one of them 1.5 s before the others.
 It took every shard, and none moved in the next 12 s. Streams were away for up to 18.5 s. Nothing was lost.
 
 **Cause.** The first node of a small cluster waits for nobody, as is promised. With everything to do it is behind, and the balancer spared such a node its moves for 20 s.

@@ -18,5 +18,5 @@ and `an_overwrite_that_may_not_hold_its_backup_finishes_a_stream_from_its_local_
 
 That costs local disk for the streams that are under way, and the next run must be on the same machine. A restore that is given up leaves their records there, where no erasure reaches.
 
-**Attempts to break it.** A tester found that the end of another restore from the same backup released the hold: a narrower run, or any other if neither had an ID. A prune then left four streams short for good.
+**Attempts to break it.** A trial found that the end of another restore from the same backup released the hold: a narrower run, or any other if neither had an ID. A prune then left four streams short for good.
 A hold's key now has its prefix too, and the hold has version 2. `a_prune_spares_the_backup_of_an_overwrite_until_that_has_finished` has gained such a run, and failed before.

@@ -8,7 +8,7 @@
 
 **The cost.** A token that is no admin's has one place for its note. If a live stream has that name, the run has no note and says so. If only the backup has one, that stream fails until an admin restores it.
 
-**The second fix.** A tester showed that a user's stream whose first record began with a time to the millisecond was still taken for a note. It blocked the run, and once deleted was silently left out.
+**The second fix.** A trial showed that a user's stream whose first record began with a time to the millisecond was still taken for a note. It blocked the run, and once deleted was silently left out.
 Now a note's records have the header `freshet-restore-note`, and their text decides nothing. A note under `_freshet/` needs none. The test is
 `a_stream_with_the_name_and_the_text_of_a_restores_note_is_restored_like_any_other`.
 

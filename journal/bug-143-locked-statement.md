@@ -10,4 +10,4 @@
 
 **The cost.** A lock of over a minute ends a command.
 
-**Attempts to break it.** With `freshet.log` locked, a tester's `verify` and `rebuild` exited with 1 after about 65 s. `verify` came through a lock of 40 s.
+**Attempts to break it.** With `freshet.log` locked, a trial's `verify` and `rebuild` exited with 1 after about 65 s. `verify` came through a lock of 40 s.

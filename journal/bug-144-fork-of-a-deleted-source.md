@@ -1,6 +1,6 @@
 # Bug 144: a fork of a deleted source failed with `exists`
 
-**How it showed.** Found by a tester, by reading. If the source was deleted and kept for its forks, `fork()` in TypeScript and Python said that the new name exists.
+**How it showed.** Found by a review. If the source was deleted and kept for its forks, `fork()` in TypeScript and Python said that the new name exists.
 
 **Cause.** The protocol has one status, 409, for both.
 

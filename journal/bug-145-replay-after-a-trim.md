@@ -1,6 +1,6 @@
 # Bug 145: `freshet read --last` hung if a trim removed its records
 
-**How it showed.** Found by a tester, by reading. A replay learnt its start and its end, and a trim then removed all the records between. It waited for the next append.
+**How it showed.** Found by a review. A replay learnt its start and its end, and a trim then removed all the records between. It waited for the next append.
 
 **Cause.** The node said so with an empty chunk at the end, and the Rust client dropped every empty chunk but the first.
 

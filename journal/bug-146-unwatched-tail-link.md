@@ -1,6 +1,6 @@
 # Bug 146: nothing noticed the death of a tail link
 
-**How it showed.** Found by a tester, who attacked the fix of [bug 112](bug-112-long-call-closed-its-link.md). New tails had taken a second link during a jam, and that one fell silent.
+**How it showed.** Found by a trial, which attacked the fix of [bug 112](bug-112-long-call-closed-its-link.md). New tails had taken a second link during a jam, and that one fell silent.
 They were up to 48 s late. The owner also closed a sound tail link after 40 s, as idle.
 
 **The cause.** A tail link was pinged only once. That was enough while it lasted for at most 3 s, but a jam has no limit.

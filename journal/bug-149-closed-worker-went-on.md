@@ -1,6 +1,6 @@
 # Bug 149: a closed asyncio worker went on without a lease
 
-**How it showed.** Found by a tester, who attacked the fix of [bug 128](bug-128-kept-worker.md). After `aclose()` inside its loop, a worker left its group but went on reading.
+**How it showed.** Found by a trial, which attacked the fix of [bug 128](bug-128-kept-worker.md). After `aclose()` inside its loop, a worker left its group but went on reading.
 80 of 80 later records went to two workers.
 
 **The cause.** Since that fix each loop has a generator of its own, which `aclose()` did not know.

@@ -1,6 +1,6 @@
 # Bug 151: one damaged object stopped a shard's compaction for ever
 
-**How it showed.** Found by a tester, who attacked the read-backs of [bug 26](bug-26-appends-to-a-swapped-bucket.md). With one stream object lost, a compaction was abandoned 4,508 times in 175 s.
+**How it showed.** Found by a trial, which attacked the read-backs of [bug 26](bug-26-appends-to-a-swapped-bucket.md). With one stream object lost, a compaction was abandoned 4,508 times in 175 s.
 No damage was reported, runs piled up, and deleted records outlived `--reclaim-within`.
 
 **The cause.** A rewrite that meets damage deletes what it has uploaded, and starts again around it. The read-back then missed those uploads.
@@ -11,5 +11,5 @@ No damage was reported, runs piled up, and deleted records outlived `--reclaim-w
 
 **The cost.** None.
 
-**Backoff.** The tester also saw that an abandoned compaction was retried at once. From the second in a row, its shard now waits 250 ms, and twice as long each time, up to a minute.
+**Backoff.** The trial also saw that an abandoned compaction was retried at once. From the second in a row, its shard now waits 250 ms, and twice as long each time, up to a minute.
 `a_compaction_whose_uploads_do_not_read_back_is_retried_with_backoff` counted 1,735 attempts in 45 s without that.

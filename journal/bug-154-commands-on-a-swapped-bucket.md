@@ -1,6 +1,6 @@
 # Bugs 154 and 159: a rebuild, a backup and a prune believed a swapped bucket
 
-Found by a tester, who attacked the fixes of [bug 26](bug-26-appends-to-a-swapped-bucket.md).
+Found by a trial, which attacked the fixes of [bug 26](bug-26-appends-to-a-swapped-bucket.md).
 
 **How it showed.** The store's address came to lead to an empty bucket during a rebuild, which took every WAL for empty and exited with 0. All 200 acknowledged appends were gone (bug 154).
 A backup lacked a whole WAL after a swap that covered its listing, and a prune deleted objects of a kept backup after one that covered a single request (bug 159).
@@ -24,5 +24,5 @@ Nodes still ask for the last byte, since they read back only keys that nobody el
 **What is left.** As for nodes, an address that leads to two buckets at once can pass. And what a brief swap *finds* in another cluster's bucket is believed, as far as its checksums hold.
 Log buckets have their cookies, and their listings are not repeated.
 
-**Attempts to break it.** Under random swaps, a tester saw no wrong success in 27 backups, 100 prunes, 21 rebuilds and 34 restores. But a prune whose DELETE of the expired entries went astray deleted their objects, and left them listed.
+**Attempts to break it.** Under random swaps, a trial saw no wrong success in 27 backups, 100 prunes, 21 rebuilds and 34 restores. But a prune whose DELETE of the expired entries went astray deleted their objects, and left them listed.
 It now lists the entries again, and keeps whole any backup that is still there after three deletions. The test is `a_prune_leaves_no_gutted_backup_listed_though_its_store_was_swapped_for_one_deletion`.

@@ -1,6 +1,6 @@
 # Bug 155: a suspended overwrite brought its note back, and deleted a stream
 
-**How it showed.** Found by a tester on real processes. A run of `restore --prefix --overwrite` was suspended, and another finished the restore. The first then created the note again, and replaced a stream that clients had written since.
+**How it showed.** Found by a trial on real processes. A run of `restore --prefix --overwrite` was suspended, and another finished the restore. The first then created the note again, and replaced a stream that clients had written since.
 
 **The cause.** Its survey, which says what may be replaced, was taken after the other run had ended. And it wrote its note whatever had become of it. Reading the code showed a second way:
 a run that had found no note covered the one that another had written meanwhile, and so began a new restore under another ID.

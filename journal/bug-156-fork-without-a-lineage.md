@@ -1,6 +1,6 @@
 # Bug 156: the repair of references stopped at a fork that had lost its creation
 
-**How it showed.** Found by a tester on real processes. In a chain of A, B and C, a salvage lost B's creation and A's reference to B. After [the repair](bug-107-erasure-misses-an-orphan.md), an erasure of A left B and C,
+**How it showed.** Found by a trial on real processes. In a chain of A, B and C, a salvage lost B's creation and A's reference to B. After [the repair](bug-107-erasure-misses-an-orphan.md), an erasure of A left B and C,
 and a deletion of A took the records that C had inherited.
 
 **The cause.** The repair climbed from C to B, and asked B for its source. B no longer knew that it was a fork.

@@ -1,6 +1,6 @@
 # Bug 157: an erasure deleted the fork of another lost stream of the same name
 
-**How it showed.** Found by a tester on real processes. A fork B of A was lost, and later so was an unrelated stream with B's name. An erasure of A deleted that stream's fork too.
+**How it showed.** Found by a trial on real processes. A fork B of A was lost, and later so was an unrelated stream with B's name. An erasure of A deleted that stream's fork too.
 
 **The cause.** A [stand-in](bug-107-erasure-misses-an-orphan.md) is found by name, and holds the forks of every lost stream that has had it. The erasure took them all.
 

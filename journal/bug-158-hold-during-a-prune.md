@@ -1,6 +1,6 @@
 # Bug 158: a hold that was taken during a prune did not keep its backup
 
-**How it showed.** Found by a tester on real processes. A prune had read the holds, and not yet deleted its backups' entries, when an overwrite took [its hold](bug-140-prune-during-an-overwrite.md). If that run was interrupted, no later one found the backup.
+**How it showed.** Found by a trial on real processes. A prune had read the holds, and not yet deleted its backups' entries, when an overwrite took [its hold](bug-140-prune-during-an-overwrite.md). If that run was interrupted, no later one found the backup.
 
 **The cause.** The prune reads the holds again, and so spared the backup's objects. But it had taken the backup off the list, and a restore looked nowhere else.
 

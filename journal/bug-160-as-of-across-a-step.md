@@ -20,7 +20,7 @@ but give more than `last` asks for, and needs a history of the steps. Timestamps
 
 ## Attempts to break it
 
-A tester found two more ways.
+A trial found two more ways.
 
 **Old records after a step back.** The clocks went back an hour, and 15 s later a tail with `last: 0` began while its owner was paused. It got all 50 old records, whose timestamps lay ahead.
 The owner now also refuses if the stream's last change is over 5 s ahead of its own time: `a_resumed_tail_takes_no_record_from_before_a_step_back_for_a_new_one`.

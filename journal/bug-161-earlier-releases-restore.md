@@ -1,6 +1,6 @@
 # Bug 161: a restore that an earlier release had left unfinished was misjudged
 
-**How it showed.** Found by a tester on real processes, who killed a `restore --prefix` of `070fa5e`, upgraded, and ran it again.
+**How it showed.** Found by a trial on real processes, which killed a `restore --prefix` of `070fa5e`, upgraded, and ran it again.
 
 **The cause.** That release began a copy at the stream's first stored record. This one [leaves out what had expired](bug-19-prefix-restore.md), and so cuts its appends elsewhere. Both used one producer's ID,
 so the cluster acknowledged other records as duplicates, and the run took a wrong stream for restored.

@@ -1,6 +1,6 @@
 # Bugs 167 and 168: shards went to a node that could hardly use the database
 
-Found by a tester, with a proxy between one real node and PostgreSQL.
+Found by a trial, with a proxy between one real node and PostgreSQL.
 
 | Bug | How it showed | The cause | The fix |
 |---|---|---|---|
@@ -15,5 +15,5 @@ Found by a tester, with a proxy between one real node and PostgreSQL.
 **What was rejected.** Sealing any node whose other calls hang would cover more than the MTU. But all commits hang while a lock is held or a synchronous standby is away,
 and a seal that was sent meanwhile would take effect afterwards, against a healthy node.
 
-**Attempts to break the fixes.** With large answers dropped, another tester saw 10 of 60 streams stay away for 45 s before the fix, and for at most 4.9 s in five runs after it. That tester could not repeat bug 167's missed 10 s
+**Attempts to break the fixes.** With large answers dropped, another trial saw 10 of 60 streams stay away for 45 s before the fix, and for at most 4.9 s in five runs after it. That trial could not repeat bug 167's missed 10 s
 in some 30 runs. But the slow node was given shards in 5 of 8 runs before the fix, and after it only if its slowness began with the kill.

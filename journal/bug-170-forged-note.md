@@ -1,6 +1,6 @@
 # Bug 170: a token that may only append could void or forge a restore's note
 
-**How it showed.** A tester suspected it, and a test confirmed it. The note of a token that is no admin's lies under the prefix. Another token appended `finished` to it, so the next run of the overwrite
+**How it showed.** A review suspected it, and a test confirmed it. The note of a token that is no admin's lies under the prefix. Another token appended `finished` to it, so the next run of the overwrite
 was a new restore, and deleted what clients had appended since the first. A made-up note could also give an admin's run its ID and its survey.
 
 **The cause.** Whatever was in a note was believed.

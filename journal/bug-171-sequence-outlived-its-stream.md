@@ -1,6 +1,6 @@
 # Bug 171: `appendAll` undid an erasure, or went on in a later stream
 
-**How it showed.** Found by a tester, with no fault. A stream was deleted between two values of `appendAll` or `append_all`. The call succeeded, and the rest was in a new stream of the name.
+**How it showed.** Found by a trial, with no fault. A stream was deleted between two values of `appendAll` or `append_all`. The call succeeded, and the rest was in a new stream of the name.
 In a chat that was cleared in mid-answer and asked anew, both turns had the number 0, so `storeAnswer` mixed the deleted answer into the new one.
 
 **The cause.** A slow iterator lets the stream's queue run empty, and each new queue created the stream or looked it up afresh. [Bug 46](bug-46-retry-undid-an-erasure.md) had mended only `freshet append`.

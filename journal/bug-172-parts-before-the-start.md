@@ -1,6 +1,6 @@
 # Bug 172: a reload dropped the parts that came before an answer's `start`
 
-**How it showed.** Found by a tester, with no fault. A route wrote sources or data and then merged the model's stream, as the AI SDK's documentation does. After a reload the answer lacked them.
+**How it showed.** Found by a trial, with no fault. A route wrote sources or data and then merged the model's stream, as the AI SDK's documentation does. After a reload the answer lacked them.
 
 **The cause.** `storeAnswer` puts a `start` with an ID first. The model's own `start` came later with another ID, at which the SDK begins the message afresh.
 

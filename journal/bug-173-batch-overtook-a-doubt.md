@@ -1,6 +1,6 @@
 # Bug 173: a Rust batch stored one stream's appends out of order
 
-**How it showed.** Found by a tester. A batch of 10,001 appends to one stream took two requests. The first stalled, and ended as `UNKNOWN`. The second was stored, and then the first arrived.
+**How it showed.** Found by a trial. A batch of 10,001 appends to one stream took two requests. The first stalled, and ended as `UNKNOWN`. The second was stored, and then the first arrived.
 A batch also splits at 64 reads or 16 MiB. Within one request, a stamped append was retried ahead of a plain one in doubt.
 
 **The cause.** The client kept a retry from landing behind a later item. It did not keep a later item from landing before a late copy.

@@ -1,6 +1,6 @@
 # Bug 174: closing a Python client or worker that another thread was using
 
-**How it showed.** Found by a tester, who attacked the fix of [bug 164](bug-164-worker-of-a-closed-client.md). `Work.close()` raised while another thread's loop waited, and the worker went on.
+**How it showed.** Found by a trial, which attacked the fix of [bug 164](bug-164-worker-of-a-closed-client.md). `Work.close()` raised while another thread's loop waited, and the worker went on.
 `Freshet.close()` beside a thread that appended left futures that never settled. With asyncio, closing the client ended a waiting loop with httpx's `RuntimeError`, and a worker that was joining stayed a member for its lease.
 
 **The cause.** `Work.close()` only closed generators. The event loop accepted work after it had cancelled its tasks. And a worker's `leave` did not wait for its join.
@@ -14,7 +14,7 @@
 
 ## From a signal's handler
 
-A tester then called `close()` in a handler. It hung in 6 of 120 runs, and since this fix in 12 of 30 if a future's callback appended: the event loop waited for a lock of the interrupted thread.
+A trial then called `close()` in a handler. It hung in 6 of 120 runs, and since this fix in 12 of 30 if a future's callback appended: the event loop waited for a lock of the interrupted thread.
 And during another `close()` it returned at once, so that the handler's `sys.exit(0)` dropped the queued records in silence.
 
 Now the loop takes none of the client's own locks, and callers wait for it on a `SimpleQueue`. The loop runs the closing itself, and every `close()` waits for that, as does the program's exit.

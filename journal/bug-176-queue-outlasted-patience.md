@@ -1,6 +1,6 @@
 # Bug 176: calls that waited their turn outlasted their patience
 
-**How it showed.** Found by a tester. With a paused node and a patience of 5 s, the last of 400 calls failed after 105 s, in TypeScript and in Python.
+**How it showed.** Found by a trial. With a paused node and a patience of 5 s, the last of 400 calls failed after 105 s, in TypeScript and in Python.
 
 **The cause.** A call waited for one of 64 places without a deadline, and then made a full attempt, of 15 s.
 
@@ -15,7 +15,7 @@ Rust had the same wait, beyond 1,024 requests to one node. There an attempt that
 
 ## Backlogs that moved
 
-A tester found that both fixes failed calls of a backlog that moved. In Rust one broken connection turned all waiting attempts away, and those that had waited for their patience had no retry: 68,647 of 85,000.
+A trial found that both fixes failed calls of a backlog that moved. In Rust one broken connection turned all waiting attempts away, and those that had waited for their patience had no retry: 68,647 of 85,000.
 Now the patience of such a call runs from the client's last success. The test is `a_broken_request_fails_no_call_that_has_waited_in_a_moving_backlog`.
 
 In TypeScript a call handed its place over before its success was noted, so 2 of 300 failed. Now a call that seems stalled looks again after a turn of the event loop.

@@ -1,6 +1,6 @@
 # Bug 181: an erasure left forks that its token may delete
 
-**How it showed.** Found by a tester. A stream had one fork of another tenant's, and then 20 that the token could delete. An erasure of 200 streams deleted 4 of those, and blamed only the first for the rest.
+**How it showed.** Found by a trial. A stream had one fork of another tenant's, and then 20 that the token could delete. An erasure of 200 streams deleted 4 of those, and blamed only the first for the rest.
 
 **The cause.** A pass looks at a few references of each stream, always from the first. So an erasure gave up on a root as soon as one fork had to stay.
 

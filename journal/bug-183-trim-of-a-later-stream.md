@@ -1,6 +1,6 @@
 # Bug 183: `freshet trim --keep` could trim a later stream
 
-**How it showed.** Suspected by a tester, and shown by the test. The stream was deleted and made again while the command ran. It dropped records of the new one that it had been told to keep.
+**How it showed.** Suspected by a trial, and shown by the test. The stream was deleted and made again while the command ran. It dropped records of the new one that it had been told to keep.
 
 **The cause.** It counted the records first, and looked the stream up afterwards.
 

@@ -1,6 +1,6 @@
 # Bug 184: some subjects could not be suspended or revoked
 
-**How it showed.** A tester suspended a subject with a tab in it. The command succeeded, and suspended the subject without the tab.
+**How it showed.** A trial suspended a subject with a tab in it. The command succeeded, and suspended the subject without the tab.
 For `.`, `..`, `*` and subjects of over 256 bytes it failed, although their tokens worked.
 
 **The cause.** The subject was a segment of a URL's path, from which the URL library drops tabs, line breaks and dot segments.

@@ -1,6 +1,6 @@
 # Bug 188: a pull-wake subscription fell silent
 
-**How it showed.** A tester kept the workers away for longer than the wake stream's retention. No later append gave a wake.
+**How it showed.** A trial kept the workers away for longer than the wake stream's retention. No later append gave a wake.
 
 **The cause.** A wake that was delivered stayed open until it was claimed, and no other begins while one is open. By reading, a worker that
 failed between reading a wake and claiming it had the same effect.

@@ -1,6 +1,6 @@
 # Bug 189: a recovery reads a long WAL many times from a narrow store
 
-Found by a tester, when `scripts/promise-check --only floods` left shards away for 60 and 115 s on a busy machine. It is at `070fa5e` too. Nothing was seen lost.
+Found by a trial, when `scripts/promise-check --only floods` left shards away for 60 and 115 s on a busy machine. It is at `070fa5e` too. Nothing was seen lost.
 
 **How it showed.** On an idle store of 30 MB/s, the failover of a writer with 173 MB of WAL took 95 s, and read 2.5 GB. If the other nodes were restarted meanwhile, it took 187 s, and read 5.6 GB.
 Unlike in [bug 81](bug-81-failover-in-a-flood.md), no append competes.

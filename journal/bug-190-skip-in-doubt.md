@@ -1,6 +1,6 @@
 # Bug 190: a skip that was stored was reported as not done
 
-**How it showed.** A tester found it by reading. If an owner died after it had stored a skip and a later append of the same batch request, the skip was answered with `unavailable`, which says that it had no effect.
+**How it showed.** A trial found it by reading. If an owner died after it had stored a skip and a later append of the same batch request, the skip was answered with `unavailable`, which says that it had no effect.
 
 **The cause.** The relay finds out from the WAL what became of its calls, and ignored the entries of skips.
 

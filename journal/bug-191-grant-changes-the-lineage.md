@@ -1,6 +1,6 @@
 # Bug 191: a grant made the database pass for a copy
 
-**How it showed.** Found by a tester. The nodes run with a role that may not change the schema, and that role is later granted `CREATE`. After the next restart of the database and of all nodes,
+**How it showed.** Found by a trial. The nodes run with a role that may not change the schema, and that role is later granted `CREATE`. After the next restart of the database and of all nodes,
 each node takes the database for a copy and exits. `freshet adopt-database` ends that, and nothing is lost.
 
 **The cause.** The last fix of [bug 12](bug-12-copies-that-pass-for-the-original.md). Whoever first reads the lineage with that right adds a random number to it.

@@ -1,6 +1,6 @@
 # Bug 195: one valid JSON record turned its neighbours into bytes
 
-**How it showed.** Found by a tester, with no fault. A record had an object whose first key was `$serde_json::private::RawValue`. The Rust producer stored it, and then TypeScript and Python got bytes for every record of its page.
+**How it showed.** Found by a trial, with no fault. A record had an object whose first key was `$serde_json::private::RawValue`. The Rust producer stored it, and then TypeScript and Python got bytes for every record of its page.
 Sent as JSON, it was refused with 400, together with the other streams' records of its call. `freshet append` refused it too.
 
 **The cause.** serde_json's `RawValue` refuses that key at any depth, even if it is escaped. Binary appends were checked with `IgnoredAny`, which does not. And a page that does not parse is sent in base64.

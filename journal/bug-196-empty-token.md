@@ -1,6 +1,6 @@
 # Bug 196: a token function that gave nothing for a moment ended tails and producers
 
-**How it showed.** Found by a tester, who attacked the fix of [bug 52](bug-52-endless-409-and-bad-token.md). The token's endpoint answered 500 for 2 s, with an empty body or one word. TypeScript and Python failed at once with `unauthorized`.
+**How it showed.** Found by a trial, which attacked the fix of [bug 52](bug-52-endless-409-and-bad-token.md). The token's endpoint answered 500 for 2 s, with an empty body or one word. TypeScript and Python failed at once with `unauthorized`.
 
 **The cause.** Both pass for a bearer token, and three renewals followed each other without a pause.
 

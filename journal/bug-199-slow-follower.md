@@ -1,13 +1,13 @@
 # Bug 199: a slow follower of a feed got no position for minutes
 
-**How it showed.** Found by a tester, with no fault. A feed with a backlog of 8,000 changes, 50 ms of work for each and tokens of 8 s failed with `unavailable` after over 200 s, on a healthy node.
+**How it showed.** Found by a trial, with no fault. A feed with a backlog of 8,000 changes, 50 ms of work for each and tokens of 8 s failed with `unavailable` after over 200 s, on a healthy node.
 And a worker that left in good order after 1,073 changes of a backlog had all of them repeated by its successor.
 
 **The cause.** A node sent a position twice a second of its own time, in which it fills the socket's buffers with thousands of changes. Only a new position counts as a feed's progress, and only a position can be saved.
 
 **The fix.** A position also follows each page that brings the changes since the last one to 32 KiB.
 
-**The test** is "a feed's backlog has a position after each large page", which fails without the fix. The tester's feeds now go on for the 300 s of the case.
+**The test** is "a feed's backlog has a position after each large page", which fails without the fix. The trial's feeds now go on for the 300 s of the case.
 
 **The cost.** A busy feed has up to one more position for every 32 KiB.
 

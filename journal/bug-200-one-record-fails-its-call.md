@@ -1,6 +1,6 @@
 # Bug 200: one refused record failed the other streams of its call
 
-**How it showed.** Found by a tester, with no fault. 20 calls of `appendAll` shared a producer with a stream whose records were above `--max-record-size`, or whose name the token did not allow. Up to all 20 failed, with `invalid` or `forbidden`.
+**How it showed.** Found by a trial, with no fault. 20 calls of `appendAll` shared a producer with a stream whose records were above `--max-record-size`, or whose name the token did not allow. Up to all 20 failed, with `invalid` or `forbidden`.
 The errors were true: those records were not stored. It was seen in TypeScript and Python, and Rust reads the same.
 
 **The cause.** A node refuses such a request as a whole, and the client gave that error to every item. It cannot check these two limits beforehand.

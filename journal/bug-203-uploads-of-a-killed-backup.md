@@ -1,6 +1,6 @@
 # Bug 203: erased records stayed in a directory of backups
 
-**How it showed.** A tester killed a backup into a directory. After an erasure, a purge, more backups and prunes, the records were still in `.freshet/staging/`.
+**How it showed.** A trial killed a backup into a directory. After an erasure, a purge, more backups and prunes, the records were still in `.freshet/staging/`.
 
 **The cause.** Only nodes deleted the files that a dead process had been writing, and no node opens that directory.
 

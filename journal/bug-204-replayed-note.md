@@ -1,6 +1,6 @@
 # Bug 204: the signed records of a restore's note could be replayed
 
-**How it showed.** Found by a tester. A token that may read and append copied a record of an earlier note into a later one, and so voided that. The next run of the overwrite deleted acknowledged appends.
+**How it showed.** Found by a trial. A token that may read and append copied a record of an earlier note into a later one, and so voided that. The next run of the overwrite deleted acknowledged appends.
 A copy of a whole note made an overwrite replace nothing, and succeed.
 
 **The cause.** [The signature](bug-170-forged-note.md) covered the note's name, but not which stream of that name it was.

@@ -1,6 +1,6 @@
 # Bug 206: a suspended overwrite deleted a later restore's note
 
-**How it showed.** Found by a tester. A run of `restore --prefix --overwrite` was suspended after its last read of its note. Another run finished that restore, and a later restore was interrupted.
+**How it showed.** Found by a trial. A run of `restore --prefix --overwrite` was suspended after its last read of its note. Another run finished that restore, and a later restore was interrupted.
 The first run then deleted that one's note, so its next run was a new restore, and deleted acknowledged appends.
 
 **The cause.** [Bug 155](bug-155-suspended-overwrite.md) made the first writes of a note a compare-and-swap, but not the last.

@@ -1,6 +1,6 @@
 # Bug 207: a move leaves records in the log buckets
 
-**How it shows.** Found by a tester. A cluster with log buckets is stopped, and moved to another bucket. Its last WAL objects stay in the log buckets, and a purge confirms the erasure of their records.
+**How it shows.** Found by a trial. A cluster with log buckets is stopped, and moved to another bucket. Its last WAL objects stay in the log buckets, and a purge confirms the erasure of their records.
 By reading, a restore in the place of a lost cluster leaves them too.
 
 **The cause.** An adopted copy has [a folder of its own](bug-06-shared-log-folder.md) in the log buckets, and never lists the original's.

@@ -1,6 +1,6 @@
 # Bug 208: a copy of `freshet-data/` accepted its original's later positions
 
-**How it showed.** A tester copied the folder, went on with the original, and then went back to the copy. The original's feed position was accepted, and `export` left out three acknowledged records.
+**How it showed.** A trial copied the folder, went on with the original, and then went back to the copy. The original's feed position was accepted, and `export` left out three acknowledged records.
 
 **The cause.** Positions are [signed with the cluster's life](bug-21-positions-after-a-restore.md), which only a command renewed. That folder needs none.
 
@@ -10,10 +10,10 @@
 
 **The cost.** A move to another file system is a copy too. So followers must start anew after it, and subscriptions are paused until their `PUT`s are repeated.
 
-**What failed.** A tester restored only the SQLite file and ran `adopt-database`, which then began a new life too. That command now keeps it: `an_adopted_database_in_one_folder_with_its_bucket_keeps_the_positions`.
+**What failed.** A trial restored only the SQLite file and ran `adopt-database`, which then began a new life too. That command now keeps it: `an_adopted_database_in_one_folder_with_its_bucket_keeps_the_positions`.
 Each of the two tests fails when its own fix is undone.
 
-**What is left.** The tester showed that a copy keeps its life if it was taken at `070fa5e`, which recorded no lineage, or if it is rebuilt. So it does if its database is adopted. And a copy keeps its life if it has the lineage, as a snapshot of a volume does, or if it has log buckets, in which its WALs are found by its life.
+**What is left.** The trial showed that a copy keeps its life if it was taken at `070fa5e`, which recorded no lineage, or if it is rebuilt. So it does if its database is adopted. And a copy keeps its life if it has the lineage, as a snapshot of a volume does, or if it has log buckets, in which its WALs are found by its life.
 `a_snapshot_of_a_volume_refuses_the_originals_later_positions` is expected to fail.
 
 A new life at each claim of the bucket was tried, whatever the lineage, and dropped: the original then refused its own positions after a restart. By reading, no check of today's positions can do better.

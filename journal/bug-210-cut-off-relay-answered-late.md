@@ -1,6 +1,6 @@
 # Bug 210: a node that was cut off answered too late for a retry
 
-**How it showed.** Found by a tester. At 5,000 appends a second, a node was cut from its peers. Some streams of its batching clients were away for 10.1 to 11.1 s, in 8 of 8 cuts.
+**How it showed.** Found by a trial. At 5,000 appends a second, a node was cut from its peers. Some streams of its batching clients were away for 10.1 to 11.1 s, in 8 of 8 cuts.
 At `070fa5e` it had been 2.3 s. Nothing was lost.
 
 **Cause.** The fix of [bug 115](bug-115-change-ran-after-its-answer.md). A relay must not answer `unknown` while an owner could still decide the change, and the owner could for all of the call's 9.5 s.
@@ -12,7 +12,7 @@ The owner's check and the protocol are as they were. An owner refuses a change w
 **Tests.** In `crates/node/tests/cluster/links.rs`. `a_cut_off_relay_ends_a_change_that_it_has_sent_in_time_for_a_retry_elsewhere` failed before the fix. It also checks that the change does not run when it arrives after all.
 `a_large_append_and_the_changes_behind_it_may_take_longer_than_a_lease` checks that a slow link still stores its appends, in order.
 
-In one run of the tester's script on real processes, the longest time away was 7.6 to 8.3 s in 7 cuts, and nothing was lost. In one of those cuts, tails and healthy streams waited up to 4 s.
+In one run of the trial's script on real processes, the longest time away was 7.6 to 8.3 s in 7 cuts, and nothing was lost. In one of those cuts, tails and healthy streams waited up to 4 s.
 Other tests were running on the same cores, but that was not shown to be the cause.
 
 **Cost.** The allowance for drift leaves an owner about 6.3 s of the lease. A change that takes longer to be decided crosses its link twice. It gets 429 instead if by then a later change of its
@@ -33,7 +33,7 @@ So a large change is always sent in slices, and the packet with its last slice b
 remembers when its last one ends. An isolated relay answers then, or 7 s after it sent the change if that is later.
 The test is `a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere`, which was an expected failure. The cost is one more copy of an append of over 1 MiB that used to fit the link's window.
 
-**Attempts to break the first fix.** A tester sent 157,000 appends, with deletions, forks and erasures, through 105 cuts, held or slow links, pauses and slow loads. None took effect late, twice or out of order.
+**Attempts to break the first fix.** A trial sent 157,000 appends, with deletions, forks and erasures, through 105 cuts, held or slow links, pauses and slow loads. None took effect late, twice or out of order.
 By reading, an append of just under 1 MiB now fails every time on a link of 125 to 165 kB/s. In `freshet-lab chaos failure-at-peak --variant busy` on eight cores, the cut cost 10.2 to 10.5 s before the fix, and 8.0 to 9.6 s after it.
 
 ## Changes to the node's own streams

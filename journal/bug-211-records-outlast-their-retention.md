@@ -7,7 +7,7 @@ and so counts its retention anew, as [bug 23](bug-23-retention-before-acknowledg
 The promise now allows this: [every replayed write is renewed](bug-23-retention-before-acknowledgement.md#the-rule-for-a-failover). The test is `a_record_that_is_acknowledged_during_its_owners_recovery_is_renewed_like_any_other`.
 
 **What failed.** A recovery read the last receipt again once its fences were in, and that test passed. But a receipt does not show that its acknowledgement was sent.
-A tester had one hang, and land after the first listing, from an owner that was cut off. The retry was then acknowledged with the record already trimmed, in 4 of 7 runs, against none before.
+A trial had one hang, and land after the first listing, from an owner that was cut off. The retry was then acknowledged with the record already trimmed, in 4 of 7 runs, against none before.
 A busy failover also took about 1.6 s longer. A lost record is worse than one that stays too long, so the fix was undone.
 
 **After a stop of all nodes, a slow clock holds the time back.** If the first node to start has a clock that is slow by less than the stop has lasted, that much of the stop counts towards no TTL or retention.

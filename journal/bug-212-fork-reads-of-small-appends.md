@@ -1,6 +1,6 @@
 # Bug 212: reads of a fork of small appends took a node past its memory
 
-**How it showed.** Found by a tester who attacked the fix of [bug 198](bug-198-plain-reads-of-small-appends.md). A source had 24,000 appends of one record, and its fork one record of 8 MB.
+**How it showed.** Found by a trial that attacked the fix of [bug 198](bug-198-plain-reads-of-small-appends.md). A source had 24,000 appends of one record, and its fork one record of 8 MB.
 Batched reads of a fork of that fork took a node with `--memory 256MiB` to 318 MiB, and those of four tenants to 459. It is at `070fa5e` too.
 
 **The cause.** A read keeps one ancestor's records while it waits for the next, and was charged only for their bytes. Each append also takes 56 in its list.

@@ -1,6 +1,6 @@
 # Bug 216: a conditional close succeeded on a stream that ended elsewhere
 
-**How it showed.** Found by a tester, with no fault. A writer closed a stream with `Freshet-If-Next`, after another had appended a record and closed it. It got 204, and so took the history to end with what it had read. Nothing was stored or lost.
+**How it showed.** Found by a trial, with no fault. A writer closed a stream with `Freshet-If-Next`, after another had appended a record and closed it. It got 204, and so took the history to end with what it had read. Nothing was stored or lost.
 
 **The cause.** A close of a closed stream was answered as a duplicate before its condition was looked at.
 

@@ -1,6 +1,6 @@
 # Bug 217: a rebuild forgot the log buckets that had been turned off
 
-**How it showed.** Found by a tester. A cluster was restarted without its log buckets, and lost its database before a sweep had cleared them. After the rebuild, a purge confirmed an erasure whose records stayed in those buckets for good.
+**How it showed.** Found by a trial. A cluster was restarted without its log buckets, and lost its database before a sweep had cleared them. After the rebuild, a purge confirmed an erasure whose records stayed in those buckets for good.
 
 **The cause.** Only the map knew of [retired log buckets](bug-11-purge-confirms-too-much.md). A rebuild took those of the roots' own nodes, and once the new nodes had marked the shards, no root named the old ones.
 

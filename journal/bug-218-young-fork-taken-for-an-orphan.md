@@ -1,6 +1,6 @@
 # Bug 218: a backup kept a fork without the records that it inherits
 
-**How it showed.** Found by a tester, with forks that lived for seconds, and backups whose cuts of two nodes were 2.5 s apart. Four of six restored clusters listed forks whose reads got 410. The original had deleted those forks during the backup.
+**How it showed.** Found by a trial, with forks that lived for seconds, and backups whose cuts of two nodes were 2.5 s apart. Four of six restored clusters listed forks whose reads got 410. The original had deleted those forks during the backup.
 
 **The cause.** The fix of [bug 20](bug-20-orphaned-forks.md) keeps a fork that is older than a round, has no reference in it, and is still there in the next. But a shard's own logical time does not show that a fork is older than the cut of another node.
 So a fork that was created during the first round counted as an orphan. If it was deleted during the second, between its own cut and its source's, it was kept without its inherited records.

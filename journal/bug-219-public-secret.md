@@ -1,6 +1,6 @@
 # Bug 219: the key that signs a restore's note was no secret
 
-**How it showed.** Found by a tester. A token that may only read and append signed a record that voided the note of an unfinished `restore --overwrite`. The next run then deleted acknowledged appends, as in [bug 170](bug-170-forged-note.md).
+**How it showed.** Found by a trial. A token that may only read and append signed a record that voided the note of an unfinished `restore --overwrite`. The next run then deleted acknowledged appends, as in [bug 170](bug-170-forged-note.md).
 
 **The cause.** The key was the nonce of the cluster's first claim. That is 0 in a cluster that `freshet restore` has made, and in any other it is the first ID that `/v1/map` publishes.
 

@@ -1,6 +1,6 @@
 # Bug 220: an overwrite could hang after it had finished, and its repeat deleted appends
 
-**How it showed.** Found by a tester, in 3 of 3 runs. The backups' store stalled as a `restore --overwrite` released its hold. The command had printed nothing, so it was killed and run again. That run replaced every stream again, with what had been appended since.
+**How it showed.** Found by a trial, in 3 of 3 runs. The backups' store stalled as a `restore --overwrite` released its hold. The command had printed nothing, so it was killed and run again. That run replaced every stream again, with what had been appended since.
 
 **The cause.** The note was deleted before the hold was released, so the repeat was a new restore.
 

@@ -22,7 +22,7 @@ These are its longest waits in twelve runs of each build, side by side, with 1.5
 On a busier machine, where Azurite served under 200 requests a second, 5 of 15 runs of the old build took over 10 s, and up to 17 s. Eight of the new one, a little later, took 3.8 to 8.5 s.
 
 **The cost.** After confirmations have been stuck for 0.9 s or more, an append waits up to 0.4 s longer for its batch, and that takes 10 s to fade.
-A tester saw pauses of the log buckets of 1.1 s raise the median append from under 80 ms to about 340 ms for some seconds, in 5 of 8 runs. The old build showed hardly any of that.
+A trial saw pauses of the log buckets of 1.1 s raise the median append from under 80 ms to about 340 ms for some seconds, in 5 of 8 runs. The old build showed hardly any of that.
 On a store that takes 60 to 1,000 ms, the median rose from 220 to 347 ms with 6 writers, and from 258 to 292 ms with 24, in one run each. At 60 to 500 ms it did not change.
 
 **What failed.**

@@ -1,6 +1,6 @@
 # Bug 222: an acknowledgement hid the first records of a later stream
 
-**How it showed.** Found by a tester, with no fault. A subscription named a stream that did not exist when a wake began. Within a second it was created, read by the worker, deleted and acknowledged.
+**How it showed.** Found by a trial, with no fault. A subscription named a stream that did not exist when a wake began. Within a second it was created, read by the worker, deleted and acknowledged.
 When the name was used again, its first records were in no wake, in 10 of 10 trials.
 
 **The cause.** The link had never seen the stream, and yet took its offset. So it could not tell that the next stream of the name was another.

@@ -1,6 +1,6 @@
 # Bug 223: a failed webhook was sent again after up to 72 s
 
-**How it showed.** Found by a tester. Of 20 subscriptions whose receiver kept failing, 7 waited over 61 s, where 1 to 60 s are promised.
+**How it showed.** Found by a trial. Of 20 subscriptions whose receiver kept failing, 7 waited over 61 s, where 1 to 60 s are promised.
 
 **The cause.** The jitter of a fifth was applied after the bounds. **The fix** applies them after it too.
 

@@ -1,6 +1,6 @@
 # Bug 224: an export that nothing had interrupted wrote records twice
 
-**How it showed.** Found by a tester, with no fault, in two ways. After an export of 50 s under load, the next repeated 32 to 546 records. After 200 moves of one shard, it repeated up to 149. None was missed.
+**How it showed.** Found by a trial, with no fault, in two ways. After an export of 50 s under load, the next repeated 32 to 546 records. After 200 moves of one shard, it repeated up to 149. None was missed.
 
 **The cause.** For the next export, one remembered only the streams that had changed within 10 s of its latest record. But a feed can go back much further:
 a position joins its segments beyond 16 to the weakest, and a run remembers only 32 epochs.

@@ -1,12 +1,12 @@
 # Bug 225: a restore brought back what had been erased since its backup
 
-**How it showed.** Found by a tester, with no fault. `restore --prefix` restored one stream and failed for another, and said that a second run tries only those. The first stream was erased, and the second run restored it again.
+**How it showed.** Found by a trial, with no fault. `restore --prefix` restored one stream and failed for another, and said that a second run tries only those. The first stream was erased, and the second run restored it again.
 
 It was wider than that. Any restore revived every user who had been erased since its backup. And a restored fork was no fork any more, so the next erasure of its source left it readable.
 
 **The cause.** Nothing told an erasure from a deletion.
 
-**What failed.** A run that ended with failures listed the streams that it had left in its note, and later runs touched no others. That passed the tester's script, but a second tester broke it.
+**What failed.** A run that ended with failures listed the streams that it had left in its note, and later runs touched no others. That passed the trial's script, but a second trial broke it.
 A backup that spans a restore can have the list without the streams. In a cluster restored from that, the next run called 18 to 24 of 40 missing streams restored, and succeeded.
 It also did nothing after a kill, for skipped streams, or if a narrower run came in between. Missing streams are worse than the bug, so it was undone. The command no longer says that it tries only the failed streams.
 

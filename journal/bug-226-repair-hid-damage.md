@@ -1,6 +1,6 @@
 # Bug 226: a repair or a purge waited for a damaged run, and reported nothing
 
-**How it showed.** Found by a tester. After a rebuild, a run was lost in a shard that no client read. Every erasure got 503, and `freshet cluster status` showed a healthy cluster.
+**How it showed.** Found by a trial. After a rebuild, a run was lost in a shard that no client read. Every erasure got 503, and `freshet cluster status` showed a healthy cluster.
 
 **The cause.** The walk through a shard's heads dropped its scan's error, and was retried for ever.
 

@@ -51,15 +51,15 @@ The tests are `a_slow_record_is_kept_though_its_owner_dies_right_after_acknowled
 
 That costs WAL version 8, in which every write to a stream with a retention names it, and a list in the heartbeat. On a slow store, a checkpoint or a handoff waits for one more batch.
 
-**Without a heartbeat.** A tester showed that this was not enough. With the database away, an append waited 6 s for the store, its owner was killed, and a retention of 8 s ended 2.5 s after the acknowledgement.
+**Without a heartbeat.** A trial showed that this was not enough. With the database away, an append waited 6 s for the store, its owner was killed, and a retention of 8 s ended 2.5 s after the acknowledgement.
 A rebuild, a backup and a replay shard by shard had no heartbeat either.
 
 Now each WAL receipt says what a heartbeat does. It is written after its batch has landed and before the acknowledgement, and all four readers take the last one. The object's `Last-Modified` would have been
 coarser than a short retention's sixteenth, by a clock that may be wrong, and a directory has none. The tests are `a_slow_record_is_kept_though_its_owner_dies_with_no_heartbeat_to_tell_of_it` and
 `a_slow_write_lasts_its_time_and_no_longer_after_a_rebuild_or_in_a_backup`.
 
-**A failover that delays the acknowledgement** was found by a tester too: the record was trimmed before its retry was answered. A batch beyond the last receipt was never acknowledged, and only its recovery makes it durable.
-So its writes count from when the recovery's fences are in: `a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`. At first only a retention waited for those, and a tester got a 404
+**A failover that delays the acknowledgement** was found by a trial too: the record was trimmed before its retry was answered. A batch beyond the last receipt was never acknowledged, and only its recovery makes it durable.
+So its writes count from when the recovery's fences are in: `a_record_is_kept_though_a_failover_has_delayed_its_acknowledgement`. At first only a retention waited for those, and a trial got a 404
 right after an acknowledgement, with a TTL of 3 s and fences that took 5 s: `a_stream_with_a_ttl_is_kept_though_a_failover_has_delayed_an_acknowledgement`.
 
 These two cost about 20 bytes in each receipt, and a listing and a GET beside a recovery's first reads, for which it waits up to 1 s. If the WAL ends with an unacknowledged write, as a busy node's mostly does, the checkpoint follows the fences
@@ -95,7 +95,7 @@ So a writer could only wait for a quick one, and would then acknowledge nothing 
 
 A rebuild and a backup have no heartbeats, so they count from a slow receipt of a writer whose heartbeats were answered, if it died before its renewal. A recovery does without the receipts if their listing takes over 1 s.
 
-**Attempts to break it.** A tester found that the fix [renewed what a fork had inherited](bug-89-fork-renewed-inherited-records.md), and the case above.
+**Attempts to break it.** A trial found that the fix [renewed what a fork had inherited](bug-89-fork-renewed-inherited-records.md), and the case above.
 
 The simulation's `check_ages` is looser than it was, and had to be: it demanded the trim of a record that was not yet durable. It now allows only the time until a client
 first heard of the record, which is the earliest proof of durability that the clients have. A record that nobody has heard of passes once, at its first read.

@@ -1,6 +1,6 @@
 # Bug 230: an idle cluster never stopped probing a slow store
 
-**How it showed.** Found by a tester who attacked the fix of [bug 229](bug-229-lull-ended-the-probes.md), though it is older. On a store that took 0.85 s, three idle nodes sent about 7 PUTs and 8 GETs a second, where three GETs are promised. They stopped once the store was quick again.
+**How it showed.** Found by a trial that attacked the fix of [bug 229](bug-229-lull-ended-the-probes.md), though it is older. On a store that took 0.85 s, three idle nodes sent about 7 PUTs and 8 GETs a second, where three GETs are promised. They stopped once the store was quick again.
 
 **The cause.** A request that is unanswered for 0.3 s is a reason to probe, and on such a store each probe is one. So is an idle node's GET each second, so excusing the probes alone would not have been enough.
 

@@ -42,7 +42,7 @@ A heartbeat for each batch would have cost no money. But it would have been 5,00
 receipts too. In log buckets an append takes one more round trip. Each recovery leaves eight empty objects. A batch that lands as its writer is fenced is no longer acknowledged by that writer, so its relay
 looks for it in the WAL. [Bug 26](bug-26-appends-to-a-swapped-bucket.md#reading-back) has the measurements of both changes.
 
-**Torn receipts.** A tester found that a receipt which is torn to no bytes passed for a fence, so that its writer joined again: with a fifth of all PUTs torn, 8 times in 50 s against 2.
+**Torn receipts.** A trial found that a receipt which is torn to no bytes passed for a fence, so that its writer joined again: with a fifth of all PUTs torn, 8 times in 50 s against 2.
 The writer now tries the other keys that can stand for the batch, with empty batches if need be, and gives up only if all eight are closed. The test is `a_receipt_that_is_torn_to_no_bytes_does_not_end_its_writers_epoch`.
 
 ## What is open
@@ -71,9 +71,9 @@ in seed 6, the p99 was 2 s at 10 s after a slow core, against 422 ms before. Tha
 Nor does it cover a store that loses objects, and never forgets a deletion. There a witness could be an object that is written ahead and *deleted* before the acknowledgement. It was not built:
 the loss of one such object would stop sound shards, and a store with versions keeps a deletion as one more write.
 
-**Attempts to break the latest fix.** On real processes, a tester lost the last WAL object just after its acknowledgement and a kill, in the main store and in three log buckets, also at one write a second for each key.
+**Attempts to break the latest fix.** On real processes, a trial lost the last WAL object just after its acknowledgement and a kill, in the main store and in three log buckets, also at one write a second for each key.
 Backups, recoveries and a rebuild stopped at it, and kills and upgrades raised no false report.
-The tester found the proof sound only if no other node survives, since a writer could tell a peer before it acknowledges. That has not been tried.
+The trial found the proof sound only if no other node survives, since a writer could tell a peer before it acknowledges. That has not been tried.
 The changed tests were judged as strict as before, but for a drill that kept its receipts, and now deletes them. No test throttles receipts.
 
 The console's test expected a busy writer to cost $650 a month. With receipts that is $1,100, and the test now expects that, within the same $150.

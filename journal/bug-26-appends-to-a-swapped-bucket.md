@@ -20,11 +20,11 @@ PUT may arrive before the swap, and the PUT after it. `If-Match` on a placeholde
 
 That left an address that leads elsewhere for the PUT and is right again for the GET. See [reading back](#reading-back).
 
-**Attempts to break it.** A tester swapped the store's address under load 24 times, for the main store and for one and three log buckets, and no acknowledged append was lost.
+**Attempts to break it.** A trial swapped the store's address under load 24 times, for the main store and for one and three log buckets, and no acknowledged append was lost.
 Nor was any of 16,800 under throttling, bit flips, torn or hung PUTs and an outage. A node that could not read its claim was sealed, with a wait of 6.4 s.
 With one log bucket and silent connections, appends waited 14 to 19 s, against 11 to 12 s at 070fa5e (one run each, on a busy machine).
-The tester judged the five changed tests in `congestion.rs` to be as strict as before: without carry all five fail on `Floor::Put`, which must stay.
-A tester judged the new limit of `short-store-narrow` to be as strict as the old.
+A review judged the five changed tests in `congestion.rs` to be as strict as before: without carry all five fail on `Floor::Put`, which must stay.
+A review judged the new limit of `short-store-narrow` to be as strict as the old.
 
 ## What it costs
 
@@ -48,7 +48,7 @@ so over a hundred busy writers need a lower `--log-puts-per-s`. While the claim 
 
 - Five tests in `congestion.rs` held appends to a multiple of a bare PUT's p99. With the same factors over that of a PUT and a GET, 283 ms, the test of a healthy store passed even without carry.
   So each now runs twice: against that floor, and against the old one with the claim's GETs made instant.
-- The lab's `short-store-narrow` held deliveries to twice a bare PUT's p99. It was first given the same factor over a PUT and a GET, which two testers judged to be looser: the limit
+- The lab's `short-store-narrow` held deliveries to twice a bare PUT's p99. It was first given the same factor over a PUT and a GET, which two reviews judged to be looser: the limit
   gained two GETs where deliveries gained one. Its limit is now the p99 of a PUT and a GET, plus that of a bare PUT. One run with `--size small` on a busy machine took 0.89 of that.
 - `with_production_silent_a_current_copy_of_its_database_takes_over_every_record` appended while the claim could not be read. Its silence now begins after the append.
 - A test of `cluster resume` appended to an emptied log bucket. It now reaches the same state by deleting the cookie afterwards, and is
@@ -78,7 +78,7 @@ folder now allow the read-back. One that held up a WAL object's answer holds up 
 A marker was not read back. It now is, after a look for the claim, and is saved again if it is missing. That adds two GETs to each marker, one round trip to an adoption, and two to a join.
 The test is `no_node_acts_on_a_marker_for_whose_put_alone_the_bucket_was_swapped`. The test that counts a starting node's GETs allows those two.
 
-`backup` and `restore` did not read all of their uploads back, as a tester saw by reading. They, `prune` and `rebuild` now share [one mechanism](bug-154-commands-on-a-swapped-bucket.md).
+`backup` and `restore` did not read all of their uploads back, as a review saw. They, `prune` and `rebuild` now share [one mechanism](bug-154-commands-on-a-swapped-bucket.md).
 
 ## Rings
 
@@ -133,6 +133,6 @@ Both pass that test, and fail three others that must hold:
 | Sealing a node that is cut from a store that takes 400 ms | **4.05 s** | **3.5 s** | 3 s |
 | The same if only its GETs hang | **3.65 s** | **3.4 s** | 3 s |
 
-**Attempts to break the latest fix.** With 88 PUTs sent to another store under load and kills, a tester lost none of 2,656 appends. But a rebuild did not read its runs back, and lost 109 records to one stray PUT.
-It now replays until they and its fences read back: `a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone` failed before. The tester also found [bug 151](bug-151-compaction-missed-its-own-deletion.md).
-The placeholders above were that tester's idea.
+**Attempts to break the latest fix.** With 88 PUTs sent to another store under load and kills, a trial lost none of 2,656 appends. But a rebuild did not read its runs back, and lost 109 records to one stray PUT.
+It now replays until they and its fences read back: `a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone` failed before. The trial also found [bug 151](bug-151-compaction-missed-its-own-deletion.md).
+The placeholders above were that trial's idea.

@@ -30,7 +30,7 @@ count as present for the promised 10 s, and their tails end. One that has stalle
 
 ## A stalled client over HTTP
 
-A tester showed that this hardly helped a client over HTTP. The reports last as long as the node's `Tail`, which was dropped once its error had been written into the
+A trial showed that this hardly helped a client over HTTP. The reports last as long as the node's `Tail`, which was dropped once its error had been written into the
 connection. With a TTL of 4 s and room in the socket, the stream expired 16 s after the cut, while the client had taken nothing.
 
 Now a tail of a stream with a TTL that ends because the node is cut off, or not ready, leaves a *stand-in* with its connection. The node closes its side after the response, and the stand-in counts as a reader until the client has closed
@@ -52,7 +52,7 @@ That one's stream must expire, and the other's must not. So once a node ends a t
 
 That covers the regular end of server-sent events over HTTP/2, which leaves no stand-in: a library must read the connection for its other requests, and so takes the end whether or not its caller does.
 
-A client that is connected directly, and stalls, counts only until the node closes its idle connection. A tester's streams were there 150 s after their events began, and gone after 200 s.
+A client that is connected directly, and stalls, counts only until the node closes its idle connection. A trial's streams were there 150 s after their events began, and gone after 200 s.
 `a_reader_of_events_that_stalls_for_five_minutes_keeps_its_stream` is expected to fail.
 Keeping such connections and their stand-ins for ever was tried. That test then passed. But a client that had read the end, and left its socket open, still had its stream of 4 s an hour later.
 So would one whose network is gone. The node gets no byte from any of the three, so one's stream cannot be kept while the others' expire. TCP's keep-alive would tell only the last apart.

@@ -9,7 +9,7 @@ If it lacks more of them than a sealer excuses, nothing is fenced. The shards st
 
 **The test** is `a_copy_ends_at_the_first_key_that_was_copied_too_early_unless_the_database_knows_better`. It used to give the heartbeat keys that were made long after it.
 
-**That was not enough.** A key that was made after the last heartbeat may be missing from a whole copy of a running cluster too, and so the rest was called a limit. A tester then left four late keys out of a crashed
+**That was not enough.** A key that was made after the last heartbeat may be missing from a whole copy of a running cluster too, and so the rest was called a limit. A trial then left four late keys out of a crashed
 cluster's copy. `adopt-copy` exited with 0 and said nothing, 121 of 150 records were served, and the fences kept the missing keys from helping. The two copies are the same, but the operator knows which one it is.
 
 **The second fix.** Before it deletes or fences anything, `adopt-copy` reads each WAL as a backup does, with every report and object as a witness. It refuses a gap, and can be run again once the keys have been copied.

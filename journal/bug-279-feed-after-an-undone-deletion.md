@@ -1,6 +1,6 @@
 # Bug 279: a running feed drops the new records of a stream whose deletion was undone
 
-It was listed as a case that no system could tell apart, until a tester showed otherwise.
+It was listed as a case that no system could tell apart, until a trial showed otherwise.
 
 **How it shows.** A TypeScript or Python feed gives a stream's deletion. A snapshot of the database and the bucket is put back in their place, and the feed's position is [still accepted](bug-208-positions-in-a-copied-folder.md).
 The stream lives again under its ID, and gets new records. The feed drops them, and reports nothing.

@@ -26,5 +26,5 @@ check more. A feed over large records may fetch a page and leave it for the next
 
 **The tests** are the first five in `crates/node/tests/cluster/links.rs`.
 
-**Attempts to break it.** A reviewer looked for a deadlock in an owner that stops reading. A link whose pool is taken by other links reads again once its own answers are
+**Attempts to break it.** A review looked for a deadlock in an owner that stops reading. A link whose pool is taken by other links reads again once its own answers are
 written (`a_full_link_takes_requests_again_once_its_own_answers_are_written`). The eight original scenarios did no harm on real processes after the fixes of bugs 63 and 79.

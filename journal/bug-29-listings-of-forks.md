@@ -14,5 +14,5 @@ covered too. Its match names each kind of answer, so a new kind does not compile
 **The test** is `listings_of_forks_wait_for_the_owners_memory` in `crates/node/tests/cluster/links.rs`. Listings of forks and feeds have also joined the
 attack on every pool, though with its one node that does not show this bug: see `testing/e2e/tests/security/memory.rs`.
 
-**Attempts to break it.** The test fails if such a page reserves nothing. The original scenario did no harm after the fixes of bugs 63 and 79. A reviewer found the changed attack on every pool stricter than before:
+**Attempts to break it.** The test fails if such a page reserves nothing. The original scenario did no harm after the fixes of bugs 63 and 79. A review found the changed attack on every pool stricter than before:
 it has more attackers, and the same memory and assertions.

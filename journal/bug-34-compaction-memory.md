@@ -19,7 +19,7 @@ block decompressed. Two lists that grew with the data are bounded too:
 
 **The tests** are `records_that_only_forks_keep_leave_the_runs_although_their_stream_has_a_retention` in `crates/node/tests/cluster/spills.rs`,
 `a_table_keeps_only_one_small_block_decompressed` in `crates/storage/src/lsm/scan/source.rs`, and those on retired objects and expired streams in `crates/storage/tests/compaction.rs`.
-The fixture of that file was split into steps. A reviewer found that it builds the same two runs as before, and that no assertion has changed.
+The fixture of that file was split into steps. A review found that it builds the same two runs as before, and that no assertion has changed.
 
 ## One stream's extents
 
@@ -42,6 +42,6 @@ have no `--memory`, still list them all.
 **Its author's checks.** With portions of one extent, 400 seeds of the simulation kept every promise. On real processes at 256 MiB, a stream of 2,000 objects that the previous release had written
 was extended, trimmed twice and read back, and just the trimmed objects were deleted. The original scenario did no harm.
 
-**Attempts to break it.** A tester took streams of 400 to 2,000 large records from the previous release, at 16 to 256 MiB, through forks, trims, kills, purges, `verify`, backups, prunes,
+**Attempts to break it.** A trial took streams of 400 to 2,000 large records from the previous release, at 16 to 256 MiB, through forks, trims, kills, purges, `verify`, backups, prunes,
 restores, rebuilds and a salvage. Three fuzz runs added 82,000 appends with kills, moves, splits and damage. Nothing was wrong. The default portion of 8,192 extents was not reached.
 The changed tests were judged to be as strict as before.

@@ -29,7 +29,7 @@ To fail every flush after a failure would be sound for the second history, and r
 **Attempts to break it.** In TypeScript, a record that was refused before it was queued, for its name or its value, rejected only its own promise, and the next
 flush succeeded. That is fixed: "a flush rejects for a record that was refused before it was queued". Python and Rust fail in `append` itself.
 
-**A check of the argument.** A tester found the argument sound, given that a flush after a reported failure must succeed.
+**A check of the argument.** A trial found the argument sound, given that a flush after a reported failure must succeed.
 
 **The fix.** That premise was our own choice, and [bug 233](bug-233-producer-left-a-hole.md) dropped it. A producer is now cheap, so a caller has its own, and every flush after a failure fails. The tracking of callers is deleted, and the test passes.
 

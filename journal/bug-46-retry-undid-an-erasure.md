@@ -45,19 +45,19 @@ With a debug build on a very busy machine, one TypeScript append took 212, 217 a
 A token that may only append still creates streams, and appends to one that has other settings. With a TTL or a retention it gets `forbidden`, as [bug 76](bug-76-expiry-needs-a-right.md) wants.
 The bare create also came through refused, lost and cut calls, in TypeScript and Python. Both checks are now tests.
 
-**The changed tests** were checked by a reviewer, by reading. "Thousands of streams" still counts its calls exactly, now six. "Through every fault" and "a failure says whether…" create their
+**The changed tests** were checked in a review that only read them. "Thousands of streams" still counts its calls exactly, now six. "Through every fault" and "a failure says whether…" create their
 streams beforehand, so that their faults hit the appends as they did, and "a producer creates its stream through every fault" covers the creation. They are as strict as before.
 
-**More attempts to break it.** A tester had the requests and answers of 1,042 producers with `create` lost, and their copies replayed. None put a record in a later stream.
-62,600 appends to live streams got no false `not_found`. The tester too judged the changed tests as strict as before.
+**More attempts to break it.** A trial had the requests and answers of 1,042 producers with `create` lost, and their copies replayed. None put a record in a later stream.
+62,600 appends to live streams got no false `not_found`. The trial too judged the changed tests as strict as before.
 
-**Attempts to break the latest fix.** A tester replayed 1,076 requests of producers without `create`, closings, trims and deletions after their names were used again, and none touched the later stream. Through kills and pauses, 35,572 appends were stored once and in order.
-The tester judged the changed tests as strict as before, but found that the look-up had given "appendAll stores nothing after a record that has failed" a race. That test now waits for its first call, as the tester advised.
+**Attempts to break the latest fix.** A trial replayed 1,076 requests of producers without `create`, closings, trims and deletions after their names were used again, and none touched the later stream. Through kills and pauses, 35,572 appends were stored once and in order.
+A review judged the changed tests as strict as before, but found that the look-up had given "appendAll stores nothing after a record that has failed" a race. That test now waits for its first call, as the review advised.
 
 **The command line.** The author of the look-up noticed that `freshet append` looked its stream up anew after each pause in its input, and again for `--close`. So the rest of its input went to a later stream of the name,
 which it then closed. It now looks up once, for one more call, and gives the result to its producer as `ProducerConfig::last_deletion`, and to the closing. It exits with 3 if that stream is gone.
 `an_append_that_waits_for_input_neither_fills_nor_closes_a_later_stream` failed without either half.
 
-**Without the fix,** a reviewer saw `no_append_that_may_be_repeated_puts_a_deleted_record_in_a_later_stream` and `an_append_in_doubt_is_not_retried_on_a_later_stream` fail.
+**Without the fix,** a review saw `no_append_that_may_be_repeated_puts_a_deleted_record_in_a_later_stream` and `an_append_in_doubt_is_not_retried_on_a_later_stream` fail.
 
 **Since then** the bare create has become a look-up of the name, and producers [remember their openings](cheap-clients.md#remembered-openings). An append may create again, but only under the condition that was looked up.

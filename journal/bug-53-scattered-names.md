@@ -38,7 +38,7 @@ In the order of their names it takes under 10 s.
 owner's own streams wait in the same queue, and a drain still goes to the nodes that the balancer picks. Neither was changed, since those
 loads now waited for 1.1 s at most. Nodes with under 3 GiB have smaller segments, and were not timed.
 
-**Attempts to break it.** A flipped bit in a segment fails the same lookups as it does block by block (`a_damaged_block_in_a_segment_fails_only_its_own_lookups`). A reviewer
+**Attempts to break it.** A flipped bit in a segment fails the same lookups as it does block by block (`a_damaged_block_in_a_segment_fails_only_its_own_lookups`). A review
 also judged the changed tests:
 
 - The two that turn segments off have the workloads and limits that they had. With segments their queue never forms, and they fail for that reason alone. But then no test showed that a tenant

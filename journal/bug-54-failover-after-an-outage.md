@@ -25,4 +25,4 @@ A rebuild and a quarantined recovery still replay the whole WAL.
 were only read: the floor spares the objects, a split or a release is committed with its checkpoint, and a recovery reuses nothing from before the trim point.
 The reading also showed that a changed byte, or a lost stream object, is committed unseen, as the writer itself would have done. It is reported when it is read.
 
-**The changed test** was checked by a reviewer. Its limit went from 60 s to 10, which is stricter.
+**The changed test** was checked in a review. Its limit went from 60 s to 10, which is stricter.

@@ -18,5 +18,5 @@ withholds the notice, so that its owner is still unaware.
 
 **Attempts to break it.** The code was only read. A notice is written only after a snapshot has shown the seal, and nothing but the end of an epoch rests on it.
 
-**The changed tests** were checked by a reviewer. Two tests in `answers.rs` withhold the notice. Without that their owners would stop early, and the tests would pass without
+**The changed tests** were checked in a review. Two tests in `answers.rs` withhold the notice. Without that their owners would stop early, and the tests would pass without
 reaching the read barrier. They assert the same, and are as strict.

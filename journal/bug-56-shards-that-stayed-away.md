@@ -18,7 +18,7 @@ Its patience doubles each time, so that shards do not go round on a store that i
 
 **What is left.** A written slot that keeps failing, and whose batch no other object carries, is waited for and reported as overdue. No fix is possible:
 its records may have been acknowledged and are nowhere else, so to serve the shards would be to lose them. `shards_are_served_in_time_though_the_only_copy_of_a_batch_cannot_be_read` is expected to fail.
-The script that first showed the bug picks a slot blindly, and on quiet cores it failed in two of three runs. When a tester chose the slot, a carried one cost 1.7 to 1.9 s, and one that nothing carried kept the shards away.
+The script that first showed the bug picks a slot blindly, and on quiet cores it failed in two of three runs. When a trial chose the slot, a carried one cost 1.7 to 1.9 s, and one that nothing carried kept the shards away.
 
 **Attempts to break it.** With only `log/` throttled, for all nodes, a standby's large probes went through and it sealed both healthy writers. Those probes now
 go into `log/` too, and `writers_are_not_sealed_for_a_store_that_is_slow_for_the_standbys_too` holds up that whole folder. A single lagging writer is still sealed, as before.
@@ -26,5 +26,5 @@ go into `log/` too, and `writers_are_not_sealed_for_a_store_that_is_slow_for_the
 A recovery also waited for a *free* slot beyond the fences whose reads kept failing. Now a listing can show such a slot to be free, which costs one listing where such a read has taken
 half a second. The tests are `a_free_slot_whose_reads_fail_does_not_hold_up_a_failover` and `the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail`.
 
-In a second round, on real processes, a tester slowed `log/` for all nodes for 25 s, and nobody was sealed. Free slots that answered 500 left clients waiting for 1.6 s at most.
-The tester judged the changed `writers_are_not_sealed_for_a_store_that_is_slow_for_the_standbys_too` to be as strict.
+In a second round, on real processes, a trial slowed `log/` for all nodes for 25 s, and nobody was sealed. Free slots that answered 500 left clients waiting for 1.6 s at most.
+A review judged the changed `writers_are_not_sealed_for_a_store_that_is_slow_for_the_standbys_too` to be as strict.

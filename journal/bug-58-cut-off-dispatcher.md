@@ -20,4 +20,4 @@ subscription from each other. Nothing was found.
 and the proxies gave up on telling whose its first links were. Those escaped every cut, so the standby was not cut off. The proxies now go on asking,
 and close a link that a node opens before it has any epoch, so that it dials again.
 
-A tester read that change of the harness, and judged it stricter: more links obey the cuts, and no limit changed.
+A review read that change of the harness, and judged it stricter: more links obey the cuts, and no limit changed.

@@ -20,5 +20,5 @@ route. And a tail whose read the owner had refused for lack of memory waited for
 `a_batch_tail_catches_up_in_time…` and `a_tail_that_waited_for_the_owners_memory…`, fail without that. A link that stalls five times for 0.7 to 1.8 s, under four
 tails and records that are too large to be pushed, made none of them miss or repeat a record (`tails_miss_and_repeat_nothing…`).
 
-**A tester's attempt.** Silence from owner to relay, or both ways, delayed tails on real nodes by at most 0.75 s. Silence from relay to owner was [bug
+**A trial's attempt.** Silence from owner to relay, or both ways, delayed tails on real nodes by at most 0.75 s. Silence from relay to owner was [bug
 111](bug-111-one-way-link.md).

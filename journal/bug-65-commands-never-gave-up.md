@@ -22,5 +22,5 @@ Each of the four tests was seen to fail: the prune's with a lock put back, and t
 Those three test the watchers, and not that each command has one.
 By reading, a store that is silent ends a command only after requests have timed out, which takes ten minutes each.
 
-**A later attempt by a tester.** On a read-only PostgreSQL, `verify`, `restore`, `adopt-copy` and `rebuild` exited with 1 after about a minute, and `rebuild`
+**A later attempt by a trial.** On a read-only PostgreSQL, `verify`, `restore`, `adopt-copy` and `rebuild` exited with 1 after about a minute, and `rebuild`
 came through a refusal of 45 s.

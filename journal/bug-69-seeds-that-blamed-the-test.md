@@ -28,6 +28,6 @@ the tail was in time. The slow case above had each ancestor in a checkpoint of i
 **The review of the changed tests.** The matching of deliveries is as strict as before: it drops only a pair whose numbers differ, and other rules
 judge the numbers. The first change to the feed's reader was not. It stopped the dawdling, so that no slow reader had to catch up any more. That was put back.
 
-**Attempts to break it.** A tester accepted the change to the simulation's `feeds.rs` and `demands.rs`. The workload is the same, and the cluster still has 600 s: only the reader's own sleeps are added.
+**Attempts to break it.** A review accepted the change to the simulation's `feeds.rs` and `demands.rs`. The workload is the same, and the cluster still has 600 s: only the reader's own sleeps are added.
 
-**Attempts to break the latest fix.** A tester's long-poll of a cold fork with 63 ancestors took 0.33 s, against 3.0 s at `d01da9af`. Reads matched a model in five random trees of 260 streams, four of them begun by older builds. Reading past a lost ancestor gave bug 147.
+**Attempts to break the latest fix.** A trial's long-poll of a cold fork with 63 ancestors took 0.33 s, against 3.0 s at `d01da9af`. Reads matched a model in five random trees of 260 streams, four of them begun by older builds. Reading past a lost ancestor gave bug 147.

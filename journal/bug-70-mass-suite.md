@@ -78,7 +78,7 @@ It was described truly, but was looser than the test: no seed from the first slo
 It also rested on one seed, which the next change to the node sent another way. So the mark is gone. That slow request was not traced, and none of 18 seeds has shown it since.
 They found that running a known issue's seeds side by side is as strict as before: the seeds, their order and the check of the symptom are the same.
 
-**Attempts to break it.** A tester judged the test's 24 seeds, in place of 4, to be no looser.
+**Attempts to break it.** A review judged the test's 24 seeds, in place of 4, to be no looser.
 
 **On real nodes.** The promise check killed one of three nodes at 76 to 96% of their CPU, with one of three log buckets silent or emptied. At `7009387d`, streams were away for 9.3 to 12.2 s,
 and once for 24 s while other programs took some of the cores. At `d01da9af` that was 5.6 to 9.1 s. Nothing was lost. The cause was not traced. [The receipts](bug-25-lost-end-of-a-wal.md) are the likeliest, and

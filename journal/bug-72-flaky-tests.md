@@ -22,4 +22,4 @@ and 1,200 runs are too few to prove that so rare a failure is gone. The second h
 `a_small_tenant_keeps_its_streams_in_a_stripe_in_which_it_has_the_most`.
 
 **Cost.** After half a second of lag, carry takes 7 s to grow back even if the store was not short of bandwidth. An eviction pass counts a sixteenth of the resident streams.
-In long storms of creates, a tester saw a tenant that was near its share lose 98 to 152 resident streams, against 19 to 32 before. The noise of that sample is the likely cause, but was not traced.
+In long storms of creates, a trial saw a tenant that was near its share lose 98 to 152 resident streams, against 19 to 32 before. The noise of that sample is the likely cause, but was not traced.

@@ -30,6 +30,6 @@ within half of the numbers. A tail and a feed cross skipped numbers rightly. A r
 | A read by time was not told of skipped numbers that a stream began with. | The skip's time is compared, as in the runs. |
 | A token that may not delete left a note that stopped its next restore. | It voids the note with a last record. |
 | An admin's restore passed over the note of another token. | A restore reads both notes, and restores neither from a backup. |
-| A run with a wider or narrower prefix passed over the note. A tester pointed this out. | A restore reads the notes of all wider prefixes, and lists its own for narrower ones. That costs a listing of the live streams under it. |
+| A run with a wider or narrower prefix passed over the note. A review pointed this out. | A restore reads the notes of all wider prefixes, and lists its own for narrower ones. That costs a listing of the live streams under it. |
 
 The tests are in `crates/node/tests/cluster/skipped_numbers.rs` and `testing/e2e/tests/security/restore.rs`.

@@ -19,4 +19,4 @@ pin more than the pool either. A call that finds no room waits in its relay, whi
 **The tests** are `much_forked_streams_are_loaded_only_as_far_as_they_fit_in_memory` and `tailed_streams_get_forks_only_as_far_as_those_fit_in_memory`
 in `crates/node/tests/cluster/links.rs`.
 
-**Attempts to break it.** Both tests fail if references need no permit, and the original scenario does no harm. A reviewer read the admission of references and found no way around it, but wrote no new attack.
+**Attempts to break it.** Both tests fail if references need no permit, and the original scenario does no harm. A review read the admission of references and found no way around it, but wrote no new attack.

@@ -37,9 +37,9 @@ On real processes, 16 relays sent 64 appends of 8 MiB to an owner with 256 MiB. 
 At one commit, seed 2 of `--suite peak` failed: after its recovery, calls were refused for 0.4 s at 82% of the CPU, and two requests used up their three attempts. Over 28 seeds the CPU and the store were
 as busy as without this fix, to within half a percent, and no other seed failed. So it looks like [bug 71](bug-71-loosened-tests.md). The seed passed again after unrelated changes, which is no fix.
 
-**Attempts to break it.** A tester sent 1,500 appends of up to 8 MiB through five relays with 256 MiB while relays and owners were paused, and others over throttled, reset and silenced links.
+**Attempts to break it.** A trial sent 1,500 appends of up to 8 MiB through five relays with 256 MiB while relays and owners were paused, and others over throttled, reset and silenced links.
 Nothing was lost, doubled or reordered, and nothing deadlocked. While room is short, a denied large append makes its producer's pipelined successors get 409, 10 to 34 times in a run.
-The tester also found [bug 112](bug-112-long-call-closed-its-link.md), which is older, and the two regressions below.
+The trial also found [bug 112](bug-112-long-call-closed-its-link.md), which is older, and the two regressions below.
 
 ## A tail missed a large record: fixed
 
@@ -48,9 +48,9 @@ flow control. A large update could also overtake small ones that were queued.
 
 Now one stream's updates keep their order on a link. A large one begins only after the messages before it, and carries the stream's later small ones, which are charged with it. Other streams still overtake it.
 The relay also yields after a large message, as it did after a large packet, so that the tail takes it before the next update finds its buffer full. A reader that is over 1 MiB behind still reads again.
-`a_tail_gets_large_records_although_a_deletion_follows_at_once` and `a_large_record_overtakes_no_small_ones_on_its_way_to_a_tail` both failed before. On real processes, the tester's scenario now misses none of 24.
+`a_tail_gets_large_records_although_a_deletion_follows_at_once` and `a_large_record_overtakes_no_small_ones_on_its_way_to_a_tail` both failed before. On real processes, the trial's scenario now misses none of 24.
 
-**Attempts to break it.** A tester's 5,022 appends of 10 bytes to 3 MB reached tails on two relays once and in order. A large record that was deleted or trimmed at once
+**Attempts to break it.** A trial's 5,022 appends of 10 bytes to 3 MB reached tails on two relays once and in order. A large record that was deleted or trimmed at once
 was missed 2 times in 448, against 1 in 300 at 070fa5e, before flow control.
 
 ## Slow links hold all of the room: fixed
@@ -65,4 +65,4 @@ On real processes, beside five slow relays, the healthy one got 225 appends thro
 **Its cost.** The 9 MiB come from the fixed part of the memory. A link that has not been measured counts as fast, so a slow one can hold the reserve once. Slow links still take turns at the
 rest of the room, and those that wait too long get 429, or `unknown` at their deadline. That is the price of a bound: each needs room for its whole message. More `--memory` gives more room.
 
-**Attempts to break the latest fix.** Beside six relays that sent 8 MB appends at 2 MB/s, a tester's healthy relay stored 86 appends at a median of 0.05 s and at most 3.9 s, against 9 at a median of 3.9 s before. With the slow relays paused and reset it stored 41 of 41.
+**Attempts to break the latest fix.** Beside six relays that sent 8 MB appends at 2 MB/s, a trial's healthy relay stored 86 appends at a median of 0.05 s and at most 3.9 s, against 9 at a median of 3.9 s before. With the slow relays paused and reset it stored 41 of 41.

@@ -7,7 +7,7 @@ Found by the promise check, with `scripts/promise-check --only floods`. It is at
 **The cause.** Checkpoints yield to the WAL, so a flooded writer dies with a long WAL. Its recovery must upload all of that again, and yields to its own node's WAL too.
 
 **The test** is `a_failover_takes_under_ten_seconds_though_appends_fill_the_stores_bandwidth`. At first it gave the store a quarter of its usual bandwidth, which
-did not fill it, and failovers took 1 to 5 s. It now gives a tenth. A tester judged that to be as strict: the fault is harsher, with the same seeds, limit and symptom.
+did not fill it, and failovers took 1 to 5 s. It now gives a tenth. A review judged that to be as strict: the fault is harsher, with the same seeds, limit and symptom.
 
 **What failed.** Each attempt ran the test's first 8 seeds, with the kill after 25 s of flood. The times are until every shard was open again.
 

@@ -1,6 +1,6 @@
 # Bug 83: a tail with `last` skipped records when it reconnected
 
-**How it showed.** Found by a tester. A slow reader tailed 5,000 streams with `last: 1`, and its node was restarted after some seconds. Over 3,200 streams
+**How it showed.** Found by a trial. A slow reader tailed 5,000 streams with `last: 1`, and its node was restarted after some seconds. Over 3,200 streams
 lacked two records that had been acknowledged meanwhile, with no error, in the TypeScript and the Python client.
 
 **Cause.** The node fixed each start at once, but told it only with the stream's first records, which waited behind those of other streams. A client
@@ -14,7 +14,7 @@ waits for all of them to have their starts.
 
 **Cost.** One more line for such a stream. A client that reconnects before a stream's first records now names a number, and gets `trimmed` if that has gone.
 
-**What failed.** At first the wait had no limit. A tester found that one absent owner then silenced a new tail until its client gave up. Now the node stops waiting
+**What failed.** At first the wait had no limit. A trial found that one absent owner then silenced a new tail until its client gave up. Now the node stops waiting
 when no start has come for 1 s, and the Rust client's requests wait for each other for 1 s.
 `a_new_batch_tail_with_last_does_not_make_healthy_owners_streams_wait_for_a_dead_ones` failed without that.
 
@@ -29,8 +29,8 @@ the first delivery asks again with it. The tests are `a_start_that_is_counted_la
 It costs one more read for each such stream. Like `since`, it goes by [the cluster's time](../docs/architecture.md#the-time-of-day). A node gives no record for 1 s after that time while a start is open,
 so an owner may be that far behind it. Nodes differ by more only through [bug 1](bug-01-wrong-clocks.md). A logical time will not do, since the node has not heard from the owner, and records carry none.
 
-**A tester's attempt.** Through kills, stops and pauses, 16 slow tails of 1,500 streams with `last: 2` missed nothing. That was before the wait for the starts
+**A trial's attempt.** Through kills, stops and pauses, 16 slow tails of 1,500 streams with `last: 2` missed nothing. That was before the wait for the starts
 had a limit, and before the second fix.
 
-**Attempts to break the latest fix.** A tester's TypeScript and Python tails with `last` 0, 1, 2 and 9 began while an owner was paused or killed, with and without a cut connection. All 5,040 streams gave exactly the right records. Skewed clocks [were tried later](bug-160-as-of-across-a-step.md).
-The tester judged the changed test to be stricter.
+**Attempts to break the latest fix.** A trial's TypeScript and Python tails with `last` 0, 1, 2 and 9 began while an owner was paused or killed, with and without a cut connection. All 5,040 streams gave exactly the right records. Skewed clocks [were tried later](bug-160-as-of-across-a-step.md).
+A review judged the changed test to be stricter.

@@ -1,6 +1,6 @@
 # Bug 84: a change that raised never came again
 
-**How it showed.** Found by a tester, with no fault. One worker had dealt with an order up to `shipped`, beyond its saved position. A second joined,
+**How it showed.** Found by a trial, with no fault. One worker had dealt with an order up to `shipped`, beyond its saved position. A second joined,
 repeated `placed`, and raised. The share went back to the first, which gave nothing more, so the sink stayed at `placed`.
 
 **Cause.** TypeScript's and Python's workers kept one filter of repeats through all their shares. Rust's has none.

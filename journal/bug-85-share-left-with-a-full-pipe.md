@@ -1,6 +1,6 @@
 # Bug 85: `freshet feed` gave up streams whose lines were still in its pipe
 
-**How it showed.** Found by a tester, with no fault. A second worker joined while the first one's reader had a backlog. For 10 s both readers applied
+**How it showed.** Found by a trial, with no fault. A second worker joined while the first one's reader had a backlog. For 10 s both readers applied
 records of the same streams, out of order.
 
 **Cause.** The fix of [bug 45](bug-45-feed-pipe-and-export.md) held back the position, but not the share.

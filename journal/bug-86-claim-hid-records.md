@@ -1,6 +1,6 @@
 # Bug 86: a claim hid records from a subscription
 
-**How it showed.** Found by a tester. While a subscription's dispatcher was away, a stream that its pattern matches got three records and was then
+**How it showed.** Found by a trial. While a subscription's dispatcher was away, a stream that its pattern matches got three records and was then
 added by name. After a worker's claim, those records were in no wake.
 
 **Cause.** Such a link names no stream until the feed has said where its new records begin. A claim inspects every link, and filled the stream in.

@@ -1,6 +1,6 @@
 # Bug 87: a chat resumed the wrong turn
 
-**How it showed.** Found by a tester, with no fault. After a stop and a regeneration, a reload brought the discarded answer back as the last
+**How it showed.** Found by a trial, with no fault. After a stop and a regeneration, a reload brought the discarded answer back as the last
 message. And a resume found nothing if an earlier answer had ended after the last question.
 
 **Cause.** The transport took the turn of the last record for the last turn, though two may be written at once. It also remembered the turn that

@@ -1,6 +1,6 @@
 # Bug 88: a name that was used again ended a tail of many streams
 
-**How it showed.** Found by a tester. One stream of a tail was deleted and created again while the tail reconnected. Its next line raised a `KeyError`
+**How it showed.** Found by a trial. One stream of a tail was deleted and created again while the tail reconnected. Its next line raised a `KeyError`
 in Python and a `TypeError` in TypeScript, despite `onEnd`. Rust took the node for unreachable, and reconnected.
 
 **Cause.** The client ends that stream, but the node goes on sending the later one.

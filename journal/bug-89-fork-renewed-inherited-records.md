@@ -1,6 +1,6 @@
 # Bug 89: a fork's first append renewed the retention of all that it had inherited
 
-Found by a tester. It came with the fix of [bug 23](bug-23-retention-before-acknowledgement.md).
+Found by a trial. It came with the fix of [bug 23](bug-23-retention-before-acknowledgement.md).
 
 **How it showed.** A fork with a retention of 8 s got its first record after 7 s, and served its inherited records until 15.5 s.
 
@@ -15,4 +15,4 @@ The opposite fault was beside it: a fork whose creation was slow to become durab
 
 **Cost.** None.
 
-**Attempts to break it.** A tester read 256 forks and forks of forks 9,900 times, under kills and handoffs. No record went over 0.3 s early or over 1 s late.
+**Attempts to break it.** A trial read 256 forks and forks of forks 9,900 times, under kills and handoffs. No record went over 0.3 s early or over 1 s late.

@@ -1,6 +1,6 @@
 # Bug 90: a tail with `last` ended with `trimmed`
 
-**How it showed.** Found by a tester. Of 2,000 tails with `last: 1000` on short streams with a retention of 4 s, 176 had `trimmed` as their only line.
+**How it showed.** Found by a trial. Of 2,000 tails with `last: 1000` on short streams with a retention of 4 s, 176 had `trimmed` as their only line.
 
 **Cause.** The fixes of [bug 3](bug-03-batch-tail-opens-late.md) and [bug 4](bug-04-long-poll-skips-a-record.md) turn a start into a number before its records are read.
 A trim in between refused that number, although the client had never named it. A long-poll that waited for memory got 410 in the same way.
@@ -12,4 +12,4 @@ record is still reported, since the reader has missed that one.
 
 **Cost.** 16 bytes for each reader. A stream's first records may begin after the start that its [empty line](bug-83-last-resolved-again.md) gave.
 
-**A tester's attempt.** The first case gave no `trimmed` in 2,000 tails. Beyond that the tester only read the change.
+**A trial's attempt.** The first case gave no `trimmed` in 2,000 tails. Beyond that the change was only read.

@@ -1,6 +1,6 @@
 # Bug 94: the clock of the machine that took a backup decided what was restored and pruned
 
-**How it showed.** Found by a tester, and the second half also in a review of the fix of bug 16. One backup was taken with a clock two days ahead.
+**How it showed.** Found by a trial, and the second half also in a review of the fix of bug 16. One backup was taken with a clock two days ahead.
 `restore --prefix --overwrite` then replaced a stream of young records with an empty one, and left out another as expired. Once the clock was mended, a prune
 deleted each new backup, and a restore took the stale one for the latest.
 
@@ -20,11 +20,11 @@ claim changes that it does not have.
 
 ## The store's clock
 
-That left two days without a backup after one from the future. And a tester found that `prune --keep-within 30d`, with a clock 40 days ahead, deleted backups that were seconds old.
+That left two days without a backup after one from the future. And a trial found that `prune --keep-within 30d`, with a clock 40 days ahead, deleted backups that were seconds old.
 
 So a prune counts ages by its machine's clock or by the time of its own note, whichever is earlier, for one more request. `a_prune_with_a_fast_clock_keeps_young_backups` fails without that.
 
-**What failed.** A backup whose machine was over a minute ahead of its store was dated by the store's clock. A tester then set only the store's clock back by five minutes.
+**What failed.** A backup whose machine was over a minute ahead of its store was dated by the store's clock. A trial then set only the store's clock back by five minutes.
 `restore --at` took a backup from after the time that was asked for, and exited with 0. Two clocks cannot say which is wrong, and that fault is silent where the old one is loud,
 so the change was undone: `a_store_whose_clock_is_slow_backdates_no_backup`.
 
@@ -33,13 +33,13 @@ so the change was undone: `a_store_whose_clock_is_slow_backdates_no_backup`.
 It takes two clocks to overrule a third. So a backup now records what its store's clock showed, for one more request and version 4 of its entry. If a later backup finds it dated in the future, and that time of the store's
 is in the past too, it lists the earlier one again under that time. Otherwise it fails as before. The tests are `a_backup_with_a_fast_clock_stops_no_later_one_if_its_store_has_a_clock`,
 `backups_from_the_future_get_their_true_times_and_stay_whole` and `a_machine_with_a_slow_clock_dates_no_earlier_backup_anew`.
-A reviewer saw the first two fail if nothing is dated anew, the third if the store's time is not checked, and the next one without its fix.
+A review saw the first two fail if nothing is dated anew, the third if the store's time is not checked, and the next one without its fix.
 
 A restore also takes no backup for later than the cluster's present time: `a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock`.
 
 ## Backups in a directory
 
-A directory has no clock. A tester pointed out that a cluster in S3 still gives the backup a second one, in the `Date` of each answer. A backup now records that if its own store has no clock, and a restore
+A directory has no clock. A review pointed out that a cluster in S3 still gives the backup a second one, in the `Date` of each answer. A backup now records that if its own store has no clock, and a restore
 goes by the earlier of the two. A prune does not know the cluster, so in a directory it counts ages only up to the latest backup, by the earlier of that one's two times.
 
 The tests are `a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_restored_later`, `a_prune_of_a_directory_with_a_fast_clock_deletes_only_old_backups` and `a_stores_clock_is_read_from_the_date_of_an_answer`.

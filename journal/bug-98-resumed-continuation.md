@@ -1,6 +1,6 @@
 # Bug 98: a reload dropped the first half of an answer
 
-**How it showed.** Found by a tester, with no fault. An answer called a tool, and went on after its result. A page that was reloaded meanwhile kept only
+**How it showed.** Found by a trial, with no fault. An answer called a tool, and went on after its result. A page that was reloaded meanwhile kept only
 the second half, and sent that to the model with the next question. The stream was whole.
 
 **Cause.** The SDK builds a resumed message afresh, and the transport replayed only the last turn.

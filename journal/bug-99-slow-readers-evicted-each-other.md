@@ -1,6 +1,6 @@
 # Bug 99: workers with slow readers never got through a backlog
 
-**How it showed.** Found by a tester, with no fault. Two of `freshet feed --group`, whose readers took 100 lines a second, printed the same records for
+**How it showed.** Found by a trial, with no fault. Two of `freshet feed --group`, whose readers took 100 lines a second, printed the same records for
 five minutes, and 3,000 others never.
 
 **Cause.** The command made no commit while it wrote a change, which can take longer than the lease. So each worker's next commit evicted the other.

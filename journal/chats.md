@@ -59,7 +59,7 @@ Three nodes with the stand-in store (30 to 150 ms a request) on a shared machine
 `testing/clients/bench-chats.js` gives the first three rows and that of 10,000 turns. The first rows compare the old client and server, in a release build, with the new in a development build. The others use one new server.
 A first token takes 1.17 to 1.22 times an append. It waits for the slower of two streams' commits, and then for the page's read. Answering before the message is durable would hide the first, and show an answer to a question that may be lost.
 
-## What a tester found
+## What a trial found
 
 | Fault | Cause | Fix |
 |---|---|---|

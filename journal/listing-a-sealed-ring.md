@@ -47,7 +47,7 @@ Any doubt then led to a whole survey. In a small ring that was one failover in f
 
 ## Waiting for the listing
 
-A slow listing is no case that cannot be told apart: a sealer knows that its listing is unanswered, and waiting is safe in both histories. With LISTs of 2 s, a tester read 2 of 100 acknowledged records with status 200.
+A slow listing is no case that cannot be told apart: a sealer knows that its listing is unanswered, and waiting is safe in both histories. With LISTs of 2 s, a trial read 2 of 100 acknowledged records with status 200.
 
 `9d57bfed` therefore had every seal wait. That closed this loss, but with LISTs of 30 s every failover took 30 s, and broke P4 on a store that had lost nothing. The fault test of that had to become an expected failure,
 and five others had to let the listing through. So the wait was taken back, and those tests are as before. A fix must keep both promises.

@@ -64,7 +64,7 @@ R is `--reclaim-within`, 24 hours by default.
 - **Only short streams are packed.** A stream of 1 KB/s would leave 10 KB in the pack of each merge, and cost a GET for each when it is replayed or joined.
 - **A stream in several parts is joined by the next rewrite of its shard, unless it was written within two minutes and expires soon.** Joining the two parts of each answer would cost over $50,000.
 
-## What it costs the brief's load
+## What it costs a year of devices
 
 The third month of `freshet-lab bench aged --months 3`, in which no stream has a TTL:
 

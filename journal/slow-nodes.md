@@ -25,7 +25,7 @@ A node that is full because of one hot stream waives nothing. Otherwise a standb
 ## Connections
 
 Connections join eight groups in turn, and a group is dismissed by cancelling one token. The alternative was to fail `/ready`. That sends all clients away at once and brings them back at once, and it takes capacity from a cluster that may need it.
-An idle HTTP/1.1 connection is not closed, since a request could cross the close ([bug 255](bug-255-keep-alive-closed-unannounced.md)). Its next response announces it. A batch tail says so in its head, since its end closes the connection if a stream has a TTL; a tester found that close unannounced. A change feed goes on until it ends by itself, since its end would be an error.
+An idle HTTP/1.1 connection is not closed, since a request could cross the close ([bug 255](bug-255-keep-alive-closed-unannounced.md)). Its next response announces it. A batch tail says so in its head, since its end closes the connection if a stream has a TTL; a trial found that close unannounced. A change feed goes on until it ends by itself, since its end would be an error.
 
 Dismissal does nothing for a client that knows one address of one node, or behind a balancer that spreads single requests in turn. So its pace is halved after each lap.
 
@@ -34,7 +34,7 @@ Dismissal does nothing for a client that knows one address of one node, or behin
 `freshet-lab chaos failure-at-peak --variant slow-node --idle-streams-per-node 200000` was run once, on 16 quiet cores. The cluster's p99 was 1.11 times the quiet one in the first 30 s, and 1.04 times afterwards. The longest wait was 1.2 s, and no record was lost.
 The same scenario has not been run without relief, so the gain itself is not measured, and nor is the part of each half.
 
-A tester made 38,000 appends without retries through 22 dismissals, over HTTP/1.1 and HTTP/2. None failed. The Rust client had [a bug](bug-292-request-that-crossed-a-goaway.md).
+A trial made 38,000 appends without retries through 22 dismissals, over HTTP/1.1 and HTTP/2. None failed. The Rust client had [a bug](bug-292-request-that-crossed-a-goaway.md).
 
 ## What is left
 
