@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records a problem, the options with their numbers, and what failed. Its line here states what was
-decided. Older entries use [former names](../docs/glossary.md#former-names), such as steward and merge. Their figures name the build
+decided. Older entries use [former names](former-names.md), such as steward and merge. Their figures name the build
 where it matters: "with LTO" is today's `dist` profile, and "without LTO" is today's `release`.
 A *trial* is an attempt to break a change, and a *review* is a reading of it. Each was made apart from the writing of that change.
 
