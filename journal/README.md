@@ -143,6 +143,8 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 
 - [Packages](packages.md): one script packages one binary, only that binary's crate knows the commit, and the chart always has an autoscaler.
 - [Names and parts](names-and-parts.md): the code has the field's names and small types, and tests keep it so. It became longer, not shorter.
+- [What 22,000 more lines bought](what-the-lines-bought.md): the growth since `67822936` by part and by purpose, and the resources that have several controllers.
+- [Former names](former-names.md): the words of older entries, and today's.
 - [Timers that disagree](timers-that-disagree.md): of eight suspected contradictions, three were mended in whole or in part, and the rest are explained.
 
 ## Testing
