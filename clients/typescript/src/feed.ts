@@ -26,6 +26,8 @@ export interface ChangeOptions {
   from?: "start" | "now" | (string & {});
   /** With `false`, changes come without their records. */
   records?: boolean;
+  // Lets a follower resume after a long absence. Off because a mirror would keep erased streams.
+  // Give it if the caller can find those. See `journal/bug-242-forgotten-deletions.md`.
   /**
    * Called if the position is so old that some deletions are no longer known: compare what you hold
    * with a listing then. Without it, the feed fails with `deletions_forgotten`.

@@ -46,6 +46,8 @@ class ChangeOptions(TypedDict, total=False):
     """`"start"`, the default, for every stream that exists; `"now"`; or a saved position."""
     records: bool
     """With False, changes come without their records."""
+    # Lets a follower resume after a long absence. Off because a mirror would keep erased streams.
+    # Give it if the caller can find those. See `journal/bug-242-forgotten-deletions.md`.
     on_deletions_forgotten: Callable[[], object]
     """Called if the position is so old that some deletions are no longer known:
     compare what you hold with a listing then. Without it, the feed fails with `deletions_forgotten`."""

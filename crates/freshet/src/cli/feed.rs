@@ -30,9 +30,10 @@ pub struct FeedFlags {
     /// Stop once every change so far has been printed
     #[arg(long, conflicts_with_all = ["group", "worker"])]
     once: bool,
+    // Lets a follower resume after a long absence. Off because a mirror would keep erased streams.
+    // Give it once what is held has been compared with a listing. See
+    // `journal/bug-242-forgotten-deletions.md`.
     /// Go on if the position is so old that some deletions are no longer known
-    // Off because a mirror would keep erased streams. Give it once what is held has been compared with
-    // a listing. See `journal/bug-242-forgotten-deletions.md`.
     #[arg(long)]
     allow_forgotten_deletions: bool,
     /// Share the streams with the other workers of this group, whose position is kept in this stream
