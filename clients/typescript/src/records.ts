@@ -78,14 +78,17 @@ const OFFSET_DIGITS = 16;
 const ANY_STREAM = "_0000000000000000";
 const NO_HEADERS: RecordHeaders = Object.freeze({});
 /** A control character, or half of a surrogate pair. */
+// oxlint-disable-next-line no-control-regex
 const BAD_TEXT = /[\x00-\x1f\x7f\p{Cs}]/u;
 /** A control character, half of a surrogate pair, an empty, `.` or `..` segment, or `__ds`. */
+// oxlint-disable-next-line no-control-regex
 const BAD_NAME = /[\x00-\x1f\x7f\p{Cs}]|(^|\/)\.{0,2}(\/|$)|^__ds(\/|$)/u;
 const utf8 = new TextEncoder();
 
 const invalid = (message: string) => new FreshetError({ code: "invalid", message });
 
 function byteLength(text: string): number {
+  // oxlint-disable-next-line no-control-regex
   return /^[\x00-\x7f]*$/.test(text) ? text.length : utf8.encode(text).length;
 }
 
