@@ -41,3 +41,12 @@ While no purge runs, the cost is two tasks that wait for the map to change. Noth
 
 **What is bad about it.** A purge is for the whole cluster, and rewrites every shard that has had any deletion. At the target's
 size that has not been run. An upload that a frozen node completes after the last listing is not seen.
+
+`GET /purge` names the stage that a purge has reached:
+
+| Stage | Ends when |
+|---|---|
+| `checkpoint` | Every shard has dropped the references of deleted forks, or narrowed them to what their own forks inherit, and its deletions are in committed runs. |
+| `compaction` | Every shard has rewritten the runs, packs and stream objects that held deleted records, and a listing of its packs and stream objects has been cleared of all that nothing refers to. |
+| `sweep` | A listing of the bucket, and of each log bucket that may hold a WAL, no longer has any of the WAL objects and unreferenced runs that the first such listing had. |
+| `old_versions` | The bucket and the log buckets keep no old version, snapshot or soft-deleted object in `log/`, `runs/`, `packs/` or `streams/`. Most purges skip this stage. |

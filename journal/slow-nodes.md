@@ -3,7 +3,9 @@
 **The problem.** The balancer takes nodes of one weight to be equally fast, and a load balancer leaves a connection where it is. Of nine nodes on separate machines, two on slower hosts fell behind, kept all of their clients and shards, and set the cluster's p99.
 It was worse than that: a node that is *behind* was spared moves for 20 s, just when it needed them.
 
-**The design** is in [`relief.rs`](../crates/core/src/cluster/relief.rs), and [the manual](../docs/operating.md#slow-nodes) has its numbers.
+**The design** is in [`relief.rs`](../crates/core/src/cluster/relief.rs), and [the manual](../docs/operating.md#slow-nodes) says when it applies.
+A slow writer waives a third of its weight at a time, and below half of its weight a standby of its zone takes its place. Once it is no busier than the other writers, it takes back an eighth every 20 s.
+At most a third of the writers give up shards.
 
 ## The signal
 

@@ -101,6 +101,15 @@ Default flags, the same load, and one benchmark at a time on a quiet machine of 
 
 Long-polls meet the target with little to spare. The 7 ms that a failed bucket adds at the median are the cookie's round trip.
 
+At 200 batches a second, which was then the default, three writers with 31,250 appends/s each gave this. The last two columns are multiplied out.
+
+| The WAL is in | Delivery p99, ms | CPU-seconds per million appends | Requests and uploads, for each writer | For eight | For ten, as on 80 nodes |
+|---|---|---|---|---|---|
+| The main store | 156 to 159 | 72 to 76 | $670 | $5,300 | $6,700 |
+| Three log buckets | 31 to 32 | 91 to 108 | $1,920 | $15,300 | $19,000 |
+
+The command was `bench steady --log-stores N --rate 93750 --tailers 112500 --streams 150000 --workers 8 -- --threads 4`.
+
 ## Faults
 
 Every `chaos` scenario below peak load passes at its small size with `--log-stores 1` and with 3. On a machine with three times as many runnable
