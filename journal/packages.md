@@ -5,7 +5,7 @@ The Kubernetes manifests had to be edited by hand, and no test read them.
 
 ## Size and time
 
-Line tables were four fifths of the binary, so the `release` profile has none now ([the figures](../docs/installing.md)). A profile of its own would not have helped,
+Line tables were four fifths of the binary, so the `release` profile has none now. `cargo install` then gave 53 MB for 28 minutes of CPU, and `scripts/release` 34 MB for 25, in one build each. A profile of its own would not have helped,
 since `cargo install` takes `release`. Stripping the functions' names too would save 10 MB more, but backtraces and `perf` need them.
 
 The time fell only by about a fifth, and the two builds were not made alternately. `--timings` shows 413 units, and none with a tenth of the time. Four of the five longest are C libraries:
