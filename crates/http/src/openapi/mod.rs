@@ -33,7 +33,8 @@ fn document() -> Value {
             "title": "Freshet",
             "version": env!("CARGO_PKG_VERSION"),
             "description": "Durable Streams, with Freshet's extensions and batch calls. \
-                Any node takes any request.",
+                Any node takes any request. Subscriptions, under `/v1/stream/__ds/`, are not \
+                described here: sections 6 and 7 of the protocol define them.",
             "license": {"name": env!("CARGO_PKG_LICENSE"), "identifier": env!("CARGO_PKG_LICENSE")},
         },
         "paths": paths,

@@ -87,7 +87,7 @@ fn create() -> Operation {
     let fork = "Stream-Forked-From Stream-Fork-Offset Stream-Fork-Sub-Offset Freshet-Last-Deletion";
     Operation::new("create", "Create a stream, or fork one", &[SETTINGS, fork])
         .takes(json!({"*/*": {}}), false)
-        .answers(200, "It exists just so.", &[STATE])
+        .answers(200, "It exists already, and agrees with every header of the request.", &[STATE])
         .answers(201, "It has been created.", &[STATE, RECORDS, "Location"])
         .fails(&[404, 408, 409, 410, 412, 413, 415, 507])
 }
@@ -230,7 +230,7 @@ struct Operation(Value);
 
 impl Operation {
     fn new(id: &str, summary: &str, parameters: &[&str]) -> Self {
-        let names = words(parameters).chain(["Freshet-Cluster"]);
+        let names = words(parameters).chain(["Freshet-Cluster", "Prefer"]);
         let parameters = Value::from_iter(names.map(|name| reference("parameters", name)));
         Self(json!({"operationId": id, "summary": summary, "parameters": parameters}))
             .fails(&[400, 401, 403, 421, 429, 500, 503])

@@ -61,6 +61,7 @@ pub enum JsonItem<'a> {
 #[schemars(rename = "Writing")]
 pub struct JsonWrite<'a> {
     stream: StreamName,
+    /// By default `application/json`, or `application/octet-stream` with `base64`.
     content_type: Option<String>,
     /// The records, for a JSON stream.
     #[serde(borrow)]
@@ -78,6 +79,7 @@ pub struct JsonWrite<'a> {
     /// The seconds without a read or a write after which the stream expires. `retention` is in
     /// seconds too.
     ttl: Option<u64>,
+    /// The RFC 3339 time at which the stream expires, in place of `ttl`.
     expires_at: Option<String>,
     retention: Option<u64>,
     /// The number of newest records that the retention spares.
@@ -90,7 +92,9 @@ pub struct JsonWrite<'a> {
     #[serde(default)]
     trim: bool,
     producer: Option<JsonProducer>,
+    /// Must sort after the last `stream_seq` that the stream accepted.
     stream_seq: Option<String>,
+    /// Append only if the stream ends at this offset or number.
     if_next: Option<JsonPosition>,
     /// Do this only if the name has had no later deletion than this one, which is `0.0` at first.
     last_deletion: Option<String>,

@@ -60,7 +60,9 @@ pub struct JsonStreamState<'a> {
     retention: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     keep_last: Option<u32>,
+    /// The number of the oldest record that is kept.
     first: Seq,
+    /// The number that the next record will get.
     next: Seq,
     /// `next` in the form to save, since no later stream of the name accepts it.
     #[schemars(with = "String")]
@@ -79,6 +81,7 @@ pub struct JsonStreamState<'a> {
 #[derive(Serialize, JsonSchema)]
 #[schemars(rename = "Receipt")]
 pub struct JsonReceipt {
+    /// The first record's number. It and `next` are null for a duplicate that is not among its producer's latest 32.
     first: Option<Seq>,
     next: Option<Seq>,
     /// Only for an append with `if_next`: the `if_next` of the one that is to follow it.
@@ -109,7 +112,9 @@ pub struct JsonPage<'a> {
     /// Only for a page: whether its range goes on, in the direction of reading.
     #[serde(skip_serializing_if = "Option::is_none")]
     more: Option<bool>,
+    /// No later record exists yet.
     up_to_date: bool,
+    /// No later record will ever exist.
     closed: bool,
 }
 
