@@ -177,3 +177,14 @@ fn a_mutation_whose_snippet_or_test_is_gone_is_found() {
     let expected = [3, 4, 5, 6].map(|line| format!("testing/mutations.toml:{line}"));
     assert_eq!(places(checks::stale_mutations, &files), expected);
 }
+
+#[test]
+fn an_unlisted_expected_failure_and_a_listed_test_that_passes_are_found() {
+    let failing = |name| format!("#[should_panic(expected = \"bug 1\")]\nasync fn {name}() {{}}\n");
+    let source = failing("listed") + &failing("unlisted") + "fn a_bug_that_is_fixed_passes() {}";
+    let page = "`listed` and `a_metric`\n`a_bug_that_is_fixed_passes`";
+    assert_eq!(
+        places(checks::stale_known_issues, &[(LIB, &source), ("docs/known-issues.md", page)]),
+        ["crates/x/src/lib.rs:3", "docs/known-issues.md:2"]
+    );
+}

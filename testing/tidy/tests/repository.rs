@@ -56,3 +56,8 @@ fn every_path_in_a_document_exists() {
 fn every_mutation_fits_the_code() {
     assert_passes(checks::stale_mutations);
 }
+
+#[test]
+fn the_known_issues_name_just_the_expected_failures() {
+    assert_passes(checks::stale_known_issues);
+}

@@ -3,6 +3,7 @@
 mod documents;
 mod durations;
 mod import_cycles;
+mod known_issues;
 mod mutations;
 mod retired_words;
 mod types;
@@ -10,6 +11,7 @@ mod types;
 pub use documents::{broken_links, missing_paths, unindexed_journal_entries};
 pub use durations::stray_durations;
 pub use import_cycles::import_cycles;
+pub use known_issues::stale_known_issues;
 pub use mutations::stale_mutations;
 pub use retired_words::retired_words;
 pub use types::{duplicate_type_names, stray_methods};
@@ -30,4 +32,5 @@ pub const ALL: &[Check] = &[
     broken_links,
     missing_paths,
     stale_mutations,
+    stale_known_issues,
 ];
