@@ -23,6 +23,8 @@ def result_of(answer, producer=None):
         return "duplicate"
     if answer.status == 409 and "producer-expected-seq" in answer.headers:
         return "producer_gap"
+    if answer.status == 403 and "producer-epoch" in answer.headers:
+        return "stale_producer"
     return HTTP_RESULTS.get(answer.status, f"status {answer.status}")
 
 
@@ -40,8 +42,12 @@ class Client:
         """Records that no other append has."""
         return [f"{os.getpid()}.{next(self.counter)}" for _ in range(count)]
 
+    async def call(self, *request):
+        """For a subclass that appends, reads and polls in another version of HTTP."""
+        return await call(*request)
+
     async def post(self, node, target, body, headers=None, patience=30):
-        return await call(self.ports[node], "POST", target, body, headers, patience)
+        return await self.call(self.ports[node], "POST", target, body, headers, patience)
 
     def records(self, values):
         """For a subclass that sends more than the record should hold. `values` undoes it."""
@@ -79,7 +85,7 @@ class Client:
 
     async def read(self, node, stream, method):
         t0 = now()
-        answer = await call(self.ports[node], method, path(stream, "last=3" if method == "GET" else ""))
+        answer = await self.call(self.ports[node], method, path(stream, "last=3" if method == "GET" else ""))
         ok, end = answer.status == 200, answer.number("stream-next-offset")
         values = answer.json() if ok and method == "GET" else []
         self.note(
@@ -137,7 +143,7 @@ class Client:
     async def long_poll(self, port, at):
         [stream] = at
         while True:
-            answer = await call(port, "GET", path(stream, f"offset={offset(at[stream])}&live=long-poll"))
+            answer = await self.call(port, "GET", path(stream, f"offset={offset(at[stream])}&live=long-poll"))
             if answer.status == 200:
                 first, end = answer.number("freshet-first-seq"), answer.number("stream-next-offset")
                 yield stream, first, end, answer.json(), None

@@ -22,11 +22,11 @@ def hot_streams(worker):
     return [f"hot/{worker}/{n}" for n in range(8)]
 
 
-async def start(cluster, worker):
+async def start(cluster, worker, module="rig.load"):
     """Starts a load process, which the cluster kills if it still runs at the cluster's end."""
     streams = [*hot_streams(worker), f"race/{worker}", f"still/{worker}"]
     await asyncio.gather(*(call(cluster.ports[0], "PUT", path(stream)) for stream in streams))
-    line = [sys.executable, "-Bm", "rig.load", cluster.out, *map(str, [worker, *cluster.ports])]
+    line = [sys.executable, "-Bm", module, cluster.out, *map(str, [worker, *cluster.ports])]
     process = subprocess.Popen(line, stdin=subprocess.PIPE)
     cluster.loads.append(process)
     return process
@@ -99,8 +99,8 @@ class Load:
             self.client.note("machine", lag=now() - t0 - 0.25, load=os.getloadavg()[0])
 
 
-async def main(out, worker, *ports):
-    client = Client([int(port) for port in ports], record.Recorder(Path(out) / f"load{worker}.jsonl"))
+async def main(out, worker, *ports, kind=Client):
+    client = kind([int(port) for port in ports], record.Recorder(Path(out) / f"load{worker}.jsonl"))
     hot, nodes = hot_streams(worker), range(len(ports))
     cold, still = [f"cold/{worker}/{n}" for n in range(150)], f"still/{worker}"
     async with asyncio.TaskGroup() as tails:

@@ -8,7 +8,7 @@ from ctypes import CDLL, Structure, byref, c_int, c_size_t, c_uint8, c_void_p, s
 
 from rig.wire import BROKEN, Answer, prepared
 
-DATA, HEADERS, RST_STREAM, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 3, 4, 6, 8
+DATA, HEADERS, RST_STREAM, SETTINGS, PING, GOAWAY, WINDOW_UPDATE = 0, 1, 3, 4, 6, 7, 8
 END_STREAM = ACK = FINAL = 1
 END_HEADERS, EMITTED, INITIAL_WINDOW_SIZE, CANCEL = 4, 2, 4, 8
 FIRST_WINDOW, WIDE_WINDOW, LARGEST_FRAME = 65535, 1 << 30, 1 << 14
@@ -30,6 +30,8 @@ def literal(text):
 
 
 class Multiplexed:
+    is_dismissed = False  # The node has said GOAWAY, so further requests need another connection.
+
     async def open(self, port):
         self.reader, self.writer = await asyncio.open_connection("127.0.0.1", port)
         self.ids, self.calls, self.decoder = itertools.count(1, 2), {}, c_void_p()
@@ -112,5 +114,7 @@ class Multiplexed:
             self.send(SETTINGS, ACK, 0)
         elif kind == PING and not flags & ACK:
             self.send(PING, ACK, 0, payload)
+        elif kind == GOAWAY:
+            self.is_dismissed = True
         if done and not done.done() and (kind == RST_STREAM or kind in (HEADERS, DATA) and flags & END_STREAM):
             done.set_result(Answer() if kind == RST_STREAM else answer)

@@ -20,10 +20,10 @@ PYTHON_PATH = f"{ROOT}/clients/python/src:{ROOT}/target/tools/python-client"
 
 
 class Libraries:
-    def __init__(self, cluster, recorder):
+    def __init__(self, cluster, recorder, programs=USERS):
         """A client stays with its first node until that fails, so each node is the first of one user of each library."""
         self.cluster, self.recorder, self.users = cluster, recorder, {}
-        for library, program in USERS.items():
+        for library, program in programs.items():
             for node in NODES:
                 prefix, urls = f"{library}/{node}/", cluster.urls(cluster.ports[node:] + cluster.ports[:node])
                 with open(cluster.out / f"{library}{node}.jsonl", "w") as record:
@@ -55,7 +55,7 @@ def a_librarys_producer_stores_each_record_once_and_in_order(h):
 def a_librarys_tail_and_feed_repeat_and_miss_nothing(h):
     readers = {(got[0]["stream"], got[0]["how"]): got for got in grouped(h.library_record, "stream", "how")}
     for stream, values in stored(h).items():
-        for how in ("tail", "feed"):
+        for how in ("sse", "long-poll") if stream.startswith("stock/") else ("tail", "feed"):
             got = [(record["seq"], record["value"]) for record in readers.get((stream, how), [])]
             yield unless(got == list(enumerate(values)), stream, how, len(got), len(values))
 

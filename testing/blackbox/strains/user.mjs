@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Freshet } from "../../../clients/typescript/dist/index.js";
 
 const [prefix, urls] = process.argv.slice(2);
-const client = new Freshet({ url: urls.split(",") });
+const client = new Freshet({ url: urls.split(","), token: process.env.FRESHET_TOKEN });
 const streams = Array.from({ length: 8 }, (_, n) => `${prefix}${n}`);
 
 function note(kind, fields) {

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import sys
 from time import monotonic as now
 
@@ -26,7 +27,7 @@ async def main(prefix, urls):
                 note("library_record", how="feed", stream=record.stream, seq=record.seq, value=record.value)
 
     streams = [f"{prefix}{n}" for n in range(8)]
-    async with AsyncFreshet(urls.split(",")) as client, asyncio.TaskGroup() as tasks:
+    async with AsyncFreshet(urls.split(","), token=os.environ.get("FRESHET_TOKEN")) as client, asyncio.TaskGroup() as tasks:
         for stream in streams:
             await client.create(stream)
         readers = [tasks.create_task(tail()), tasks.create_task(feed())]
