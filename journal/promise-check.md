@@ -211,6 +211,135 @@ The "12% of `--memory`" after which appends get 429 is taken as an
 upper bound: it was 6.0% of 128 MiB and 10.9% of 1 GiB. The fourth was an exception to a batch's order that
 `docs/batch.md` gained. It has since left both the document and the model.
 
+## Later runs, by commit
+
+The IDs are those of [the list of promises](../testing/promises.md).
+
+| A result marked | Is of | Comes from |
+|---|---|---|
+| Nothing | `de16ffd9` to `9d57bfed` | Two or three stages at a time, at a load average of 30 to 130 on 32 cores. The copies and the churn are of `9d57bfed`, the mishaps, strains and zones of `c881db32`, and the others of `de16ffd9`. |
+| *storm* | The same | Six records of batch calls, mostly without producers, on three nodes of 4 to 16 threads, through kills, pauses, cut, reset and slow links, a stalled store and moves. Each stream's order was judged within and across batches. Tails of up to 6,000 streams, stalled tails and a feed had to get every record once. Only JSON over HTTP/1.1. |
+| *cold* | `de16ffd9`, `c881db32` | Four runs of a model of up to 1,000 streams with up to 30 producers each, claims and settings, through evictions, merges and kills. Three began on `67822936`, and two had damaged runs, with three salvages in all. |
+| *flood* | `de16ffd9` | One tenant flooded two nodes of 256 MiB with seven kinds of batch call of 10,000 items, beside another's appends and tail. The other was never refused, and waited 0.5 s at most. |
+| *busy* | `7009387d` | A record of clients on three nodes of one thread, with 1.5 million streams, through 16 faults. Before a fault the nodes were at 66 to 100% of their CPU, with 16,000 to 33,000 appends a second. No record was lost, and no answer was wrong. Its two main background loads did not end in time to report, so their streams were not judged. |
+| *operator* | About `a1d5bace` | Up to three nodes at a few hundred appends a second, at a load average of 50 to 75. Four runs mixed this release with the mock of the next, through ten kills, pauses or restarts each, and finalised as an old node died, paused, left or joined. Others followed a document's steps, or injected a delay. None had log buckets. |
+| *load* | `5316ee4e` to `07226fb3` | At a load average of 25 to 130. Records like *busy*, of 7,000 to 15,000 appends a second, on cores of which other programs took about half. Records like *storm*, in which a writer with 85,000 to 100,000 appends a second was killed twice and paused once. A throttled node's clients through 37 dismissals. |
+| *stored* | About `3d0bea90`, and `5316ee4e` | Twelve runs of a model of 500 short streams on two owners, with forks, trims, TTLs and erasures, at a load average of about 50. Of 386 kills, pauses, cuts, delays, stops, splits and moves, 331 began at a request for packs or a marker. There were 53 purges, each followed by a search of the bucket's bytes, 22 restores and 15 rebuilds. Three runs began on `67822936`. Also single cases of damage, and 11,000 listings of 300,000 streams. No record was lost, and no answer was wrong. |
+| *once* | `7009387d` | A script on real nodes, without load. |
+
+The marked ones are not in this repository, so only a stage or a test guards a promise from one change to the next. Nor are the scripts that first showed the bugs.
+At `cc71b85c` the 97 of bugs 1 to 52, 58 and 73 to 77 were run, and none shows its bug any more, though some of those bugs are partly open. Bug 27 has none.
+That of bug 43 gave no verdict, since it drops the answer to a look-up that clients now send first. A copy that lets that answer pass showed no harm.
+The nine of bugs 55 to 57, 59 and 60, the three of bug 53 and one of bug 54 showed no harm either, in one run each. The other scripts have no result at this commit.
+
+No check found a lost record or a wrong answer. At `de16ffd9` a control of the zones failed, at a load average of up to 129: three backups were completed during the faults, where it needs four. Two others had been killed after 40 s,
+and why they took so long was not traced. At `c881db32` just four were completed. One drill and the copies sent requests that now get 400, and were mended to ask the same without the offending header or body.
+
+**At `cc71b85c`,** all twelve stages ran at once, and then the outages and the churn again. Three checks each missed a time. At `e98aca7c`, all 403 held in one run.
+
+| Run | Promise | What was seen | The cause, as far as it was traced |
+|---|---|---|---|
+| First | P25 | After one kill, 19 appends waited over the 3 s that are allowed, and up to 3.4 s. The second run saw 2.1 s. | The recovery took 2.4 s. The load average was 95 on 32 cores, and the check's proxies stalled for up to 0.45 s. |
+| First | S6 | One of 238 tails ended 1.8 s after its token, where 1 s is allowed. It got no record after the expiry. In the second run none of 287 was late. | Another request to that node was held up until the same moment. Why was not traced. |
+| Second | B6 | One delivery of about 500,000, to a long-poll, came 3.25 s after its acknowledgement. | Between two polls, the stream was being handed to a node that had just been paused. The poll waited for that node's failover. The check excuses only records that the failing node itself had stored. |
+
+**At `af824904`,** on a busy machine, the stages held 399 of 403. P25, P28 and S6 missed their times by up to 0.2 s, a control of the zones completed too few backups, and one erasure was not confirmed in 90 s of faults, which was not traced.
+A record like that of *busy*, with 900,000 streams, kept all 51 promises that it had cases of at 34 to 52% of the CPU. At 79 to 99% it broke B6, B22, P25, P28 and H19 on time, and B8 with 19 s after a log bucket had failed: bugs 61 and 70. None of these showed a lost record.
+
+**At `a6967f93`,** all twelve stages ran on a still busier machine, and some up to four times. So did a record like that of *busy*, with 100,000 streams a node, at only 35 to 57% of the CPU. Neither showed a lost record.
+The floods showed [bug 189](bug-189-recovery-on-a-narrow-store.md), which left their last reads unanswered. B8, B22, P25, P28, S6 and L2 missed their times in some runs, and H25, H26 and O8 each failed a check in one.
+In three of four runs of the zones, 1 to 4 erasures were not confirmed within 90 s. That was not traced, and did not recur at `cc71b85c`.
+
+**With three log buckets, a failover on busy nodes missed the 10 s** in each of three runs of *busy*, which has not been repeated with them since. One bucket was silent or emptied, and a node was killed at 76 to 90% of the CPU.
+Streams were away for 9.3 to 12.2 s, and for 24.3 s once when other programs shared the cores. Two runs of `d01da9af` on the same cores saw 5.6 to 9.1 s. The cause was not traced.
+It may be [bug 70](bug-70-mass-suite.md), made worse by [the receipts](bug-25-lost-end-of-a-wal.md#wal-receipts).
+
+### Results before the last check
+
+These are the results that said more than "held" or a bug's number. Those of the W's are of `8f2349f4`, from scripts on real processes that are not in this repository.
+Most of those ran on three nodes at 1,100 to 3,000 appends a second, with rings short enough for many laps. None had a store that forgot two writes, or a replica.
+
+| ID | Result |
+|---|---|
+| B6 | **broken**: bug 61. *Busy* saw 6.2 s when one node failed, and 6.0 s after a restart of all. The outages saw 1.2 s, and 3.25 s in an earlier run: see above. |
+| B8 | **broken**: bugs 56, 61, 62, 67, 70, 81, 129 and 136. *Busy* saw at most 7.1 s with the WAL in the main store, and over 10 s with log buckets: see above. *Load* saw 16.9 s when two nodes of three died, and 11.7 s in three pauses in a row. |
+| B11 | **broken**: bugs 67, 70, 81 and 129. The outages saw 4.3 s at most, and 4.9 s after a restart of all. For *busy*, see B8. |
+| B17 | not checked: *busy* had 1.5 million streams and 33,000 appends/s at most, but for an overload |
+| B20 | held, and by *busy* with 500,000 streams a node |
+| B21 | held (*busy*): all nodes were ready 1.5 s after a restart |
+| B22 | **broken**: bugs 61, 70 and 71. *Busy* saw 5.3 s after a SIGTERM, and 5.0 s after a restart of all. |
+| P25 | **broken**: bugs 61, 67, 70, 81 and 129. *Busy* saw 5.0 s at 98% of the CPU, where 3 s are allowed. The outages saw 1.1 s, and 3.4 s in an earlier run: see above. |
+| P27 | held by the outages, but **broken** by N27: after two nodes of three had failed, *load* saw tails end on the survivor. They missed no record. |
+| P28 | **broken**: bugs 61, 67, 70, 81 and 129. *Busy* saw 5.5 s at 78% of the CPU, where 5 s are allowed. The outages saw 2.3 s. |
+| P49 | held (*cold*): no answer was wrong, and refusals were not judged |
+| H19 | **broken**: bug 61. *Busy* saw two long-polls that were late, of 17.0 and 18.6 s. |
+| H24 | held, but the limit on a body's records is now 1,048,576: see [bug 48](bug-48-burst-of-small-values.md) |
+| H31 | held (*cold*), without races, later streams, forks or copies |
+| A12 | held (*storm*), for closing, deletion and a fixed expiry |
+| S6 | held, but an earlier run **missed** it, by a tail that ended late: see above |
+| O1 | held, and by *flood*, at up to 245 of 256 MiB. Under 158 listings at once, *stored* saw 72 of 128 MiB. |
+| O12 | held (*operator*), but the old `backup` and `rebuild` still work until a finalised cluster has stored something |
+| O17 | held (*operator*), and for the other phases too, except that a listing's `hold` showed as `queue`, which is fixed |
+| O18 | held (*operator*), also through two minutes of a silent, a slow and a refusing collector |
+| O19 | held (*operator*): 1.3 s at most, of 18,110 appends |
+| O21 | held (*operator*) with the new `restore`. The old one brought an erased stream back, and is now refused. |
+| O22 | held (*operator*), with TLS and tokens, but not in Kubernetes |
+| O25 | held (*load*) for the first sentence; the second was not checked |
+| G2 | held (*stored*), without writes during a backup |
+| G3 | held (*stored*), also with a move between a compaction and its sweep |
+| G4 | held (*stored*), also after a rebuild that undid a split |
+| W1 | held, for an object or a fence that was lost, rolled back or flipped before a kill or in a pause, in one bucket and in three |
+| W2 | held for appends of 100 bytes to 1.5 MB, and for small ones after a slow spell. Batches over 2 KiB had one copy for some seconds then, and [the fix](bug-277-one-copy-after-a-slow-spell.md) has not been checked on real processes |
+| W3 | held, for 3 MB, without load |
+| W4 | held, within 0.6 s |
+| W5 | held, in a directory too, and with late duplicates and torn uploads |
+| W6 | held, with up to five rings |
+| W7 | held, with delayed and repeated PUTs and a paused writer |
+| W8 | held, but `verify` could [panic as it exited](sealing-a-ring.md#an-independent-check), which is fixed |
+| W9 | held, without load, through a kill, a pause, late duplicates and a log bucket's outage |
+| W10 | held, without load, with slow PUTs and after an outage of the database |
+| W11 | held (*storm*), for a second kill within 2 s |
+| B12, F8, U2, U3, U5, T2, T4, K7, E3, E4, E5 | held (*once*) |
+| P7 | held (*cold*) |
+| A1, A2, A4, A6, A10 | held (*storm*) |
+| S13 | held (*flood*) |
+| O15, O16, O20, O23 | held (*operator*) |
+| G1, G6, G9 | held (*stored*) |
+
+### Where the documents narrowed a promise
+
+Each is a place where the documents of `070fa5e` admitted that a promise can fail.
+
+| ID | Narrows | The exception | Source |
+|---|---|---|---|
+| N1 | B9 | Holds only for appends with producer headers, and with the same epoch too. A stock client's own retry of a plain append can be stored twice. | promises.md, What is promised |
+| N2 | B6, B8, B11 | The 2 s and the 10 s hold only while the store and the database answer, the store has bandwidth to spare, and the client's node can reach store, database and peers. | promises.md, What is promised |
+| N3 | B6 | An owner that is shedding load, or being sealed, does not count as healthy. A reader that starts far behind may take longer. | promises.md, What is promised |
+| N4 | B8 | With over 500 nodes, three kinds of failure can take up to 12 s. | promises.md, What is promised |
+| N5 | B8, P11 | A request that spent over 8 s on its upload or in an overloaded node's queues gets 1.5 s more. The wait for a processor has no limit. | promises.md, What is promised; protocol.md, Overload |
+| N6 | B6 | A peer connection that dies silently delays its tails by 3 s, or by 8 s with over 32 nodes. | promises.md, What is promised |
+| N7 | B6, B8 | No response time is promised while the load, retries included, exceeds a node's capacity, and a client that gives up may never be served. | promises.md, Each failure |
+| N8 | B8, B11, B22 | Near capacity, one failure can start an overload that retries keep alive for minutes. At twice the capacity a stream can wait for a minute. | README.md, What it is bad at |
+| N9 | B8, B11 | A restart of all 80 nodes took 29 s, and the loss of a zone on busy machines 32 s. | README.md, What it is bad at; promises.md, Each failure |
+| N10 | B8, B11 | The project's own tests allow 26 s of unavailability at 85% of the CPU with impatient clients, and 15 s after a restart of all nodes. | peak-load.md, What is judged |
+| N11 | B8, B11 | No failover happens while the database is down, and one after such an outage takes longer. | promises.md, Each failure |
+| N12 | B1, B2, B19 | The loss of a dead node's last WAL objects can go unnoticed. So can the loss of 32 in a row, for a while, and their numbers are then used again. | promises.md, What is assumed |
+| N13 | B1 | If the bucket is emptied or swapped under a running node, about a second of acknowledged appends go to the wrong bucket. | promises.md, What is assumed |
+| N14 | B7 | A failover before a node's next test of conditional PUTs is unprotected against a store that has begun to overwrite. | promises.md, What is assumed |
+| N15 | B5 | Reads can be stale if a backup of the database is restored under running nodes, or after a copy's node has taken the bucket over. | promises.md, What is assumed, Copies; recovering.md, Rebuilding the database |
+| N16 | B1, P24 | A copy of the bucket with the original's name is taken for the original, and records written since the last heartbeat can be missed. | promises.md, Copies |
+| N17 | B1, L1 | With one log bucket, its loss loses the last seconds. With three, one that loses only some objects is believed, and one that came back empty stays unused until a rolling restart. | log-buckets.md; promises.md, What is assumed |
+| N18 | B2, B3, B9 | `cluster resume` uses lost records' numbers again. `accept-loss` skips 2^40 numbers and can forget producers, trims and closes. | recovering.md, Damaged logs, Damaged runs |
+| N19 | B9 | A stream that is deleted and created again, or brought back by `restore --prefix`, has forgotten its producers. | protocol.md, Writing with a stock client; backups.md |
+| N20 | B2 | A cluster restored from a backup gives offsets out again. | backups.md, A new cluster |
+| N21 | B5 | With the store down, a read that needs the store, or meets a slow moment of the database, gets 503. | promises.md, Each failure |
+| N22 | B8, B11 | A hung adoption moves only when its node is restarted. Quarantined work keeps its shards away until a retry succeeds. | promises.md, Each failure |
+| N23 | O1 | `--help` says that very many connections can exceed `--memory`, and one largest request may go beyond each share. | `freshet serve --help`; operating.md, Sizing |
+| N24 | B16 | An idle stream takes 8 bytes of memory, and an idle cluster sends six GETs a second. | README.md, What it does |
+| N25 | P47, E2 | Deleted bytes can stay in a crashed compaction's copy, a damaged WAL, a fork, a late upload or a backup. Names stay longer than records. | promises.md, Deleted data; erasure.md |
+| N26 | S13 | Tenants that share a connection, or one of the 4,094 slots, share their fate. Without tokens all clients are one tenant. | security.md, Tenants, Hostile clients |
+| N27 | P27, H19 | A node that is much busier than its peers ends some live reads early, and their clients must resume them. So may the survivor of a failover, once idle nodes have joined. | operating.md, Slow nodes |
+
 ## Findings
 
 1. **"Nobody is sealed for the silence" of the database is false.** In all three runs, three of the four

@@ -65,7 +65,7 @@ Three nodes of `070fa5e`, and three of `67822936` with and without log buckets, 
 ## An independent check
 
 Clients on three real nodes recorded 1.2 million acknowledged appends through 67 faults, with one bucket, three, and a directory. No record was lost, moved or
-stored twice, and every stream was served within 5 s of a fault's end. [The promises](../testing/promises.md#docscommit-protocolmd) list the faults. It found three other things:
+stored twice, and every stream was served within 5 s of a fault's end. [The promises](promise-check.md#results-before-the-last-check) list the faults. It found three other things:
 
 - **`verify` panicked as it exited,** in 24 of 40 runs on a dead node's WAL, against none at `67822936`. A release build aborts on a panic. A reader lets its spare requests
   linger on the store's threads, and those polled timers of the main runtime after its shutdown. `backup` and a node that leaves have the same threads. All three now leave

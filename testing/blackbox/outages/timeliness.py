@@ -88,7 +88,7 @@ def producers_and_tails_carry_on_when_another_node_dies_or_pauses(h):
     for f in (f for f in h.fault if f["name"] in TAKEOVER):
         for a in h.append:
             if a["producer"] and "behind" not in a and a["node"] not in f["nodes"] and overlaps(f, a["t0"], a["t1"]):
-                yield unless(a["result"] in (*ACKNOWLEDGED, "producer_gap"), a)
+                yield unless(a["result"] in (*ACKNOWLEDGED, "producer_gap", a.get("due")), a)
         for end in h.tail_end:
             if end["node"] not in f["nodes"] and overlaps(f, end["t1"], end["t1"]):
                 yield unless(end["why"] == "ended" and end["how"] == "sse" and end["t1"] - end["t0"] >= 50, end)

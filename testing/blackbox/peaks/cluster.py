@@ -10,6 +10,7 @@ import time
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
+from statistics import mean
 from time import monotonic as now
 
 from rig.cluster import ZONES, Cluster
@@ -17,6 +18,11 @@ from rig.cluster import ZONES, Cluster
 WRITERS, RELAY = range(3), 3
 MEMORY = 2 << 30
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+
+
+def idle_seconds():
+    cores = re.findall(r"(?m)^cpu(\d+) \d+ \d+ \d+ (\d+) (\d+)", Path("/proc/stat").read_text())
+    return {int(core): (int(idle) + int(waiting)) / TICKS_PER_S for core, idle, waiting in cores}
 
 
 class PinnedCluster(Cluster):
@@ -55,7 +61,11 @@ class PinnedCluster(Cluster):
 
     async def record_usage(self, recorder):
         while True:
-            recorder.note("cpu", share=await self.cpu_share(1))
+            t0, before = now(), idle_seconds()
+            share = await self.cpu_share(1)
+            busy = {core: 1 - (idle - before[core]) / (now() - t0) for core, idle in idle_seconds().items()}
+            strangers = mean(busy[core] for core in self.core_of_zone.values()) - share
+            recorder.note("cpu", share=share, strangers=strangers, tools=mean(busy[core] for core in self.other_cores))
             for node, process in self.nodes.items():
                 with suppress(OSError):
                     if peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text()):

@@ -53,6 +53,7 @@ async def observe(out, flags=(), kind_of_faults=BusyFaults):
         gateway.stdin.close()
         await asyncio.gather(writing, users.conclude())
         assert not await asyncio.to_thread(gateway.wait), "the gateway's process failed"
+        cluster.record_seals(recorder)
 
     key, token_flags = await feeds.ask_for_tokens(out)
     tenants = [await key.sign({"read": ["*"], "write": ["*"]}, sub=f"tenant{n}") for n in range(2)]
@@ -65,7 +66,6 @@ async def observe(out, flags=(), kind_of_faults=BusyFaults):
         await feeds.run_workloads(cluster, recorder, key, WORKLOADS, faults)
         await names.conclude()
         usage.cancel()
-        cluster.record_seals(recorder)
         for says, word in (("no token is in a log", "eyJ"), ("no thread has panicked", "panicked")):
             recorder.claim(says, [word in log for log in cluster.logs()], [False] * len(NODES))
 

@@ -34,9 +34,10 @@ def complaint(answer):
 
 
 class Client:
+    counter = itertools.count()  # For all clients of the process.
+
     def __init__(self, ports, recorder):
         self.ports, self.note = ports, recorder.note
-        self.counter = itertools.count()
 
     def fresh(self, count):
         """Records that no other append has."""
