@@ -15,8 +15,8 @@ from rig.command import BINARIES, ROOT
 
 IDLE_STREAMS = 1_500_000
 SECONDS_TO_OPEN_STREAMS = 12
-STEADY = "steady --zipf=0.6 --workers=2 --warm-up=0s --json".split()
-MIXED = "--clients=mix --streams=60000 --tailers=9000".split()
+STEADY = ["steady", "--zipf=0.6", "--workers=2", "--warm-up=0s", "--json"]
+MIXED = ["--clients=mix", "--streams=60000", "--tailers=9000"]
 
 
 class Background:

@@ -4,7 +4,7 @@ from collections import Counter
 from statistics import mean, median
 
 from outages import forgeries, timeliness
-from outages.timeliness import append_waits, overlaps, unwell
+from outages.timeliness import overlaps, unwell
 from peaks.cluster import MEMORY
 from rig.record import grouped, middle, unless
 

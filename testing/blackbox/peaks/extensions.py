@@ -5,7 +5,6 @@ import itertools
 import random
 import uuid
 from collections import Counter
-from time import monotonic as now
 
 from churn.workload import Workload
 from outages.safety import ACKNOWLEDGED

@@ -13,7 +13,7 @@ from rig.wire import until
 
 FIRST_RATE = 12_000
 SECONDS_FOR_A_FAULT = 24
-IMPATIENT = "--clients=impatient --streams=6000 --tailers=0".split()
+IMPATIENT = ["--clients=impatient", "--streams=6000", "--tailers=0"]
 
 
 class BusyFaults(Faults):

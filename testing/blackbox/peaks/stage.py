@@ -21,7 +21,7 @@ from rig.record import Recorder
 from rig.wire import call, path
 from strains import libraries, scattered
 
-__all__ = ["observe", "History", "FORGERIES", "describe"]
+__all__ = ["FORGERIES", "History", "describe", "observe"]
 GATEWAY = "multiplexed"  # floods/patience.py knows the streams of a shared connection by this word.
 USERS = libraries.USERS | {"stock": ["node", Path(__file__).with_name("stock.mjs")]}
 
@@ -71,7 +71,9 @@ async def observe(out, flags=(), kind_of_faults=BusyFaults):
 
 
 class History(safety.History):
-    life = shelving = []  # The churn's other workloads, which the families' checks also look at, do not run here.
+    def __init__(self, record):
+        # The churn's other workloads, which the families' checks also look at, do not run here.
+        super().__init__(record | {"life": [], "shelving": []})
 
 
 TIMES = (

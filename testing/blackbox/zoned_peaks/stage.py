@@ -10,7 +10,7 @@ from peaks.stage import FORGERIES, History, describe
 from rig.cluster import NODES
 from rig.wire import call
 
-__all__ = ["observe", "History", "FORGERIES", "describe"]
+__all__ = ["FORGERIES", "History", "describe", "observe"]
 FLAGS = [f"--log-store=s3://log--az{zone}--x-s3" for zone in range(3)]
 
 
