@@ -45,7 +45,7 @@ const REQUEST_HEADERS: &[Definition] = &[
     ("Stream-Expires-At", Time, "The stream ends then. In place of `Stream-TTL`."),
     ("Stream-Closed", Flag, "Close the stream, after any records in the body."),
     ("Stream-Seq", Text, "Must sort after the last one that the stream accepted."),
-    ("Stream-Forked-From", Text, "The path of the stream to fork, which the token must read."),
+    ("Stream-Forked-From", Text, "The source's path. The token must read and fork that stream."),
     ("Stream-Fork-Offset", Offset, "Inherit the records before this. By default, all so far."),
     ("Stream-Fork-Sub-Offset", Number, "And this much more: records of JSON, or else bytes."),
     ("Producer-Id", Text, "With its epoch and number, keeps a retry from being stored twice."),
