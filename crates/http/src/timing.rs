@@ -123,6 +123,10 @@ pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// ones that hold the memory.
 pub const SHARED_UPLOAD_MEMORY_WAIT: Duration = Duration::from_millis(250);
 
+/// For how long after such a wait has timed out the connection's other uploads are refused without one. So the
+/// connection is read for three quarters of the time, and a retry that honours `Retry-After` may wait again.
+pub const READ_AFTER_VAIN_PAUSE: Duration = SHARED_UPLOAD_MEMORY_WAIT.saturating_mul(3);
+
 /// How long the body of a refused request is read and thrown away, before the refusal is sent
 /// regardless.
 pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::dismissal::CloseSignals;
 use super::priority;
-use crate::timing::ACCEPT_BACKLOG_LASTS;
+use crate::timing::{ACCEPT_BACKLOG_LASTS, READ_AFTER_VAIN_PAUSE};
 
 /// The memory that a connection is charged. It covers small buffers, and one request over HTTP/1.1.
 const CONNECTION_BYTES: usize = 32 << 10;
@@ -85,6 +85,8 @@ struct ConnectionInner {
     /// When the connection was opened, or last had a request with a valid token.
     last_used: Instant,
     last_paused: Instant,
+    /// Until then, no upload that shares the connection may pause it to wait for memory.
+    unpaused_until: Instant,
     backlog_until: Instant,
     write_blocked_since: Option<Instant>,
     /// The tasks that hold something for the client until it has closed the connection.
@@ -117,6 +119,7 @@ impl ConnectionState {
             unread_for: Duration::ZERO,
             last_used: admission.host.now(),
             last_paused: Instant::default(),
+            unpaused_until: Instant::default(),
             backlog_until: Instant::default(),
             write_blocked_since: None,
             held_until_closed: Vec::new(),
@@ -295,6 +298,26 @@ impl ConnectionState {
     pub fn pause_reading(self: &Arc<Self>) -> ReadPause {
         self.pauses.fetch_add(1, Relaxed);
         ReadPause(self.clone())
+    }
+
+    /// Pauses reading while an upload that shares the connection is `taking` its memory. Fails at once if
+    /// such a pause has just been in vain.
+    ///
+    /// The connection's other uploads may hold that memory, and only reading them frees it. If every new upload
+    /// paused the connection, a client that goes on sending would never be read.
+    pub async fn pause_for_memory(
+        self: &Arc<Self>,
+        taking: impl Future<Output = Option<MemoryPermit>>,
+    ) -> Option<MemoryPermit> {
+        if self.now() < self.state.lock().unpaused_until {
+            return None;
+        }
+        let _pause = self.pause_reading();
+        let permit = taking.await;
+        if permit.is_none() {
+            self.state.lock().unpaused_until = self.now() + READ_AFTER_VAIN_PAUSE;
+        }
+        permit
     }
 
     pub fn is_paused(&self) -> bool {

@@ -255,14 +255,16 @@ impl PartialBody<'_> {
         }
         let pool = &context.admission().uploads;
         let priority = priority::of_body(body_bytes);
-        let patience = context.requester().patience;
-        let limit =
-            if context.is_alone() { patience.longest_wait() } else { SHARED_UPLOAD_MEMORY_WAIT };
         let permit = match pool.try_take(context.requester().tenant, bytes, priority) {
             Some(permit) => permit,
-            None => {
+            None if context.is_alone() => {
                 let _pause = context.connection().pause_reading();
-                context.take_within(limit, pool, bytes, priority).await?
+                context.take(pool, bytes, priority).await?
+            }
+            None => {
+                let taking = context.take_within(SHARED_UPLOAD_MEMORY_WAIT, pool, bytes, priority);
+                let permit = context.connection().pause_for_memory(taking.map(Result::ok));
+                permit.await.ok_or(NO_MEMORY)?
             }
         };
         context.stop_counting_as_request();

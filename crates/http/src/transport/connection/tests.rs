@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_admission::{Admission, ClientMemory, Tenant};
 use freshet_core::cluster::relief::CLIENT_GROUPS;
 use freshet_host::{Host, RealMachine};
@@ -191,6 +192,42 @@ async fn more_large_bodies_than_fit_at_once_are_served_one_after_another() {
     let admission = scarce();
     let upload = async |_| status(&mut post(&admission, 90_000, 90_000).await).await;
     assert_eq!(join_all((0..9).map(upload)).await, ["200"; 9]);
+}
+
+/// Connects a client that can send each request's head ahead of its body.
+async fn connect_h2(admission: &Arc<Admission>) -> h2::client::SendRequest<Bytes> {
+    let (client, server) = duplex(4 << 20);
+    let (connection, _) = open_connection(admission).await;
+    tokio::spawn(serve(server, Bulky(ConnectionAuthCache::new(None)), connection));
+    let (sender, driver) = h2::client::handshake(client).await.unwrap();
+    tokio::spawn(driver);
+    sleep(SLOW).await;
+    sender
+}
+
+/// Sends a request's head at once, and its body after `delay`.
+async fn upload(sender: h2::client::SendRequest<Bytes>, bytes: usize, delay: Duration) -> StatusCode {
+    let head = Request::post("http://node/").header("content-length", bytes).body(()).unwrap();
+    let (response, mut body) = sender.ready().await.unwrap().send_request(head, false).unwrap();
+    if !delay.is_zero() {
+        sleep(delay).await;
+    }
+    // This fails if the request has been refused meanwhile.
+    _ = body.send_data(vec![0; bytes].into(), true);
+    response.await.unwrap().status()
+}
+
+/// The pool has room for two of these bodies, and the client has five on their way at any time.
+#[tokio::test(start_paused = true)]
+async fn uploads_that_find_no_memory_do_not_keep_those_that_hold_it_from_arriving() {
+    let sender = connect_h2(&scarce()).await;
+    let send = async |turn| {
+        sleep(SLOW / 50 * turn).await;
+        upload(sender.clone(), 40_000, SLOW / 10).await
+    };
+    let statuses = join_all((0..250).map(send)).await;
+    let served = statuses.iter().filter(|status| status.is_success()).count();
+    assert!(served >= 60, "only {served} were served");
 }
 
 #[tokio::test(start_paused = true)]
