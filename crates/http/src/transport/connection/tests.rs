@@ -206,7 +206,11 @@ async fn connect_h2(admission: &Arc<Admission>) -> h2::client::SendRequest<Bytes
 }
 
 /// Sends a request's head at once, and its body after `delay`.
-async fn upload(sender: h2::client::SendRequest<Bytes>, bytes: usize, delay: Duration) -> StatusCode {
+async fn upload(
+    sender: h2::client::SendRequest<Bytes>,
+    bytes: usize,
+    delay: Duration,
+) -> StatusCode {
     let head = Request::post("http://node/").header("content-length", bytes).body(()).unwrap();
     let (response, mut body) = sender.ready().await.unwrap().send_request(head, false).unwrap();
     if !delay.is_zero() {

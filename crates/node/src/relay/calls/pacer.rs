@@ -298,7 +298,43 @@ impl PacedFlow {
 
 #[cfg(test)]
 mod tests {
+    use freshet_admission::ClientMemory;
+    use freshet_core::StreamName;
+    use freshet_core::stream::Op;
+    use freshet_host::{Host, RealMachine};
+
+    use super::super::outcomes::{OutcomeBoard, OutcomeSender};
     use super::*;
+    use crate::peer::wire::CallKind;
+
+    #[tokio::test]
+    async fn a_call_that_is_deferred_only_for_its_streams_order_holds_up_no_other_stream() {
+        let host = Host::new(RealMachine::on_current_runtime());
+        let [connections, uploads, requests, responses] = [1 << 20; 4];
+        let memory = ClientMemory { connections, uploads, requests, responses };
+        let admission = Admission::new(&host, 1, memory);
+        let (pacer, link, now) =
+            (CallPacer::new(admission.clone()), PeerLink::unconnected(), host.now());
+        let (patience, arrived, group) = Default::default();
+        let origin = CallOrigin { patience, arrived, submitted: now, deadline: now, group };
+        let call = |name| {
+            Call::internal(
+                StreamName::new(name).unwrap(),
+                StreamEpoch(1),
+                CallKind::Do(Op::Inspect),
+            )
+        };
+        let (board, _outcomes) = OutcomeBoard::new(1, now);
+        let (hash, outcome) = (NameHash(1), OutcomeSender::new(&board, 0));
+        let mut pending =
+            RelayedCall::new(hash, call("busy"), &origin, outcome, admission.requests.memory());
+        let on_others = || pacer.backpressure(&link, StreamEpoch(1), &call("other"), &origin);
+
+        pacer.defer_behind(&mut pending, hash, &link, Shortage::Link);
+        assert_eq!(on_others(), None);
+        pacer.defer(&mut pending, hash, &link, Shortage::Link);
+        assert_eq!(on_others(), Some(Shortage::Link));
+    }
 
     #[test]
     fn an_owner_whose_every_round_is_slow_is_still_sent_whole_windows() {

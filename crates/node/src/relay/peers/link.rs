@@ -222,6 +222,12 @@ impl PeerLink {
         Self::new(peer, LinkTransport::Remote(remote))
     }
 
+    /// A link that leads nowhere.
+    #[cfg(test)]
+    pub fn unconnected() -> Arc<Self> {
+        Self::remote(NodeEpoch(1), Arc::default())
+    }
+
     fn new(peer: NodeEpoch, transport: LinkTransport) -> Arc<Self> {
         Arc::new(Self { peer, transport, is_closed: AtomicBool::new(false) })
     }
