@@ -29,12 +29,35 @@ Old and new ran side by side, on a machine that was overloaded by other work. Th
 | Before | Never: it delivered a quarter of the load | 22 | 22 | Never |
 | With both changes | Never, but it delivered all of the load | 22 | 7 | **Never** |
 
-No test holds this.
+The first change's test is `a_call_that_is_deferred_only_for_its_streams_order_holds_up_no_other_stream`. The second only gains speed, and has none.
+
+## A connection that was never read
+
+Run 4 was stuck in another way: batch calls were refused with 429 for memory. We had guessed that appends which waited for their predecessors took that memory.
+But most refusals came after 250 ms, four a second on each connection. That is the longest wait for an *upload's* memory.
+
+1. A client with a backlog sends the heads of 128 large calls, and then their bodies, interleaved. Each head reserves the memory for its whole body.
+2. When the pool is full, the next upload waits, and its connection is not read meanwhile. But only reading that connection would complete the bodies that hold the memory.
+3. The wait ends in a refusal. The connection is then read as far as the next head, which pauses it again. Retries keep such heads coming.
+
+| Option | Verdict |
+|---|---|
+| Wait without pausing the connection | The waiting bodies would fill HTTP/2's window, which stops the others just the same. |
+| Never wait while the connection has other uploads | Only a waiter makes the pool evict, so one tenant's stalled uploads would get another tenant's refused. |
+| After a wait in vain, wait no more until those uploads have arrived | One stalled upload on a proxy's connection would have that effect for 30 s. |
+| **After a wait in vain, wait no more for 750 ms** | Chosen. The connection is read for three quarters of the time at least. |
+
+The cost: in those 750 ms, an upload that finds the pool full is refused although a short wait might have served it.
+The test is `uploads_that_find_no_memory_do_not_keep_those_that_hold_it_from_arriving`.
+
+A node with less memory shows the fault in every run. This is the command above with `--scale 0.006 --streams 300000 --histories 2000 --workers 2 -- --threads 3 --memory 1GiB`, which offers 12,000 appends a second.
+Development builds ran side by side, at a load average of 85 to 100 on 16 cores.
+
+| Stop | Before | After |
+|---|---|---|
+| 8 s | It never caught up, and delivered 8,100 a second. | Delivery p99 was under 1 s after 17 s. |
+| 20 s | It delivered under 1,000 a second. | It delivered 6,200 a second, and **did not catch up**. |
 
 ## What is left
 
-Run 4 was stuck in another way. Calls were no longer held. Instead, appends whose predecessors were missing waited their 2 s at the owner, while other
-batch calls were refused with 429 for memory. Probably the waiting calls take the memory that their predecessors need. The generator makes that worse than
-Freshet's clients would: it keeps up to 128 calls in flight for each thread, and never shrinks that window. Whether those clients can get there is not known.
-
-We also tried letting a refusal for an ended lease hold up no other stream. Two of three runs were then stuck likewise, so it showed no gain, and was not kept.
+Each refused call leaves gaps in hundreds of streams. Nearly every other call then has an item that waits 2 s for its predecessor, and keeps the memory of all of its items for as long.
