@@ -115,13 +115,13 @@ pub async fn produce(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
             () = stream.more_due.notified() => continue,
         };
         let Err(Failed { failure, lost_at_ejected_node }) = outcome else {
-            worker.note_unavailable(stall.length());
+            stall.note(worker, stream);
             stall = Stall::begin();
             window = pipeline.min(window + 1);
             continue;
         };
         stall.excuse(lost_at_ejected_node);
-        worker.note_unavailable(stall.length());
+        stall.note(worker, stream);
 
         let setback = failure.setback();
         if attempt.node == node && setback != Some(Setback::Overtook) {
@@ -166,8 +166,11 @@ impl Stall {
         self.excused = self.excused.max(lost.min(self.since.elapsed()));
     }
 
-    fn length(&self) -> Duration {
-        self.since.elapsed().saturating_sub(self.excused)
+    /// Enters its length so far in the tally.
+    fn note(&self, worker: &Worker, stream: &Stream) {
+        let (now, entry_node) = (Instant::now(), stream.entry_node % worker.nodes.count());
+        worker.note_unavailable((now - self.since).saturating_sub(self.excused));
+        worker.note_second(now, |second| second.note_away(entry_node, now - self.since));
     }
 }
 

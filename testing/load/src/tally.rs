@@ -73,6 +73,10 @@ pub struct Second {
     pub setbacks: BTreeMap<Setback, u64>,
     /// The longest that a stream had been unavailable, as in [`Tally::longest_unavailable`].
     pub unavailable: Duration,
+    /// The same with no attempt left out, by the node that the stream's client uses while all is well.
+    /// The Rust client has no such node, since it goes to each stream's owner.
+    #[serde(default)]
+    pub away_by_entry_node: BTreeMap<usize, Duration>,
 }
 
 impl AddAssign for Second {
@@ -88,10 +92,16 @@ impl AddAssign for Second {
         self.refused += other.refused;
         add_by_key(&mut self.setbacks, other.setbacks);
         self.unavailable = self.unavailable.max(other.unavailable);
+        other.away_by_entry_node.into_iter().for_each(|(node, time)| self.note_away(node, time));
     }
 }
 
 impl Second {
+    pub(super) fn note_away(&mut self, entry_node: usize, time: Duration) {
+        let longest = self.away_by_entry_node.entry(entry_node).or_default();
+        *longest = time.max(*longest);
+    }
+
     /// How many requests of any kind got a 429 or 503.
     pub fn refusals(&self) -> u64 {
         self.setbacks.iter().filter(|(setback, _)| setback.is_refusal()).map(|(_, n)| n).sum()

@@ -205,6 +205,7 @@ impl Trial {
             kind,
             unix_second: next_second,
             recovery_limit: None,
+            victims: Vec::new(),
         });
     }
 
@@ -214,6 +215,9 @@ impl Trial {
         let hits_a_writer = nodes.iter().any(|node| writers.contains(node));
         ensure!(hits_a_writer, "none of {nodes:?} is among the writers, {writers:?}");
         self.harms.extend(nodes.iter().map(|&node| (node, (harm, SystemTime::now()))));
+        if let Some(phase) = self.record.phases.last_mut() {
+            phase.victims.extend(nodes);
+        }
         match harm {
             Harm::Kill => self.cluster.kill_together(nodes).await,
             Harm::Pause => nodes.iter().try_for_each(|&node| self.cluster.pause(node)),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use freshet_load::{Second, Setback, Tally};
+use freshet_load::{ClientKind, Second, Setback, Tally};
 use serde::Serialize;
 
 use super::record::{PhaseKind, PhaseStart, Record};
@@ -26,6 +26,8 @@ pub struct PeakPhase {
     /// The worse of the two over the quiet phase's. None if some append was never acknowledged.
     pub p99_over_quiet: Option<f64>,
     pub unavailable_s: f64,
+    /// None unless nodes were hurt in this phase.
+    pub away: Option<LongestAway>,
     pub setbacks: BTreeMap<Setback, u64>,
     /// Of a recovery: the first second whose latency was normal, and from which that of the rest of
     /// the phase, taken together, was too. None if there was no such second.
@@ -34,6 +36,33 @@ pub struct PeakPhase {
     pub back_within_s: Option<f64>,
     /// Records that stock producers lost.
     pub lost: u64,
+}
+
+/// The longest that a stream had appends outstanding and none acknowledged, by where its client was connected.
+/// No attempt is left out. A figure is None if there was no such client.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct LongestAway {
+    pub at_well_nodes_s: Option<f64>,
+    pub at_hurt_nodes_s: Option<f64>,
+    /// It goes to each stream's owner, and so is a client of the hurt nodes too.
+    pub rust_client_s: Option<f64>,
+}
+
+impl LongestAway {
+    fn during(seconds: &Range<u64>, tally: &Tally, victims: &[usize]) -> Self {
+        let by_node = tally.during(seconds.clone()).away_by_entry_node;
+        let longest = |is_hurt| {
+            let times = by_node.iter().filter(|(node, _)| victims.contains(node) == is_hurt);
+            times.map(|(_, time)| time).max().map(Duration::as_secs_f64)
+        };
+        let rust_client = tally.by_client.get(ClientKind::Batching.name());
+        Self {
+            at_well_nodes_s: longest(false),
+            at_hurt_nodes_s: longest(true),
+            rust_client_s: rust_client
+                .map(|it| it.during(seconds.clone()).unavailable.as_secs_f64()),
+        }
+    }
 }
 
 pub fn measure(record: &Record, tally: &Tally) -> Vec<PeakPhase> {
@@ -64,6 +93,8 @@ pub fn measure(record: &Record, tally: &Tally) -> Vec<PeakPhase> {
             delivery_p99_ms: latencies.delivery.percentile_ms(99.0),
             p99_over_quiet: p99_ratio(&latencies, &quiet),
             unavailable_s: all.unavailable.as_secs_f64(),
+            away: (!start.victims.is_empty())
+                .then(|| LongestAway::during(&seconds, tally, &start.victims)),
             setbacks: all.setbacks,
             back_after_s: is_recovery.then(|| back_after_s(tally, &timed, &quiet)).flatten(),
             back_within_s: start.recovery_limit.map(|limit| limit.as_secs_f64()),
@@ -117,6 +148,15 @@ mod tests {
     #[test]
     fn latency_is_back_only_after_its_last_relapse() {
         assert_eq!(back_after(&[(900, 100), (110, 100), (400, 100), (120, 100)]), Some(3.0));
+    }
+
+    #[test]
+    fn the_waits_of_a_hurt_nodes_clients_are_reported_apart_from_the_others() {
+        let waits = [(0, 1), (1, 7), (2, 2)].map(|(node, s)| (node, Duration::from_secs(s)));
+        let second = Second { away_by_entry_node: waits.into(), ..Second::default() };
+        let tally = Tally { timeline: [(5, second)].into(), ..Tally::default() };
+        let away = LongestAway::during(&(0..9), &tally, &[1]);
+        assert_eq!((away.at_well_nodes_s, away.at_hurt_nodes_s), (Some(2.0), Some(7.0)));
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub struct PhaseStart {
     pub unix_second: u64,
     /// Of a recovery that is judged: how soon latency must be normal.
     pub recovery_limit: Option<Duration>,
+    /// The nodes that are hurt in this phase.
+    pub victims: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

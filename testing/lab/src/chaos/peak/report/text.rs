@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::phase::LongestAway;
 use super::{Limit, PeakPhase, PeakReport, PhaseKind, SealLine, Target};
 
 /// One fault tends to show many times, and a few examples say enough.
@@ -14,6 +15,9 @@ impl fmt::Display for PeakReport {
         write!(f, "   from  {:<26} accepted/s   p99, ms: ack  delivery", "phase")?;
         writeln!(f, "  x quiet  unavailable")?;
         self.phases.iter().try_for_each(|phase| writeln!(f, "  {phase}"))?;
+        for (name, away) in self.phases.iter().filter_map(|it| Some((&it.name, it.away?))) {
+            writeln!(f, "  {name}: {away}")?;
+        }
         some_of(f, &self.clients)?;
         self.notes.iter().try_for_each(|note| writeln!(f, "  {note}"))?;
         some_of(f, &self.seals)?;
@@ -28,9 +32,6 @@ impl fmt::Display for PeakReport {
 
 impl fmt::Display for PeakPhase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let shown = |figure: Option<f64>, digits: usize| {
-            figure.map_or("-".to_owned(), |figure| format!("{figure:.digits$}"))
-        };
         let Self { start_s, name, accepted_per_s, unavailable_s, .. } = self;
         write!(f, "{start_s:>3.0} s  {name:<26} {accepted_per_s:>10.0}")?;
         write!(f, " {:>14} {:>9}", shown(self.ack_p99_ms, 0), shown(self.delivery_p99_ms, 0))?;
@@ -44,6 +45,17 @@ impl fmt::Display for PeakPhase {
             write!(f, "  lost {}", self.lost)?;
         }
         self.setbacks.iter().try_for_each(|(setback, count)| write!(f, "  {setback:?} {count}"))
+    }
+}
+
+impl fmt::Display for LongestAway {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [well, hurt, rust] =
+            [self.at_well_nodes_s, self.at_hurt_nodes_s, self.rust_client_s].map(|it| shown(it, 2));
+        write!(
+            f,
+            "away for {well} s at well nodes, {hurt} s at hurt ones, {rust} s in the Rust client"
+        )
     }
 }
 
@@ -81,6 +93,10 @@ fn some_of(f: &mut fmt::Formatter<'_>, lines: &[impl fmt::Display]) -> fmt::Resu
         0 => Ok(()),
         more => writeln!(f, "  and {more} more"),
     }
+}
+
+fn shown(figure: Option<f64>, digits: usize) -> String {
+    figure.map_or("-".to_owned(), |figure| format!("{figure:.digits$}"))
 }
 
 fn rounded(figure: f64) -> f64 {
