@@ -95,6 +95,9 @@ const fn assert_promises(nodes: usize) {
     assert!(failover(nodes, 3 * ms(STORE_STALL_TIMEOUT) + heartbeat) < limit);
     assert!(failover(nodes, ms(slow_store_stall_timeout(STORE_STALL_TIMEOUT)) + heartbeat) < limit);
     assert!(failover(nodes, ms(WIDESPREAD_TROUBLE_TIMEOUT)) < limit);
+    // An owner ends its epoch if the proof of a handoff's checkpoint does not come.
+    let late_proof = ms(owner::UPLOAD_PROOF_PATIENCE) + ms(owner::HANDOFF_PROOF_TIMEOUT);
+    assert!(failover(nodes, late_proof) < limit);
 
     // A node that its peers cannot reach is taken to be isolated only if it is still heartbeating.
     assert!(ms(recently_alive_within(nodes)) < ms(PEER_UNREACHABLE_AFTER));

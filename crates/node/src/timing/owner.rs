@@ -133,6 +133,14 @@ pub const DEFER_HANDOFFS_AFTER_SILENCE: Duration = Duration::from_millis(500);
 /// How long a checkpoint's batches stay in memory for the listing of its objects. After that, only its
 /// commit waits. It is also the pause before a checkpoint that has gone astray is written again.
 pub const UPLOAD_PROOF_PATIENCE: Duration = Duration::from_millis(500);
+/// A handoff closes its shards only after a listing has come within this time.
+pub const HANDOFF_TRIAL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How much longer than usual closed shards wait for the proof of their last checkpoint. After that, their
+/// owner ends its epoch.
+pub const HANDOFF_PROOF_TIMEOUT: Duration = Duration::from_secs(5);
+
+// A node's first proof may take two listings in a row.
+const _: () = assert!(2 * HANDOFF_TRIAL_TIMEOUT.as_millis() <= HANDOFF_PROOF_TIMEOUT.as_millis());
 
 // An average that is inherited from the last owner is reported at once.
 const _: () = assert!(SHARD_LOAD_MIN_SAMPLE.as_millis() <= SHARD_LOAD_AVERAGE_WINDOW.as_millis());

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_core::cluster::Plan;
 use freshet_core::stream::{Op, Outcome};
 use freshet_core::{Seq, StreamName};
 use freshet_meta::{Database, MemoryBackup, Wanted};
@@ -11,7 +12,7 @@ use freshet_storage::{ObjectStoreBackend, Store};
 
 use crate::backups::Vault;
 use crate::faults::{Faults, Hold};
-use crate::rig::{Rig, append, create, is_behind, name_at, read_all, soon, stamped};
+use crate::rig::{Rig, append, create, is_behind, name_at, owns, plan_shard, read_all, soon, stamped};
 
 fn empty_store() -> Arc<dyn Store> {
     Arc::new(ObjectStoreBackend::in_memory())
@@ -463,6 +464,40 @@ async fn a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint(
     rig.host.sleep(Duration::from_secs(30)).await;
     drop(node);
     assert_eq!(read_all(&rig.try_start().await.unwrap(), &name).await.unwrap(), ["paid"; 31]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_whose_listing_turns_slow_loses_no_stray_checkpoint_and_takes_under_ten_seconds() {
+    let rig = without_checkpoints();
+    let ((owner, faults), new_owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let name = write_a_record(&owner).await;
+    faults.divert("runs/", empty_store());
+    let upload = faults.hold("put runs/");
+    plan_shard(&new_owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
+    upload.caught(1).await;
+    let _listings = faults.hold("list");
+    drop(upload);
+    append(&new_owner, &name, 1, "held").await;
+    assert_eq!(read_all(&new_owner, &name).await.unwrap(), ["paid", "held"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_with_its_shard_open_and_seals_nobody_while_listings_are_slow() {
+    let rig = without_checkpoints();
+    let ((owner, faults), new_owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let (name, epoch) = (write_a_record(&owner).await, owner.epoch());
+    let listings = faults.hold("list");
+    plan_shard(&new_owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
+    for counter in 1..=8 {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let appended = append(&new_owner, &name, counter, "paid");
+        assert!(rig.host.timeout(Duration::from_secs(1), appended).await.is_some());
+    }
+    assert!(owns(&owner, &name));
+    drop(listings);
+    rig.until("the move", async || owns(&new_owner, &name)).await;
+    assert_eq!(owner.epoch(), epoch);
+    assert_eq!(read_all(&new_owner, &name).await.unwrap(), ["paid"; 9]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,16 +3,18 @@
 //! commit takes all that have been installed since the last.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::{Task, ThreadPool};
 use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, maybe_done};
 use futures::stream::FuturesOrdered;
 
 use super::checkpointer::{Checkpointer, InstalledCheckpoint, WrittenCheckpoint};
 use crate::context::NodeContext;
+use crate::timing::owner::CHECKPOINT_POLL_INTERVAL;
 
 /// How many checkpoints may wait for a commit, as they do while the database is down, before appends
 /// are held back. Each adds a run to every shard, which nothing compacts.
@@ -107,9 +109,27 @@ impl CheckpointPipeline {
         }
     }
 
+    /// Goes on making checkpoints until `work` has ended.
+    pub async fn run_during<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let host = self.context.host.clone();
+        let mut work = pin!(maybe_done(work));
+        loop {
+            self.advance(host.timeout(CHECKPOINT_POLL_INTERVAL, work.as_mut())).await;
+            if let Some(output) = work.as_mut().take_output() {
+                return output;
+            }
+            self.start_due();
+        }
+    }
+
+    /// Whether every checkpoint that has been started is committed.
+    pub fn is_empty(&self) -> bool {
+        self.commit.is_none() && self.writes.is_empty()
+    }
+
     /// Commits every checkpoint that has been started.
     pub async fn flush(&mut self) {
-        while self.commit.is_some() || !self.writes.is_empty() {
+        while !self.is_empty() {
             self.advance(std::future::pending::<()>()).await;
         }
     }

@@ -28,7 +28,7 @@ use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, OwnedShards, ShardSet};
 use crate::owner::wal::{CheckpointInput, WalBuffer, WalRoom};
-use crate::timing::owner::UPLOAD_PROOF_PATIENCE;
+use crate::timing::owner::{HANDOFF_PROOF_TIMEOUT, UPLOAD_PROOF_PATIENCE};
 
 pub(crate) struct Checkpointer {
     context: Arc<NodeContext>,
@@ -137,15 +137,13 @@ impl Checkpointer {
         input
     }
 
-    /// Writes a checkpoint of `input`, and commits it atomically with `command`. A handoff's appends wait
-    /// for this, so it makes do with reading the objects back if their proof is late.
+    /// Writes a checkpoint of `input`, and commits it atomically with `command`.
     pub(super) async fn checkpoint(
         &self,
         input: CheckpointInput,
         command: Option<Command>,
     ) -> LogPosition {
-        let installed =
-            self.install(WrittenCheckpoint { late_proof: None, ..self.write(input).await });
+        let installed = self.install(self.write(input).await);
         self.commit(vec![installed], command).await
     }
 
@@ -158,14 +156,17 @@ impl Checkpointer {
             self.shards.current().shards.iter().map(|it| it.as_shard(committer.epoch)).collect();
         let lease = committer.object_ids.lease();
         lease.note_checkpoint(input.end);
+        let is_handoff = self.shards.current().shards.iter().any(|it| it.is_closing);
+        // One listing proves all runs, but each stream object may need a listing and a cold read of its own.
+        let stream_object_bytes =
+            if is_handoff { usize::MAX } else { context.config.stream_object_bytes };
         let checkpoint = Checkpoint {
             seed: context.identity.seed,
             sizes: context.table_sizes(),
-            stream_object_bytes: context.config.stream_object_bytes,
+            stream_object_bytes,
             shards: &shards,
             end: input.end,
         };
-        let is_handoff = self.shards.current().shards.iter().any(|it| it.is_closing);
         let priority = if is_handoff { StorePriority::Recovery } else { StorePriority::Checkpoint };
         let write = || checkpoint.write_as(priority, &context.bucket, &lease, input.parts.clone());
         let (written, late_proof) = loop {
@@ -174,12 +175,27 @@ impl Checkpointer {
             let in_time = context.host.timeout(UPLOAD_PROOF_PATIENCE, &mut proof);
             match join(context.bucket_check.has_uploads(&lease), in_time).await {
                 (true, Some(true)) => break (written, None),
+                (true, None) if is_handoff => {
+                    if self.await_proof_of_handoff(proof).await {
+                        break (written, None);
+                    }
+                }
                 (true, None) => break (written, Some(proof.shared())),
                 _ => context.host.sleep(UPLOAD_PROOF_PATIENCE).await,
             }
         };
         let tables = written.expect("a shard is released only with all of its entries");
         WrittenCheckpoint { input, tables, keeps_room: false, late_proof, lease }
+    }
+
+    /// Waits for a late proof while shards are closed. A release would trim the WAL, so it needs the proof. A
+    /// failover keeps the WAL and serves the shards without any, so the epoch ends if the proof takes too long.
+    async fn await_proof_of_handoff(&self, proof: Task<bool>) -> bool {
+        let Some(is_proved) = self.context.host.timeout(HANDOFF_PROOF_TIMEOUT, proof).await else {
+            tracing::warn!("the store's listings are too slow for a handoff; failing over instead");
+            self.committer.end_epoch_and_hang().await
+        };
+        is_proved
     }
 
     /// Adds a checkpoint's runs to the manifests in memory, and frees its batches. All earlier ones

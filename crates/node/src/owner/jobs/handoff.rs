@@ -9,7 +9,9 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::TailState;
 use freshet_host::Event;
 use freshet_meta::Commit;
+use freshet_storage::StorePriority;
 use freshet_storage::lsm::Manifest;
+use freshet_storage::upload_proof::trial_listing;
 
 use super::checkpoint_pipeline::CheckpointPipeline;
 use super::checkpointer::Checkpointer;
@@ -20,7 +22,7 @@ use crate::new_owners;
 use crate::owner::serve::{StreamServer, log_departed_readers};
 use crate::owner::shards::{Committer, OwnedShard, OwnedShards};
 use crate::owner::wal::WalBuffer;
-use crate::timing::owner::COMMIT_GRACE_AFTER;
+use crate::timing::owner::{COMMIT_GRACE_AFTER, HANDOFF_TRIAL_TIMEOUT};
 
 pub(crate) struct Handoff {
     context: Arc<NodeContext>,
@@ -153,7 +155,8 @@ impl Handoff {
         }
     }
 
-    /// Closes the shards, and releases them with a checkpoint that reaches past their last entries.
+    /// Closes the shards, and releases them with a checkpoint that reaches past their last entries. That
+    /// checkpoint must be proved by a listing, so while listings are slow the shards stay, and stay open.
     async fn release(
         &self,
         pipeline: &mut CheckpointPipeline,
@@ -161,6 +164,10 @@ impl Handoff {
         new_owners: Vec<NewOwner>,
     ) {
         let Self { context, wal, committer, server, gc, checkpointer, .. } = self;
+        let needs_proof = !pipeline.is_empty() || wal.backlog().is_some();
+        if needs_proof && !pipeline.run_during(self.are_listings_quick()).await {
+            return;
+        }
         pipeline.flush().await;
         self.commit_graces(&shards).await;
         self.shrink_backlog().await;
@@ -191,6 +198,16 @@ impl Handoff {
             }
         });
         tracing::info!(shards = shards.len(), "released shards");
+    }
+
+    async fn are_listings_quick(&self) -> bool {
+        let bucket = self.context.bucket.with_priority(StorePriority::Recovery);
+        let trial = self.context.host.timeout(HANDOFF_TRIAL_TIMEOUT, trial_listing(&bucket));
+        let is_quick = trial.await.is_some();
+        if !is_quick {
+            tracing::warn!("a handoff is put off, since the store's listings are slow");
+        }
+        is_quick
     }
 
     /// Checkpoints the backlog while the shards are still open, like the pre-copy rounds of a live
