@@ -4,9 +4,15 @@
 //! erasure by prefix cannot know the names of the appends that are on their way. So it notes the logical time of every
 //! shard, and each free name under the prefix counts as deleted at its shard's time.
 //!
-//! The oldest fences are joined into one for all names, as a compaction does with the tombstones that it drops.
+//! The map's size is bounded, so a fence grows coarser with age. A coarser fence refuses more look-ups, and never fewer.
+//!
+//! | A fence is | It covers | At the time of |
+//! |---|---|---|
+//! | Recent | Its prefix | Its erasure |
+//! | In a group | Its prefix | The group's last erasure |
+//! | Older than two groups | All names, like a tombstone that a compaction has dropped | The last such erasure |
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,10 +20,12 @@ use serde::{Deserialize, Serialize};
 use crate::erasure_log::ErasureMark;
 use crate::{HashSeed, LogicalTime, NameHash, StreamName};
 
-/// The most times that the fences with prefixes hold together. Each takes about 14 bytes in a snapshot of the map.
+/// The most times that the recent fences hold together. Each takes about 14 bytes in a snapshot of the map.
 const MOST_TIMES: usize = 4096;
-/// The most fences with prefixes. A look-up of a free name goes through them all.
+/// The most recent fences. A look-up of a free name goes through them all.
 const MOST_FENCES: usize = 128;
+/// The marks that fill a group. A prefix has one or two, of 16 bytes each.
+const MARKS_PER_GROUP: usize = 4096;
 
 /// A logical time for each hash. An entry holds from its hash up to that of the next entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,10 +57,19 @@ pub struct PrefixFence {
     pub times: ShardTimes,
 }
 
+/// Fences that share their times. The times are most of a fence's size, since they grow with the number of shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct FenceGroup {
+    marks: BTreeSet<ErasureMark>,
+    times: ShardTimes,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixFences {
     /// Oldest first.
     recent: VecDeque<Arc<PrefixFence>>,
+    open_group: Arc<FenceGroup>,
+    full_group: Arc<FenceGroup>,
     of_all_names: ShardTimes,
 }
 
@@ -68,8 +85,18 @@ impl PrefixFences {
             || self.recent.iter().skip(1).map(|it| it.times.0.len()).sum::<usize>() > MOST_TIMES)
             && let Some(oldest) = self.recent.pop_front()
         {
-            self.of_all_names = self.of_all_names.later_of(&oldest.times);
+            self.add_to_group(&oldest);
         }
+    }
+
+    fn add_to_group(&mut self, fence: &PrefixFence) {
+        if self.open_group.marks.len() >= MARKS_PER_GROUP {
+            self.of_all_names = self.of_all_names.later_of(&self.full_group.times);
+            self.full_group = std::mem::take(&mut self.open_group);
+        }
+        let group = Arc::make_mut(&mut self.open_group);
+        group.marks.extend(&fence.marks);
+        group.times = group.times.later_of(&fence.times);
     }
 
     /// The time of the latest fence that covers this name.
@@ -80,6 +107,9 @@ impl PrefixFences {
             for mark in ErasureMark::covering(seed, name) {
                 let covering = self.recent.iter().filter(|fence| fence.marks.contains(&mark));
                 time = covering.map(|fence| fence.times.at(hash)).fold(time, Ord::max);
+                let groups = [&self.open_group, &self.full_group].into_iter();
+                let covering = groups.filter(|group| group.marks.contains(&mark));
+                time = covering.map(|group| group.times.at(hash)).fold(time, Ord::max);
             }
         }
         time
@@ -108,8 +138,14 @@ mod tests {
         fences.add(fence("users/4", 9));
         let names = ["users/4", "users/4/chat", "users/42"].map(|it| StreamName::new(it).unwrap());
         assert_eq!(names.each_ref().map(|it| fences.time_of(SEED, it).batch.0), [9, 9, 0]);
-        (0..2 * MOST_FENCES).for_each(|_| fences.add(fence("other/", 5)));
+        for erasures in 1..=MOST_FENCES + MARKS_PER_GROUP {
+            fences.add(fence(&format!("other/{erasures}"), 5));
+            let times = names.each_ref().map(|it| fences.time_of(SEED, it).batch.0);
+            assert_eq!(times[..2], [9, 9]);
+            assert!(times[2] == 0 || erasures > 2000, "after {erasures} erasures");
+        }
         assert_eq!(fences.recent.len(), MOST_FENCES);
+        assert!(fences.open_group.marks.len().max(fences.full_group.marks.len()) <= MARKS_PER_GROUP);
         assert_eq!(names.map(|it| fences.time_of(SEED, &it)), [time(9); 3]);
     }
 
