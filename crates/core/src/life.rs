@@ -5,6 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::Era;
+
 /// A random secret that identifies one life of a cluster.
 ///
 /// A cluster that is restored from a backup, or made from a copy, has the original's seed and uses its
@@ -16,6 +18,13 @@ pub struct ClusterLife([u64; 2]);
 impl ClusterLife {
     pub fn new(random: impl Fn() -> u64) -> Self {
         Self([random(), random()])
+    }
+
+    /// The life as feeds and subscriptions know it. A copy that must find its WALs by its original's life keeps
+    /// that life, and differs only by its era.
+    pub fn in_era(life: Option<Self>, era: Era) -> Option<Self> {
+        let Self([low, high]) = life.or((era > Era(0)).then_some(Self([0; 2])))?;
+        Some(Self([low ^ era.0, high]))
     }
 
     pub fn to_bytes(self) -> [u8; 16] {

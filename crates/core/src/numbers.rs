@@ -144,23 +144,30 @@ unique_id! {
 
 /// An era has room for 68 billion commands.
 const POSITION_BITS: u32 = 36;
-/// A restore skips a random number of eras, so that two restores of one backup differ. With at most this many,
-/// epochs stay exact in JavaScript through a chain of 32 restores, and usually of 64.
+/// A restore or a copy skips a random number of eras, so that two of one original differ.
 const LONGEST_STEP: u64 = 4096;
+/// Half of the eras whose epochs are exact in JavaScript. The steps shrink as these run out, so that the other half
+/// lasts for a chain of as many copies.
+const SKIPPABLE_ERAS: u64 = 1 << (52 - POSITION_BITS);
 
-/// What tells a restored cluster's offsets from its original's.
+/// What tells a restored or copied cluster's offsets from its original's.
 ///
-/// A cluster that is restored whole keeps its streams' IDs, and gives the numbers from after the backup to other
+/// Such a cluster keeps its streams' IDs, and gives the numbers from after the backup or the copy to other
 /// records. So it begins a new era, and a stream's [tag](crate::StreamTag) depends on the era. The era is the high bits
 /// of every log position, and so of every epoch. Hence whoever has a stream's state knows it.
-/// It is 0 in a cluster that descends from no whole restore.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// It is 0 in a cluster that descends from no whole restore and no copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Era(pub u64);
 
 impl Era {
-    /// The position at which a cluster begins that is restored from a backup of this era.
+    /// The position at which a cluster begins that is restored or copied from one of this era.
     pub fn start_of_later(self, random: u64) -> LogPosition {
-        LogPosition((self.0 + 1 + random % LONGEST_STEP) << POSITION_BITS)
+        let longest_step = (SKIPPABLE_ERAS.saturating_sub(self.0) / 16).clamp(1, LONGEST_STEP);
+        Self(self.0 + 1 + random % longest_step).start()
+    }
+
+    pub fn start(self) -> LogPosition {
+        LogPosition(self.0 << POSITION_BITS)
     }
 }
 

@@ -54,6 +54,7 @@ async fn run(locations: Locations, adoption: Adoption) -> anyhow::Result<()> {
     let config = NodeConfig {
         database_addresses: bucket_name::database_addresses(&locations.sql, &name)?,
         bucket_name: name.clone(),
+        bucket_lineage: store::lineage(&locations.store),
         ..NodeConfig::default()
     };
     let folders =

@@ -36,7 +36,8 @@ pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
     let host = Host::new(RealMachine::on_current_runtime());
     // Of this, the recoveries get the same small share as in a node.
     let memory_bytes = memory_limit_bytes().try_into()?;
-    let config = NodeConfig { bucket_name, memory_bytes, ..NodeConfig::default() };
+    let bucket_lineage = store::lineage(&locations.store);
+    let config = NodeConfig { bucket_name, bucket_lineage, memory_bytes, ..NodeConfig::default() };
     let consent = RebuildConsent { replace, accept_loss };
     freshet_node::rebuild(
         host,

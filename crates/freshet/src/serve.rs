@@ -123,7 +123,9 @@ async fn join(
         },
     };
     let database_addresses = database_addresses(&locations.sql, &bucket_name)?;
-    Ok(Node::start(environment, NodeConfig { bucket_name, database_addresses, ..config }).await?)
+    let bucket_lineage = store::lineage(&locations.store);
+    let config = NodeConfig { bucket_name, bucket_lineage, database_addresses, ..config };
+    Ok(Node::start(environment, config).await?)
 }
 
 /// SIGTERM and SIGINT, caught from the moment this is made.

@@ -44,6 +44,10 @@ pub trait Database: Send + Sync + 'static {
     /// later snapshot, or if the log had a different fingerprint at the snapshot's position.
     async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()>;
 
+    /// If the log ends at `from`, makes it end at the later position `to`, and replaces its commands by this snapshot
+    /// of the map. The fingerprint, the epochs and the tables stay as they are.
+    async fn skip_log(&self, from: LogPosition, to: LogPosition, map: Bytes) -> Answered<()>;
+
     /// Appends a command that has no precondition in the database.
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome>;
 

@@ -173,6 +173,15 @@ impl Database for MemoryDatabase {
         Ok(())
     }
 
+    async fn skip_log(&self, from: LogPosition, to: LogPosition, map: Bytes) -> Answered<()> {
+        let mut state = self.state.lock();
+        if state.end() == from {
+            (state.snapshot, state.dropped) = (Some((to, map)), to);
+            state.commands.clear();
+        }
+        Ok(())
+    }
+
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         Ok(self.write(seen, |state| state.append(Some(command))))
     }

@@ -9,6 +9,7 @@ use freshet_core::cluster::writers::FEWEST_WRITERS;
 use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
 use freshet_storage::lsm::compaction::{PackPolicy, SpillPolicy, Tiers};
 use freshet_storage::lsm::{CacheSizes, TableSizes};
+use freshet_storage::markers::BucketLineage;
 use freshet_storage::wal::WalShape;
 
 use crate::memory::{self, CacheBudget};
@@ -29,6 +30,8 @@ pub struct NodeConfig {
     pub peer_address: String,
     /// The name by which the database knows the bucket. All nodes share it; a copy has another.
     pub bucket_name: String,
+    /// What tells the bucket from a copy of the same name, if the store has such a thing.
+    pub bucket_lineage: Option<BucketLineage>,
     /// The addresses at which this node reaches the database. A copy of it is at others.
     pub database_addresses: Vec<String>,
     /// Whether to fail, rather than create a cluster, if the database and the bucket are unused.
@@ -118,6 +121,7 @@ impl Default for NodeConfig {
             url: "http://127.0.0.1:4437".to_owned(),
             peer_address: "127.0.0.1:4439".to_owned(),
             bucket_name: "bucket".to_owned(),
+            bucket_lineage: None,
             database_addresses: Vec::new(),
             must_exist: false,
             log_stores: Vec::new(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_admission::Admission;
 use freshet_core::cluster::{ClusterMap, Command, RecentLatencies, WalGap};
-use freshet_core::{NameHash, NodeEpoch, StreamName};
+use freshet_core::{ClusterLife, NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
 use freshet_storage::lsm::{RunReader, TableSizes};
@@ -164,6 +164,12 @@ impl NodeContext {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.map_watcher.map()
+    }
+
+    /// The life with which feed positions are signed, and to which subscriptions belong.
+    pub fn life(&self) -> Option<ClusterLife> {
+        let era = self.map_watcher.peek(|map| map.position.era());
+        ClusterLife::in_era(self.claims.pairing().life, era)
     }
 
     /// How a table that is begun now is to be written.

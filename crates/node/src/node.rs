@@ -199,7 +199,7 @@ impl Node {
 
     /// `None` for a cluster from before there were lives.
     pub fn life(&self) -> Option<ClusterLife> {
-        self.supervisor.context.claims.pairing().life
+        self.supervisor.context.life()
     }
 
     pub fn era(&self) -> Era {

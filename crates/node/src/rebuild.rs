@@ -55,7 +55,7 @@ pub enum RebuildError {
     #[error("the database holds a cluster already; check --sql, or add --replace to overwrite it")]
     DatabaseInUse,
     #[error(
-        "the database belongs to a cluster that was restored from a backup; give --sql an empty one"
+        "the database belongs to a cluster that was restored or copied; give --sql an empty one"
     )]
     LaterEra,
     #[error("the bucket holds no cluster; check --store")]
@@ -105,7 +105,7 @@ pub async fn rebuild(
     rebuild_in_era(host, (store, open_log_store), database, config, consent, false, report).await
 }
 
-/// Like [`rebuild`]. If it `begins_era`, the streams refuse the offsets that they had yet to reach.
+/// Like [`rebuild`]. If it `begins_era`, or the bucket is a copy, the streams refuse the offsets that they had yet to reach.
 pub(crate) async fn rebuild_in_era(
     host: Host,
     (store, open_log_store): (Arc<dyn Store>, StoreOpener),
@@ -203,10 +203,14 @@ async fn rebuild_from(
     let sizes = TableSizes { version, ..config.sizes() };
     let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
     let reached = reached.max().unwrap_or_default();
-    let ended_era = begins_era.then_some(reached.era());
+    let is_copy = life != roots.latest_body().life || roots.are_copied_to(config.bucket_lineage);
+    let start = match begins_era || is_copy {
+        true => reached.max(old_end).era().start_of_later(host.random()),
+        false => reached,
+    };
     let (claim_key, proofs) = (keys::claim(claim.generation), UploadProofs::default());
     let replayer = Arc::new(Replayer {
-        ended_era,
+        era: start.era(),
         claim_key,
         proofs,
         bucket,
@@ -239,7 +243,6 @@ async fn rebuild_from(
 
     // Only a later position replaces a database, so this orders rebuilds that find the same markers.
     let margin = POSITION_MARGIN + claim.generation.0;
-    let start = ended_era.map_or(reached, |era| era.start_of_later(host.random()));
     let position = start.max(old_end) + margin;
     if position.era() != start.era() {
         return Err(RebuildError::LaterEra);
@@ -403,7 +406,8 @@ fn free_shard(root: &Root) -> Shard {
 }
 
 struct Replayer {
-    ended_era: Option<Era>,
+    /// The era of the new database.
+    era: Era,
     claim_key: String,
     proofs: UploadProofs,
     bucket: RetryingStore,
@@ -459,8 +463,12 @@ impl Replayer {
             rebuilt.cut_short_at(gap, node, &shards).await?;
             fence_all_keys(&buckets, log, trim).await;
         }
-        if self.ended_era.is_some() {
-            rebuilt.end_at(BatchNo(0), self.ended_era, &shards).await?;
+        // An owner ends a shard's earlier era before it marks the shard in the new one.
+        for shards in Vec::from_iter(shards.chunk_by(|a, b| a.epoch.era() == b.epoch.era())) {
+            let era = shards[0].epoch.era();
+            if era < self.era {
+                rebuilt.end_at(BatchNo(0), Some(era), shards).await?;
+            }
         }
 
         // If the address leads to two buckets at once, an upload and its read-back may both have gone astray.

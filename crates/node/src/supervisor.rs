@@ -234,11 +234,15 @@ impl Supervisor {
         }
     }
 
-    /// Stops the node if the database would give out a node epoch that has a WAL in the log buckets.
+    /// Stops the node if the log buckets have a WAL of a node epoch that the database has not given out.
     async fn check_epochs_are_unused(&self, buckets: &WalBuckets) {
         let context = &self.context;
-        if let Some(used) = last_epoch_after(buckets, context.map().position).await
-            && context.claims.trusted_snapshot(&Wanted::Epochs).await.0.end < LogPosition(used.0)
+        let map = context.map();
+        let skipped = map.skipped_positions();
+        let known = skipped.as_ref().map_or(map.position, |it| LogPosition(it.start.0 - 1));
+        if let Some(used) = last_epoch_after(buckets, known).await.map(|it| LogPosition(it.0))
+            && (skipped.is_some_and(|skipped| skipped.contains(&used))
+                || context.claims.trusted_snapshot(&Wanted::Epochs).await.0.end < used)
         {
             let folder = context.log_stores.folder().to_owned();
             context.fatal.stop_node(Mismatch::LaterLogBuckets(folder)).await;

@@ -101,6 +101,8 @@ pub enum Command {
     Replayed { node: NodeEpoch, shards: Vec<NameHash>, outcome: ReplayOutcome },
     /// A prefix is being erased, so its free names count as deleted.
     FencePrefix(PrefixFence),
+    /// The owner has [ended the earlier era](super::ClusterMap::unended_era) of these shards.
+    EraEnded(Vec<NameHash>),
 }
 
 impl Versioned for Command {

@@ -1,6 +1,7 @@
 //! The cluster map: the state machine that the command log replicates.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use super::wal_audit::{FailedAudit, WalAudits};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::version::ClusterVersion;
 use crate::{
-    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, StreamEpoch, Timestamp,
+    BatchNo, Era, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, StreamEpoch, Timestamp,
 };
 
 /// How many finished nodes' WAL ends the map keeps. A relay needs a WAL's end only for a moment, to
@@ -58,6 +59,8 @@ pub struct ClusterMap {
     /// The rings of the WALs that may still be read.
     rings: BTreeMap<NodeEpoch, Rings>,
     prefix_fences: PrefixFences,
+    /// For each shard with an [unended era](Self::unended_era), the position at which the log has left that era.
+    unended_eras: BTreeMap<NameHash, LogPosition>,
 }
 
 impl Versioned for ClusterMap {
@@ -113,6 +116,15 @@ impl ClusterMap {
         map.prefix_fences = PrefixFences::lost_before(now);
         // The rebuild may have accepted a loss, and only the lost database knew of an unfinished repair.
         map.require_ref_repair(HashRange::ALL);
+        map
+    }
+
+    /// The map with which a copy of the cluster goes on, in an era of its own. None of its members may be running.
+    pub fn in_later_era(&self, random: u64) -> Self {
+        let mut map = Self { position: self.position.era().start_of_later(random), ..self.clone() };
+        for shard in self.shards() {
+            map.unended_eras.entry(shard.id()).or_insert(self.position);
+        }
         map
     }
 
@@ -315,6 +327,18 @@ impl ClusterMap {
         self.unskipped.iter().any(|range| range.contains(shard.id()))
     }
 
+    /// The era in which a copy's shard was last served, until an owner has noted how far each stream had got by then.
+    /// The shard is served only after that.
+    pub fn unended_era(&self, shard: &Shard) -> Option<Era> {
+        self.unended_eras.get(&shard.id()).map(|left_at| left_at.era())
+    }
+
+    /// The positions that the log of a copy has skipped, while some shard has an [unended era](Self::unended_era).
+    /// Only the original can have used those.
+    pub fn skipped_positions(&self) -> Option<Range<LogPosition>> {
+        Some(*self.unended_eras.values().max()? + 1..self.position.era().start())
+    }
+
     /// Whether any shard [must skip numbers](Self::must_skip_numbers).
     pub fn is_skipping_numbers(&self) -> bool {
         !self.unskipped.is_empty()
@@ -382,6 +406,7 @@ impl ClusterMap {
             Command::RaiseVersion(version) => self.raise_version(version),
             Command::NameRings { node, rings } => self.name_rings(node, rings),
             Command::FencePrefix(fence) => self.prefix_fences.add(fence),
+            Command::EraEnded(shards) => self.unended_eras.retain(|id, _| !shards.contains(id)),
             Command::SetWeight { node, weight } => self.set_weight(node, weight),
             Command::Drain(node) => {
                 if self.live().any(|(other, member)| other != node && member.weight > 0) {

@@ -145,7 +145,9 @@ mod tests {
             assert!(times[2] == 0 || erasures > 2000, "after {erasures} erasures");
         }
         assert_eq!(fences.recent.len(), MOST_FENCES);
-        assert!(fences.open_group.marks.len().max(fences.full_group.marks.len()) <= MARKS_PER_GROUP);
+        assert!(
+            fences.open_group.marks.len().max(fences.full_group.marks.len()) <= MARKS_PER_GROUP
+        );
         assert_eq!(names.map(|it| fences.time_of(SEED, &it)), [time(9); 3]);
     }
 

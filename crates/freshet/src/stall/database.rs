@@ -96,6 +96,10 @@ impl Database for WatchedDatabase {
         self.watch("save_snapshot", self.database.save_snapshot(snapshot)).await
     }
 
+    async fn skip_log(&self, from: LogPosition, to: LogPosition, map: Bytes) -> Answered<()> {
+        self.watch("skip_log", self.database.skip_log(from, to, map)).await
+    }
+
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         self.watch("propose", self.database.propose(seen, command)).await
     }

@@ -176,6 +176,18 @@ impl Database for Postgres {
         self.bulk.write(&sql).await.map(drop)
     }
 
+    async fn skip_log(&self, from: LogPosition, to: LogPosition, map: Bytes) -> Answered<()> {
+        let (from, to, map) = (from.sql(), to.sql(), map.sql());
+        // This is no function, since the schemas that releases have made would lack it.
+        let sql = format!(
+            "with skipped as (update freshet.log set last = {to} where last = {from} returning last),
+            saved as (update freshet.snapshot set at = last, dropped = last, map = {map} from skipped),
+            emptied as (delete from freshet.commands using skipped)
+            select freshet.make_durable()"
+        );
+        self.bulk.write(&sql).await.map(drop)
+    }
+
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         self.guarded("propose", &[&seen, &command]).await
     }

@@ -140,6 +140,22 @@ impl Database for Sqlite {
         self.writer.run(TransactionKind::Durable, work).await
     }
 
+    async fn skip_log(&self, from: LogPosition, to: LogPosition, map: Bytes) -> Answered<()> {
+        let (from, to) = (count(from.0), count(to.0));
+        let work = move |sql: &Connection| {
+            if change(
+                sql,
+                "update cluster set last = ?2, dropped = ?2 where last = ?1",
+                [from, to],
+            )? {
+                change(sql, "update snapshot set at = ?, map = ?", (to, &map[..]))?;
+                sql.execute_batch("delete from commands")?;
+            }
+            Ok(())
+        };
+        self.writer.run(TransactionKind::Durable, work).await
+    }
+
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         self.guarded(seen, move |sql| append(sql, &command).map(WriteOutcome::Done)).await
     }

@@ -25,7 +25,7 @@ use freshet_core::{ClusterLife, Generation, NodeEpoch};
 use freshet_host::{Event, Host};
 use freshet_meta::{BucketClaim, Incarnation, MetadataSnapshot, Pairing, Wanted};
 use freshet_storage::claim::{self, LastClaim};
-use freshet_storage::markers::ProgressMarker;
+use freshet_storage::markers::{BucketLineage, ProgressMarker, Roots};
 use freshet_storage::{RetryingStore, keys};
 use futures::future::join;
 use parking_lot::Mutex;
@@ -51,6 +51,7 @@ pub(crate) struct BucketClaims {
     bucket: RetryingStore,
     /// The name that this process was given for the bucket.
     bucket_name: String,
+    bucket_lineage: Option<BucketLineage>,
     /// The addresses at which this process reaches the database.
     database_addresses: Vec<String>,
     metadata: Arc<MetadataClient>,
@@ -86,6 +87,7 @@ impl BucketClaims {
             host: rollback_check.bucket.host().clone(),
             bucket: rollback_check.bucket.clone(),
             bucket_name: config.bucket_name.clone(),
+            bucket_lineage: config.bucket_lineage,
             database_addresses: config.database_addresses.clone(),
             metadata: rollback_check.metadata.clone(),
             map_watcher: rollback_check.map_watcher.clone(),
@@ -449,10 +451,12 @@ impl BucketClaims {
         pairing.add_addresses(&self.database_addresses);
         // The pairing is written only to the snapshot's incarnation, so this is the lineage of that.
         pairing.lineage = self.metadata.lineage(None).await;
-        // An operator who adopts a database says that it is this cluster's own.
-        if claimant != Claimant::AdoptDatabase && self.is_copied_folder(&snapshot.pairing, &pairing)
-        {
-            pairing.life = Some(ClusterLife::new(|| self.host.random()));
+        if self.is_copy(claimant, &snapshot.pairing, &pairing).await {
+            self.begin_era(snapshot.generation()).await;
+            // The WALs in log buckets are found by the life.
+            if self.map_watcher.peek(|map| map.uncleared_log_buckets().is_empty()) {
+                pairing.life = Some(ClusterLife::new(|| self.host.random()));
+            }
         }
         self.metadata.pair(snapshot.generation(), &pairing).await;
         if self.metadata.snapshot(NO_ROWS).await.pairing != pairing {
@@ -463,11 +467,36 @@ impl BucketClaims {
         Some(pairing)
     }
 
-    /// Whether this is the copy of a folder with both the database and the bucket, which begins a life of its own
-    /// without a command. It cannot if it has log buckets, since its WALs are found there by its life.
-    fn is_copied_folder(&self, old: &Pairing, new: &Pairing) -> bool {
-        old.is_in_one_folder()
-            && old.is_copied_to(new.lineage)
-            && self.map_watcher.peek(|map| map.uncleared_log_buckets().is_empty())
+    /// Whether both the database and the bucket may be copies, whose original has gone on without them.
+    async fn is_copy(&self, claimant: Claimant, old: &Pairing, new: &Pairing) -> bool {
+        match claimant {
+            Claimant::Running => false,
+            Claimant::AdoptCopy => true,
+            // A folder with both needs no command.
+            Claimant::Starting => old.is_in_one_folder() && old.is_copied_to(new.lineage),
+            // The operator says that the database is this cluster's own, so only the bucket can tell.
+            Claimant::AdoptDatabase => {
+                self.bucket_lineage.is_some()
+                    && Roots::read(&self.bucket).await.are_copied_to(self.bucket_lineage)
+            }
+        }
+    }
+
+    /// Moves the command log to a new era, so that the original's later offsets are refused. Once another node has
+    /// recorded a claim after `generation`, that node has done so, and may be serving.
+    async fn begin_era(&self, generation: Generation) {
+        let mut old_era = None;
+        loop {
+            let snapshot = self.metadata.snapshot(NO_ROWS).await;
+            let map = self.map_watcher.reach_snapshot(&snapshot).await;
+            let is_begun = old_era.is_some_and(|old| old < map.position.era());
+            if is_begun || snapshot.generation() != generation {
+                return;
+            }
+            if map.position == snapshot.end {
+                old_era = Some(map.position.era());
+                self.metadata.skip_log(snapshot.end, &map.in_later_era(self.host.random())).await;
+            }
+        }
     }
 }

@@ -132,6 +132,12 @@ impl MetadataClient {
         retry_until_answered(&self.host, || self.database.pair(after, pairing)).await;
     }
 
+    /// Makes the log go on from `map`, if it still ends at `from`.
+    pub async fn skip_log(&self, from: LogPosition, map: &ClusterMap) {
+        let skip = || self.database.skip_log(from, map.position, map.to_bytes());
+        retry_until_answered(&self.host, skip).await;
+    }
+
     pub async fn lineage(&self, recorded: Option<DatabaseLineage>) -> Option<DatabaseLineage> {
         retry_until_answered(&self.host, || self.database.lineage(recorded)).await
     }

@@ -73,7 +73,7 @@ impl Rig {
         self.adopt(other, Adoption::Copies(CopyConsent::default())).await
     }
 
-    async fn adopt(&self, database_of: &Self, adoption: Adoption) -> Result<(), Fatal> {
+    pub async fn adopt(&self, database_of: &Self, adoption: Adoption) -> Result<(), Fatal> {
         let (store, database) = (self.store.clone(), database_of.database.clone());
         let (opener, config) = (self.log_stores.opener(), self.config.clone());
         soon(adopt(self.host.clone(), store, opener, database, config, adoption)).await.map(drop)

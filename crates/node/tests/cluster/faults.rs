@@ -287,6 +287,10 @@ impl Database for Faults {
         self.pass("sql snapshot", self.database.save_snapshot(snapshot)).await
     }
 
+    async fn skip_log(&self, from: LogPosition, to: LogPosition, map: Bytes) -> Answered<()> {
+        self.pass("sql skip", self.database.skip_log(from, to, map)).await
+    }
+
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         self.pass("sql propose", self.database.propose(seen, command)).await
     }

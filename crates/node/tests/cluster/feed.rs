@@ -408,6 +408,17 @@ async fn a_restored_cluster_refuses_the_originals_positions_and_keeps_its_groups
     assert_eq!(work(&restored, "first", &mut assignment).await, [(name(0), String::new())].into());
 }
 
+/// The position of a feed that has caught up.
+pub async fn last_position(node: &Node) -> String {
+    catch_up(node, FeedStart::Start).await.position
+}
+
+pub async fn refuses_position(node: &Node, position: &str) -> bool {
+    let query = FeedQuery { prefix: PREFIX.to_owned(), with_records: true };
+    let feed = node.streams(Tenant::DEFAULT).feed(query, position.to_owned().into()).await;
+    matches!(feed, Err(FeedError::BadPosition))
+}
+
 /// Whether the copy of a folder with a SQLite file and its bucket refuses a later position of the original.
 async fn copied_folder_refuses_later_position(keeps_lineage: bool) -> bool {
     let mut rig = Rig::new();

@@ -13,6 +13,7 @@ mod costly_calls;
 mod damage;
 mod database;
 mod deadlines;
+mod eras;
 mod erased_in_backups;
 mod erasure;
 mod faults;

@@ -12,7 +12,9 @@ use freshet_storage::{ObjectStoreBackend, Store};
 
 use crate::backups::Vault;
 use crate::faults::{Faults, Hold};
-use crate::rig::{Rig, append, create, is_behind, name_at, owns, plan_shard, read_all, soon, stamped};
+use crate::rig::{
+    Rig, append, create, is_behind, name_at, owns, plan_shard, read_all, soon, stamped,
+};
 
 fn empty_store() -> Arc<dyn Store> {
     Arc::new(ObjectStoreBackend::in_memory())

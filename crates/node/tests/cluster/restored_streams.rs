@@ -620,7 +620,7 @@ async fn a_spooled_copy_goes_to_no_stream_but_the_one_that_it_has_begun() {
     assert_eq!(read_all(&node, &name(0)).await.unwrap(), [""; 0]);
 }
 
-async fn end_of(node: &Node, name: StreamName) -> Offset {
+pub async fn end_of(node: &Node, name: StreamName) -> Offset {
     let Ok(Answer::Found(info)) = node.call(name, Op::Inspect).await else { panic!() };
     info.offset(info.next)
 }

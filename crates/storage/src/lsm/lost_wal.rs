@@ -86,7 +86,10 @@ impl LostWalEnd<'_> {
         let mut writer = TableWriter::new(sizes);
         let mut tables = Vec::new();
         while let Some(ScannedStream { name, hash, mut head, .. }) = scan.next().await? {
-            if head.is_deleted() {
+            // Nobody has accepted the loss of a copy's damaged run, so no row may contradict that run once it is
+            // restored. A stream without a row refuses all offsets of the old era.
+            let is_in_doubt = scan.doubt().may_be_deleted || !head.is_fresh_start();
+            if head.is_deleted() || self.ended_era.is_some() && is_in_doubt {
                 continue;
             }
             // If the damaged run is restored, it may turn out to have records beyond `head.next`.

@@ -65,7 +65,12 @@ pub struct MarkerBody {
     pub rings: Rings,
     /// The WALs of earlier owners that lie between a shard's manifest and the node's own WAL.
     pub deferred: Vec<DeferredShard>,
+    pub bucket_lineage: Option<BucketLineage>,
 }
+
+/// The identity of a bucket that its copies do not have. Only a directory has one: the time of its creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketLineage(pub u64);
 
 /// One adoption of a shard, whose manifest lacks the entries of these WALs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,7 +128,8 @@ impl Versioned for MarkerBody {
             _ => return Err(DecodeError::Version(version)),
         };
         let mut extended = [&[0], bytes, missing].concat();
-        codec::encode(&(Rings::default(), Vec::<DeferredShard>::new()), &mut extended);
+        let added = (Rings::default(), Vec::<DeferredShard>::new(), None::<BucketLineage>);
+        codec::encode(&added, &mut extended);
         codec::decode(&extended)
     }
 }

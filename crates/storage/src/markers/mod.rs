@@ -20,7 +20,7 @@ mod roots;
 mod unnamed_runs;
 
 pub use adoptions::Adoptions;
-pub use marker::{DeferredShard, MarkedShard, MarkerBody, ProgressMarker};
+pub use marker::{BucketLineage, DeferredShard, MarkedShard, MarkerBody, ProgressMarker};
 pub use receipt::MarkerReceipt;
 pub use roots::{Root, Roots};
 pub use unnamed_runs::UnnamedRuns;

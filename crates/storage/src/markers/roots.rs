@@ -8,7 +8,7 @@ use freshet_core::codec::DecodeError;
 use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
-use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
+use super::marker::{BucketLineage, MarkedShard, MarkerBody, ProgressMarker};
 use super::receipt::MarkerReceipt;
 use crate::keys::WalKeys;
 use crate::pack_sweep::may_use_packs_of;
@@ -169,6 +169,12 @@ impl Roots {
     pub fn latest_body(&self) -> &MarkerBody {
         let latest = self.roots.iter().max_by_key(|root| root.shard().adoption());
         &latest.expect("the caller has checked that no range is uncovered").body
+    }
+
+    /// Whether a bucket of this `lineage` is a copy of the one in which the latest adoption was made.
+    pub fn are_copied_to(&self, lineage: Option<BucketLineage>) -> bool {
+        let recorded = self.roots.first().and_then(|_| self.latest_body().bucket_lineage);
+        recorded.zip(lineage).is_some_and(|(recorded, given)| recorded != given)
     }
 
     /// The cluster's version, as far as the markers know it. Fails if this release is too old for it.

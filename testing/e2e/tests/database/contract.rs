@@ -64,6 +64,26 @@ pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig
     Ok(())
 }
 
+pub async fn a_log_skips_only_from_its_end_and_keeps_its_epochs_and_tables(
+    rig: &Rig,
+) -> Result<()> {
+    let db = rig.node().await?;
+    let node = join(&*db, 1).await?;
+    db.commit(START, &Commit { add: vec![row(9, 9)], ..step(node, 1) }).await?;
+    let (before, far) = (db.metadata_snapshot(&Wanted::Everything).await?, LogPosition(1 << 40));
+    db.skip_log(before.end + 1, far, bytes("not from the end")).await?;
+    db.skip_log(before.end, far, bytes("map")).await?;
+    let after = db.metadata_snapshot(&Wanted::Everything).await?;
+    assert_eq!((after.end, after.fingerprint), (far, before.fingerprint));
+    assert_eq!((&after.epochs, &after.tables), (&before.epochs, &before.tables));
+
+    assert_eq!(db.propose(far, bytes("next")).await?, done(far.0 + 1));
+    db.skip_log(before.end, far, bytes("late")).await?;
+    let CatchUp { snapshot, commands, .. } = db.catch_up(before.end).await?;
+    assert_eq!((snapshot, commands), (Some(bytes("map")), vec![bytes("next")]));
+    Ok(())
+}
+
 pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig) -> Result<()> {
     let db = rig.node().await?;
     let node = join(&*db, u64::MAX).await?;

@@ -32,6 +32,7 @@ for_every_database! {
     contract::a_snapshot_selects_by_shard_and_by_object_with_all_64_bits,
     contract::a_pairing_is_replaced_only_in_turn_and_for_this_incarnation,
     contract::a_rebuild_replaces_everything_but_never_a_longer_log,
+    contract::a_log_skips_only_from_its_end_and_keeps_its_epochs_and_tables,
     contract::a_heartbeat_ages_until_the_next,
     races::nodes_that_start_together_agree_on_one_identity,
     races::the_log_has_no_gaps_while_many_append_and_drop,

@@ -71,6 +71,10 @@ impl Database for Sql {
         self.call(async move |memory| memory.save_snapshot(snapshot).await).await
     }
 
+    async fn skip_log(&self, from: LogPosition, to: LogPosition, map: Bytes) -> Answered<()> {
+        self.call(async move |memory| memory.skip_log(from, to, map).await).await
+    }
+
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         self.call(async move |memory| memory.propose(seen, command).await).await
     }

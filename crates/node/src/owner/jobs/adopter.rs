@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 use super::early_replay::EarlyReplays;
 use super::gc::GarbageCollector;
-use super::number_skip::skip_numbers;
+use super::number_skip::{end_era, skip_numbers};
 use super::refusal::ShardRefuser;
 use super::replay::{ReplayedRuns, WalReplayer};
 use crate::context::NodeContext;
@@ -246,6 +246,14 @@ impl Adopter {
         for shard in shards.iter().filter(|shard| map.must_skip_numbers(shard)) {
             skip_numbers(context, committer, &self.shards, shard).await;
         }
+        let of_one_era = shards.chunk_by(|a, b| map.unended_era(a) == map.unended_era(b));
+        for shards in
+            Vec::from_iter(of_one_era.flat_map(|it| it.chunks(Wanted::SHARDS_PER_STATEMENT)))
+        {
+            if let Some(era) = map.unended_era(&shards[0]) {
+                end_era(context, committer, &self.shards, shards, era).await;
+            }
+        }
         true
     }
 
@@ -427,10 +435,12 @@ fn in_groups(map: &ClusterMap, arrived: impl Iterator<Item = Shard>) -> Vec<Vec<
     groups.into_values().collect()
 }
 
-/// Whether the shard is served only once all of its entries are in committed runs. A skip and a salvage work on
-/// those, and a shard that has crashed nodes or met a gap is likely to do so again.
+/// Whether the shard is served only once all of its entries are in committed runs. A skip, the end of an era
+/// and a salvage work on those, and a shard that has crashed nodes or met a gap is likely to do so again.
 fn needs_committed_runs(map: &ClusterMap, shard: &Shard) -> bool {
     let is_doubtful =
         shard.loss_accepted_in().is_some() || map.jobs().is_suspect(Job::Adoption(shard.id()));
-    map.must_skip_numbers(shard) || is_doubtful && !shard.deferred.is_empty()
+    map.must_skip_numbers(shard)
+        || map.unended_era(shard).is_some()
+        || is_doubtful && !shard.deferred.is_empty()
 }

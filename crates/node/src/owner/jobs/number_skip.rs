@@ -2,12 +2,15 @@
 //!
 //! An owner skips before it opens the shards, while no head is in memory and no entry in its WAL. If only the audit
 //! has found the loss, it first hands the shards to itself.
+//!
+//! To a copy of a cluster, all that its original did later is lost. Its owners end the original's era in the same way.
 
+use std::slice;
 use std::sync::Arc;
 
 use freshet_core::cluster::{Command, Shard};
 use freshet_core::codec::Versioned;
-use freshet_core::{BatchNo, StreamEpoch};
+use freshet_core::{BatchNo, Era, StreamEpoch};
 use freshet_host::ThreadPool;
 use freshet_meta::{Commit, Wanted};
 use freshet_storage::StorePriority;
@@ -24,12 +27,37 @@ pub(super) async fn skip_numbers(
     owned: &Arc<OwnedShards>,
     shard: &Shard,
 ) {
-    let wanted = Wanted::Shards(committer.epoch, vec![shard.id()]);
+    let command = Command::NumbersSkipped(vec![shard.range]);
+    commit_lost_end(context, committer, owned, slice::from_ref(shard), None, command).await;
+}
+
+/// Commits runs that say how far each stream of the shards had got in `era`. The shards must not be open.
+pub(super) async fn end_era(
+    context: &Arc<NodeContext>,
+    committer: &Committer,
+    owned: &Arc<OwnedShards>,
+    shards: &[Shard],
+    era: Era,
+) {
+    let command = Command::EraEnded(shards.iter().map(Shard::id).collect());
+    commit_lost_end(context, committer, owned, shards, Some(era), command).await;
+}
+
+async fn commit_lost_end(
+    context: &Arc<NodeContext>,
+    committer: &Committer,
+    owned: &Arc<OwnedShards>,
+    shards: &[Shard],
+    ended_era: Option<Era>,
+    command: Command,
+) {
+    let wanted = Wanted::Shards(committer.epoch, shards.iter().map(Shard::id).collect());
     let tables = committer.checked_snapshot(wanted).await.tables;
     // The lease is held until the commit, so that the new objects are not swept before then.
     let lease = committer.object_ids.lease();
     // The lost batches are older than all else, so the run is ranked just after the shard's last.
-    let shards = [Shard { epoch: StreamEpoch(0), ..shard.clone() }];
+    let shards =
+        Vec::from_iter(shards.iter().map(|it| Shard { epoch: StreamEpoch(0), ..it.clone() }));
     let write = {
         let context = context.clone();
         let (lease, owned) = (lease.clone(), owned.clone());
@@ -40,7 +68,7 @@ pub(super) async fn skip_numbers(
                 seed: context.identity.seed,
                 sizes: context.table_sizes(),
                 from: BatchNo(0),
-                ended_era: None,
+                ended_era,
             };
             let runs = upload_and_prove(&context, &owned, &lease, StorePriority::Recovery, || {
                 lost.write_runs(&shards, &tables)
@@ -50,7 +78,7 @@ pub(super) async fn skip_numbers(
         }
     };
     let add = context.host.spawn(ThreadPool::Compute, write).await;
-    let command = Some(Command::NumbersSkipped(vec![shard.range]).to_bytes());
+    let command = Some(command.to_bytes());
     let position =
         committer.lock().await.commit(Commit { add, command, ..Commit::default() }).await;
     context.map_watcher.reach(position).await;

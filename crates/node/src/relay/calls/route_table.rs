@@ -41,7 +41,8 @@ impl ShardDestination {
         let live = shard.owner().filter(|&owner| map.is_live(owner));
         // A stopped shard can have a live owner: during a retry, or after a failed audit.
         let serving = live.filter(|_| map.stop_reason(shard).is_none());
-        let owner = serving.filter(|_| !map.must_skip_numbers(shard));
+        let owner =
+            serving.filter(|_| !map.must_skip_numbers(shard) && map.unended_era(shard).is_none());
         Self { last: shard.range.last, epoch: shard.epoch, owner }
     }
 

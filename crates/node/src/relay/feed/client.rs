@@ -65,8 +65,7 @@ impl FeedClient {
     }
 
     pub(super) fn signer<'a>(&self, prefix: &'a str) -> FeedSigner<'a> {
-        let NodeContext { identity, claims, .. } = &*self.context;
-        FeedSigner { seed: identity.seed, life: claims.pairing().life, prefix }
+        FeedSigner { seed: self.context.identity.seed, life: self.context.life(), prefix }
     }
 
     /// Takes an owner's response to the poll with this serial. If the tenant has no memory for it, it is

@@ -1,0 +1,159 @@
+//! A copy of a cluster accepts the offsets from before it was taken, and none that its original gave out later.
+
+use std::time::Duration;
+
+use freshet_core::Offset;
+use freshet_core::stream::{Op, Refusal};
+use freshet_node::{Adoption, Fatal, Mismatch, Node};
+use freshet_storage::markers::BucketLineage;
+use futures::future::join_all;
+
+use crate::faults::Faults;
+use crate::feed::{last_position, refuses_position};
+use crate::log_stores::ZONES;
+use crate::rebuild::{REPLACE, try_rebuild};
+use crate::restored_streams::end_of;
+use crate::rig::{Rig, append, create, name, read_all};
+
+const STREAMS: usize = 20;
+
+/// An original that has gone on after it was copied. No node of either runs.
+struct Parted {
+    original: Rig,
+    copy: Rig,
+    shared: Vec<Offset>,
+    later: Vec<Offset>,
+    later_position: String,
+}
+
+/// Appends `body` to every stream, and returns their ends.
+async fn append_to_all(node: &Node, counter: u64, body: &str) -> Vec<Offset> {
+    join_all((0..STREAMS).map(async |stream| {
+        append(node, &name(stream), counter, body).await;
+        end_of(node, name(stream)).await
+    }))
+    .await
+}
+
+/// A rig whose bucket is a directory in the folder of its SQLite file.
+fn folder() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.bucket_name = "./bucket".to_owned();
+    rig.config.bucket_lineage = Some(BucketLineage(1));
+    rig
+}
+
+impl Parted {
+    /// Without log buckets, the copy has its records only in a WAL.
+    async fn from(mut original: Rig) -> Self {
+        original.config.checkpoint_every = Duration::from_secs(3600);
+        let node = original.start(1).await.remove(0);
+        join_all((0..STREAMS).map(async |stream| create(&node, &name(stream)).await)).await;
+        let shared = append_to_all(&node, 0, "shared").await;
+        if !original.config.log_stores.is_empty() {
+            node.drain().await;
+        }
+        drop(node);
+        let mut copy = original.copy().await;
+        copy.config.bucket_lineage = original.config.bucket_lineage.map(|_| BucketLineage(2));
+        let node = original.start(1).await.remove(0);
+        let later = append_to_all(&node, 1, "the original's").await;
+        let later_position = last_position(&node).await;
+        Self { original, copy, shared, later, later_position }
+    }
+
+    async fn with_another_name() -> Self {
+        let mut this = Self::from(Rig::new()).await;
+        this.copy.config.bucket_name = "copy".to_owned();
+        this
+    }
+
+    async fn assert_told_apart(&self) {
+        let node = self.copy.start(1).await.remove(0);
+        let own = append_to_all(&node, 1, "the copy's").await;
+        drop(node);
+        let node = self.copy.start(1).await.remove(0);
+        let refused = Some(Refusal::OtherStream);
+        for (offsets, refusal) in [(&self.shared, None), (&own, None), (&self.later, refused)] {
+            for (stream, &offset) in offsets.iter().enumerate() {
+                assert_eq!(node.call(name(stream), Op::read(offset.into())).await.err(), refusal);
+            }
+        }
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["shared", "the copy's"]);
+        assert!(refuses_position(&node, &self.later_position).await);
+        assert!(!refuses_position(&node, &last_position(&node).await).await);
+        assert_eq!(self.copy.verify().await.problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adopted_copy_refuses_only_the_originals_later_offsets() {
+    let parted = Parted::with_another_name().await;
+    parted.copy.adopt_with_database_of(&parted.copy).await.unwrap();
+    parted.assert_told_apart().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_whose_first_node_dies_while_it_ends_the_era_refuses_only_later_offsets() {
+    for is_rebuilt in [false, true] {
+        let parted = Parted::with_another_name().await;
+        let copy = &parted.copy;
+        copy.adopt_with_database_of(copy).await.unwrap();
+        let faults = Faults::new(copy.store.clone(), copy.database.clone());
+        faults.delay_writes(Duration::from_millis(100));
+        let node = copy.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        copy.until_replayed(&node).await;
+        assert!(node.map().skipped_positions().is_some());
+        drop(node);
+        if is_rebuilt {
+            try_rebuild(copy, REPLACE).await.unwrap();
+        }
+        parted.assert_told_apart().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_from_a_copy_refuses_only_the_originals_later_offsets_however_often_it_is_run() {
+    for parted in [Parted::with_another_name().await, Parted::from(folder()).await] {
+        for _ in 0..4 {
+            try_rebuild(&parted.copy, REPLACE).await.unwrap();
+        }
+        parted.assert_told_apart().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copied_folder_refuses_only_the_originals_later_offsets_even_if_it_is_adopted() {
+    for is_adopted in [false, true] {
+        let parted = Parted::from(folder()).await;
+        if is_adopted {
+            parted.copy.adopt(&parted.copy, Adoption::Database).await.unwrap();
+        }
+        parted.assert_told_apart().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copied_folder_with_log_buckets_meets_no_later_wal_offset_or_position() {
+    let mut original = folder();
+    original.config.log_stores = ZONES.map(str::to_owned).to_vec();
+    let parted = Parted::from(original).await;
+    for _ in 0..2 {
+        let refusal = parted.copy.try_start().await.err();
+        assert!(matches!(refusal, Some(Fatal::Mismatch(Mismatch::LaterLogBuckets(_)))));
+    }
+    ZONES.iter().for_each(|zone| parted.copy.log_stores.empty(zone));
+    parted.assert_told_apart().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_original_folder_keeps_its_offsets_and_positions_through_a_rebuild_and_an_adoption() {
+    let Parted { original, later, later_position, .. } = Parted::from(folder()).await;
+    original.restart_database();
+    original.adopt(&original, Adoption::Database).await.unwrap();
+    drop(original.start(1).await);
+    try_rebuild(&original, REPLACE).await.unwrap();
+    let node = original.start(1).await.remove(0);
+    assert_eq!(end_of(&node, name(0)).await, later[0]);
+    assert!(!refuses_position(&node, &later_position).await);
+}
