@@ -173,6 +173,7 @@ impl Tree {
                     from_oldest: due.runs.start == 0,
                     inputs: manifest.runs[due.runs].to_vec(),
                     tombstone_retention: None,
+                    tombstone_grace: Default::default(),
                 };
                 let tables = compaction.run().await.unwrap().tables;
                 self.written_bytes += tables.iter().map(Table::bytes).sum::<u64>();

@@ -198,6 +198,7 @@ impl Fixture {
             range: HashRange::ALL,
             inputs: self.manifest.runs.clone(),
             tombstone_retention: None,
+            tombstone_grace: Default::default(),
             from_oldest: true,
         }
     }

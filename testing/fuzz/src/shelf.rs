@@ -66,6 +66,7 @@ impl Shelf {
             range: manifest.range,
             inputs: manifest.runs.clone(),
             tombstone_retention: None,
+            tombstone_grace: Default::default(),
             from_oldest: true,
         };
         let compacted =

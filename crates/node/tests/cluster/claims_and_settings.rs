@@ -310,3 +310,31 @@ async fn an_erasure_of_a_prefix_refuses_a_first_record_that_is_on_its_way() {
     let answer = first_record_after("prefix=users/1/").await;
     assert_eq!(answer["error"]["code"], "deleted_since");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_after_another_names_deletion_refuses_no_first_record_and_a_purge_drops_that_name()
+ {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let shard_of = |name: &_| node.map().shard_of(node.seed().hash(name)).id();
+    let mut neighbours = (0..).map(name).filter(|it| shard_of(it) == shard_of(&name(0)));
+    let [deleted, busy, new, late] = std::array::from_fn(|_| neighbours.next().unwrap());
+    let look_up = json!([{"look_up": {"stream": new.as_str(), "create": true}}]);
+    let last_deletion = batch(&node, look_up).await[0]["looked_up"]["last_deletion"].clone();
+    let refusal_of = async |stream: &str| {
+        let create = json!([{"create": {"stream": stream, "last_deletion": last_deletion}}]);
+        batch(&node, create).await[0]["error"]["code"].clone()
+    };
+    create(&node, &deleted).await;
+    node.call(deleted, Op::Delete).await.unwrap();
+    create(&node, &busy).await;
+    for counter in 0..40 {
+        append(&node, &busy, counter, "x").await;
+        rig.host.sleep(Duration::from_millis(500)).await;
+    }
+    assert!(rig.host.count(freshet_host::Event::Compacted) > 0);
+    assert!(refusal_of(new.as_str()).await.is_null());
+
+    crate::erasure::purge(&rig, &node).await;
+    assert_eq!(refusal_of(late.as_str()).await, "deleted_since", "the tombstone is still there");
+}

@@ -160,7 +160,8 @@ impl CompactionJob<'_> {
     fn plan(&self, runs: Range<usize>) -> Compaction {
         let context = self.context;
         let mut spill = context.config.spill_policy();
-        spill.packs.may_wait = self.shard.purge_goal.is_none() && !context.bucket.space().is_low;
+        let may_wait = self.shard.purge_goal.is_none() && !context.bucket.space().is_low;
+        spill.packs.may_wait = may_wait;
         Compaction {
             run_reader: context.run_reader.clone(),
             lease: self.committer.object_ids.lease(),
@@ -170,6 +171,8 @@ impl CompactionJob<'_> {
             range: self.shard.range(),
             tombstone_retention: (context.host.wall() < context.map().keeps_tombstones_until)
                 .then_some(context.config.feed_retention),
+            // By default that is five minutes.
+            tombstone_grace: context.config.reclaim_within / 288 * u32::from(may_wait),
             from_oldest: runs.start == 0,
             inputs: self.shard.manifest.runs[runs].to_vec(),
         }

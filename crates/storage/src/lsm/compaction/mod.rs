@@ -38,6 +38,9 @@ pub struct Compaction {
     pub from_oldest: bool,
     /// How long a tombstone is kept for the change feed, although it hides nothing any more.
     pub tombstone_retention: Option<Duration>,
+    /// How long a tombstone is kept otherwise. Once it is dropped, every free name of the shard counts as deleted at
+    /// its time, which refuses the creations that were looked up before that.
+    pub tombstone_grace: Duration,
 }
 
 #[derive(Default)]

@@ -41,6 +41,10 @@ pub(super) struct Output<'a> {
     /// The fewest halvings of the packs that the finished tables refer to.
     pack_halvings: Option<u8>,
     forgotten: LogicalTime,
+    /// When the latest deletions in the inputs were checkpointed.
+    last_obsoleted: Timestamp,
+    /// The time of the latest tombstone that is kept for its grace. A purge or a later compaction must drop it.
+    graced_since: Option<Timestamp>,
     /// The time of the latest deletion whose tombstone has been dropped.
     forgotten_at: Timestamp,
     output: CompactionOutput,
@@ -73,6 +77,8 @@ impl<'a> Output<'a> {
             writer: TableWriter::new(compaction.sizes),
             spills: VecDeque::new(),
             forgotten: compaction.inputs[0].tables()[0].forgotten,
+            last_obsoleted: obsoleted_times(compaction).max().unwrap_or_default(),
+            graced_since: None,
             forgotten_at: compaction.inputs[0].tables()[0].changes.forgotten,
             output: CompactionOutput::default(),
         }
@@ -166,6 +172,12 @@ impl<'a> Output<'a> {
         let kept_until = self.compaction.tombstone_retention.map(|it| deleted_at + it);
         if let Some(kept_until) = kept_until.filter(|&until| until > self.now) {
             self.writer.note_expiry(kept_until);
+            return false;
+        }
+        // A purge that began during this compaction looks for no later time than the inputs have.
+        let since = deleted_at.min(self.last_obsoleted);
+        if self.now.since(since) < self.compaction.tombstone_grace {
+            self.graced_since = self.graced_since.max(Some(since));
             return false;
         }
         self.forgotten = self.forgotten.max(cleared);
@@ -441,8 +453,7 @@ impl<'a> Output<'a> {
         if !self.writer.is_empty() || self.output.tables.is_empty() {
             self.end_table().await?;
         }
-        let inputs = self.compaction.inputs.iter().flat_map(Run::tables);
-        let obsoletes = inputs.filter_map(|table| table.obsoletes).min();
+        let obsoletes = obsoleted_times(self.compaction).min();
         let first_written = self.compaction.inputs[0].tables()[0].written;
         for table in &mut self.output.tables {
             // Only a compaction from the oldest run finds what has expired. Any other must not make
@@ -450,7 +461,8 @@ impl<'a> Output<'a> {
             let expired = table.expires.filter(|&expires| expires <= self.now);
             let expired = expired.map(|expires| expires.max(first_written));
             let dead_since = obsoletes.into_iter().chain(expired).min();
-            table.obsoletes = dead_since.filter(|_| !self.compaction.from_oldest);
+            table.obsoletes =
+                if self.compaction.from_oldest { self.graced_since } else { dead_since };
             table.forgotten = self.forgotten;
             table.changes.forgotten = self.forgotten_at;
         }
@@ -467,4 +479,8 @@ impl<'a> Output<'a> {
         }
         Ok(())
     }
+}
+
+fn obsoleted_times(compaction: &Compaction) -> impl Iterator<Item = Timestamp> {
+    compaction.inputs.iter().flat_map(Run::tables).filter_map(|table| table.obsoletes)
 }
