@@ -13,6 +13,7 @@ use freshet_storage::backup::check_wals;
 use freshet_storage::gc::InventoryPages;
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::Roots;
+use freshet_storage::pack_sweep::{may_use_packs_of, pack_pages};
 use freshet_storage::verify::{self, Findings};
 use freshet_storage::wal::{StoreOpener, audit};
 use freshet_storage::{ReadError, Store};
@@ -77,6 +78,9 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         written.extend(epochs);
         progress(share);
     }
+    for ancestor in std::mem::take(&mut findings.ancestors_with_packs) {
+        findings.unreferenced.extend(unused_packs_of(context, ancestor).await);
+    }
     for shard in map.shards() {
         if let Some(reason) = map.outage(shard) {
             findings.problems.push(format!("shard {} is stopped: {reason}", shard.id()));
@@ -106,7 +110,8 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         ));
     }
 
-    let Findings { streams, records, live_bytes, stored_bytes, problems, unreferenced } = findings;
+    let Findings { streams, records, live_bytes, stored_bytes, problems, unreferenced, .. } =
+        findings;
     let clean = problems.is_empty();
     Verification { clean, streams, records, live_bytes, stored_bytes, problems, unreferenced }
 }
@@ -133,6 +138,19 @@ async fn verify_inventory(context: &NodeContext) -> Findings {
         }
     }
     findings
+}
+
+/// The keys of the packs of a shard that has been split, unless a descendant may still use any.
+async fn unused_packs_of(context: &NodeContext, ancestor: HashRange) -> Vec<String> {
+    let map = context.map();
+    for shard in Vec::from_iter(map.shards().iter().filter(|it| ancestor.contains(it.id()))) {
+        let manifests = manifests(context, shard.range).await;
+        if manifests.iter().flat_map(Manifest::tables).any(|it| may_use_packs_of(it, ancestor)) {
+            return Vec::new();
+        }
+    }
+    let listed = pack_pages(&context.bucket, ancestor).next(usize::MAX).await;
+    listed.into_iter().map(|pack| pack.key).collect()
 }
 
 /// The current manifests of the shard that had this range, or of those that it has split into.

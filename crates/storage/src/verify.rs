@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use freshet_core::stream::Origin;
-use freshet_core::{HashSeed, NodeEpoch, Seq};
+use freshet_core::{HashRange, HashSeed, NodeEpoch, Seq};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::gc::{STREAM_OBJECTS_PER_PAGE, orphaned_stream_objects, stream_object_pages};
 use crate::lsm::{Manifest, RecordSource, RunReader, Scan, ScannedStream, decode_spans, load};
 use crate::pack_sweep::pack_pages_within;
-use crate::{ReadError, RetryingStore};
+use crate::{ReadError, RetryingStore, keys};
 
 const PARALLEL_STREAMS: usize = 32;
 
@@ -24,6 +24,8 @@ pub struct Findings {
     pub problems: Vec<String>,
     /// The keys of objects that nothing refers to.
     pub unreferenced: Vec<String>,
+    /// The shards that have been split, and whose packs are still there. No one manifest can judge those packs.
+    pub ancestors_with_packs: Vec<HashRange>,
 }
 
 impl Findings {
@@ -34,6 +36,7 @@ impl Findings {
         self.stored_bytes += other.stored_bytes;
         self.problems.append(&mut other.problems);
         self.unreferenced.append(&mut other.unreferenced);
+        self.ancestors_with_packs.append(&mut other.ancestors_with_packs);
     }
 }
 
@@ -64,6 +67,9 @@ pub async fn shard(
         while !pages.has_ended() {
             let listed = pages.next(STREAM_OBJECTS_PER_PAGE).await;
             findings.stored_bytes += listed.iter().map(|object| object.bytes).sum::<u64>();
+            let shards = listed.iter().filter_map(|object| Some(keys::parse_pack(&object.key)?.0));
+            findings.ancestors_with_packs.extend(shards.filter(|it| it.last > manifest.range.last));
+            findings.ancestors_with_packs.dedup();
             let no_owner = (NodeEpoch(0), 0);
             let orphans =
                 orphaned_stream_objects(run_reader, seed, manifest, listed, no_owner).await?;

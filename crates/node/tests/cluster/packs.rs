@@ -298,6 +298,42 @@ async fn backups_keep_the_packs_that_any_of_their_shards_needs_and_no_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restored_cluster_has_the_packs_of_deleted_streams_that_a_merge_may_still_read() {
+    let mut scene = Packed::new(1, Expiry::Never).await;
+    for _ in 0..STREAMS {
+        scene.delete(0).await;
+    }
+    scene.nodes.clear();
+    let (vault, restored) = (Vault::of(&scene.rig), scene.rig.empty_beside());
+    vault.restore_into(&vault.take().await, &restored).await.unwrap();
+    assert_eq!(scene.packs().await.len(), 4);
+    assert_eq!(restored.keys(keys::PACKS).await, scene.packs().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_reports_the_packs_from_before_a_split_once_neither_half_uses_them() {
+    let mut scene = Packed::new(1, Expiry::Never).await;
+    let shared = scene.packs().await;
+    scene.nodes.clear();
+    let (node, faults) = scene.rig.start_faulty().await;
+    scene.nodes.push(node);
+    let reported = async || {
+        let unreferenced = scene.rig.verify().await.unreferenced;
+        Vec::from_iter(unreferenced.into_iter().filter(|key| shared.contains(key)))
+    };
+    let copies = faults.hold("put packs/");
+    scene.split().await;
+    assert_eq!(reported().await, [""; 0]);
+
+    drop(copies);
+    let are_gone = async || !scene.packs().await.iter().any(|key| shared.contains(key));
+    scene.rig.until("the deletion of the shared packs", are_gone).await;
+    let _deletions = faults.hold("delete");
+    scene.rig.store.put(&shared[0], vec!["leaked".into()], Put::Overwrite).await.unwrap();
+    assert_eq!(reported().await, shared[..1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_block_is_never_copied_and_costs_only_its_own_stream() {
     for is_salvaged in [false, true] {
         let mut scene = Packed::new(1, Expiry::Never).await;

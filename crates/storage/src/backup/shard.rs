@@ -162,13 +162,11 @@ impl ShardCopier {
                 }
             }
         }
-        for (key, PackCopy { copied_bytes, used_bytes, unchecked, .. }) in packs {
+        for (key, PackCopy { copied_bytes, used_bytes, is_wanted, unchecked, .. }) in packs {
             contents.bytes += used_bytes;
-            let is_there = copied_bytes > 0;
-            wanted.extend(
-                (!unchecked.is_empty())
-                    .then_some((StreamObject { key, blocks: unchecked }, is_there)),
-            );
+            // Without a block to check, a torn copy would pass.
+            let is_there = copied_bytes > 0 && !unchecked.is_empty();
+            wanted.extend(is_wanted.then_some((StreamObject { key, blocks: unchecked }, is_there)));
         }
         // Small objects first, since compaction joins those and deletes them.
         wanted.sort_by_cached_key(|(object, _)| object.bytes());
@@ -206,6 +204,8 @@ struct PackCopy {
     copied_bytes: u64,
     is_trusted: bool,
     used_bytes: u64,
+    /// Whether the pack must be copied or checked.
+    is_wanted: bool,
     /// The blocks in use, unless the copy is whole and trusted.
     unchecked: Vec<BlockRef>,
 }
@@ -225,11 +225,16 @@ async fn stream_objects(
                     let blocks = blocks_by_key.entry(key).or_insert_with(Vec::new);
                     blocks.extend((!page.is_superseded).then_some(extent.block));
                 }
-                Some(_) if page.is_superseded => {}
+                // A merge that leaves out the run with the deletion may still copy these blocks.
+                Some(pack) if page.is_superseded => {
+                    let copy = packs.entry(key).or_default();
+                    copy.is_wanted |= copy.copied_bytes < pack.bytes.into();
+                }
                 Some(pack) => {
                     let copy = packs.entry(key).or_default();
                     copy.used_bytes += u64::from(extent.block.stored_bytes);
                     let is_sound = copy.is_trusted && copy.copied_bytes >= pack.bytes.into();
+                    copy.is_wanted |= !is_sound;
                     copy.unchecked.extend((!is_sound).then_some(extent.block));
                 }
             }
