@@ -39,9 +39,13 @@ pub fn due_retention_trim(
 
 /// The changes that make a TTL and a retention count from `now`, when a write or a change of settings has become
 /// durable. They were set from its timestamp, which is earlier by as long as the store took.
+///
+/// A TTL is renewed only while some write, or its repeat, waits for its acknowledgement. Otherwise each renewal would
+/// call for the next.
 pub fn due_renewals(
     head: &StreamHead,
     durable: &Change,
+    is_write_waiting: bool,
     now: Timestamp,
 ) -> impl Iterator<Item = Change> + use<> {
     let Range { start: from, end } = match durable {
@@ -54,8 +58,7 @@ pub fn due_renewals(
     let retain = retention
         .filter(|&retention| from < end && !head.cohorts.keeps(from, now, retention))
         .map(|retention| Change::Retain { from, at: now.max(head.touched), retention });
-    let touch =
-        head.ttl().filter(|ttl| durable.starts_deadlines() && now > head.touched + ttl.slack());
+    let touch = head.ttl().filter(|ttl| is_write_waiting && now > head.touched + ttl.slack());
     retain.into_iter().chain(touch.map(|_| Change::Touch { at: now }))
 }
 

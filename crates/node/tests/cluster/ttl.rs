@@ -14,7 +14,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy_bidirectional};
 
 use crate::http::{Lines, post};
-use crate::rig::{Rig, append, name, name_at, owns, plan_shard, soon};
+use crate::rig::{Rig, append, name, name_at, owns, plan_shard, soon, stamped};
 use crate::wiretap::Wiretap;
 
 const TTL: Duration = Duration::from_secs(4);
@@ -476,4 +476,27 @@ async fn a_stream_expires_though_its_reader_left_during_a_read_that_was_retried(
     drop(read);
     rig.host.sleep(LONG + GRACE).await;
     assert!(!exists(&node, &name(0)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_counts_from_the_late_acknowledgement_of_a_creation_an_append_or_a_repeat() {
+    let expiry = Expiry::Idle { seconds: TTL.as_secs() };
+    let settings = Settings { expiry, ..Settings::default() };
+    let create = Op::Create(Create { settings, ..Create::default() });
+    let ops = [create.clone(), create, stamped(0, "once"), stamped(0, "once")];
+    for late in 0..ops.len() {
+        let rig = Rig::new();
+        let (node, faults) = rig.start_faulty().await;
+        for op in &ops[..late] {
+            node.call(name(0), op.clone()).await.unwrap();
+        }
+        rig.host.sleep(TTL / 4).await;
+        let outage = faults.hold("put log/");
+        let mend = rig.host.sleep(TTL * 3 / 2).map(|()| drop(outage));
+        tokio::join!(node.call(name(0), ops[late].clone()), mend).0.unwrap();
+        rig.host.sleep(TTL).await;
+        assert!(exists(&node, &name(0)).await, "it expired early after call {late}");
+        rig.host.sleep(TTL / 8).await;
+        assert!(!exists(&node, &name(0)).await, "it expired late after call {late}");
+    }
 }

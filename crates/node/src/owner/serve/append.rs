@@ -302,7 +302,20 @@ impl Sequencer {
             Ok(_) if traits.wants_no_forks => check_all_fork_refs(&self.context, stream),
             _ => {}
         }
-        self.answer_without_entry(stream, turn.batch(stream.key.hash), responder, outcome)
+        let batch = turn.batch(stream.key.hash);
+        // A repeated write may be the only one whose answer its client gets. That answer waits for this batch, so the
+        // TTL needs an entry in it, to be renewed when the batch is durable.
+        let is_repeat = responder.is_change && !matches!(outcome, Err(_) | Ok(Answer::Fork(_)));
+        if is_repeat && stream.head.ttl().is_some() && stream.entries_end > self.wal.durable() {
+            self.add_to_wal(
+                stream,
+                batch,
+                stream.head.id,
+                Change::Touch { at: stream.head.touched },
+            );
+            stream.writes_end = stream.entries_end;
+        }
+        self.answer_without_entry(stream, batch, responder, outcome)
     }
 
     fn read(

@@ -40,7 +40,8 @@ fn renew_deadlines(
         return;
     }
     let sequencer = &server.sequencer;
-    for change in due_renewals(&stream.head, &entry.change, now) {
+    let is_write_waiting = stream.writes_end > sequencer.wal.acknowledged();
+    for change in due_renewals(&stream.head, &entry.change, is_write_waiting, now) {
         let mut batch = sequencer.wal.open_batch(stream.key.hash);
         sequencer.add_to_wal(stream, &mut batch, entry.stream, change);
         sequencer.wal.note_renewal(batch.number());
