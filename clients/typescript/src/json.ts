@@ -44,17 +44,27 @@ export function stringifyExactly(value: unknown): string | undefined {
     // Unless the cause is a `bigint`, it is thrown again below.
   }
   let mark: string | undefined;
-  const text = JSON.stringify(value, (_, part: unknown) => {
-    const isNumber = typeof part === "number";
-    if (part instanceof Map || part instanceof Set || (isNumber && !Number.isFinite(part))) {
-      throw new TypeError(`JSON cannot hold ${part}; convert it first`);
-    }
+  const text = JSON.stringify(value, function (this: Record<string, unknown>, key, part: unknown) {
+    const original = part === null ? this[key] : part;
+    if (losesContent(original))
+      throw new TypeError(`JSON cannot hold ${original}; convert it first`);
     if (typeof part === "bigint") return `${(mark ??= newMark())}${part}`;
     // With an exponent, a large `number` is read as a `number` again.
-    const isLarge = isNumber && Math.abs(part) > Number.MAX_SAFE_INTEGER;
+    const isLarge = typeof part === "number" && Math.abs(part) > Number.MAX_SAFE_INTEGER;
     return isLarge ? `${(mark ??= newMark())}${part.toExponential()}` : part;
   });
   return mark ? text.replace(new RegExp(`"${mark}([^"]+)"`, "g"), "$1") : text;
+}
+
+/** Whether `JSON.stringify` would write `null` or `{}` for a value that has more to it. */
+function losesContent(value: unknown): boolean {
+  if (typeof value === "number" || value instanceof Number || value instanceof Date) {
+    return !Number.isFinite(value.valueOf());
+  }
+  if (typeof value !== "object" || value === null) return false;
+  if (value instanceof Map || value instanceof Set) return true;
+  const kind = Object.prototype.toString.call(value);
+  return !/ (Object|Array|Boolean|String)\]$/.test(kind) && Object.keys(value).length === 0;
 }
 
 /** Changes parsed JSON in place. It does not recurse, since a record may be nested to any depth. */

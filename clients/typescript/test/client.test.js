@@ -574,7 +574,9 @@ const cases = {
       1790000000000000000n,
     ];
     await client.producer().appendAll("numbers/a", records);
-    for (const lossy of [NaN, { a: Infinity }, [new Map([[1, 2]])], new Set([1])]) {
+    const opaque = [new Error("e"), new ArrayBuffer(1), /a/, Promise.resolve(1), new Date(NaN)];
+    const holders = opaque.map((part) => ({ part }));
+    for (const lossy of [NaN, { a: Infinity }, [new Map([[1, 2]])], new Set([1]), ...holders]) {
       await assert.rejects(client.producer().append("numbers/a", lossy), { code: "invalid" });
     }
     await client.close("numbers/a");
