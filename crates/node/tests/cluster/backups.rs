@@ -641,7 +641,13 @@ async fn with_stream_objects() -> Rig {
     let node = rig.start(1).await.remove(0);
     fill(&node, 1, 10).await;
     rig.until_trimmed().await;
-    assert_ne!(rig.keys("streams/").await, [""; 0]);
+    // A backup goes by the markers, and the one that shows the trim may be older than the first compaction.
+    rig.until("a backup with a stream object", async || {
+        let trial = Vault::of(&rig);
+        trial.take().await;
+        !trial.rig.keys("streams/").await.is_empty()
+    })
+    .await;
     rig
 }
 
