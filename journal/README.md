@@ -223,6 +223,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 271](bug-271-late-erasure-hides-newer-streams.md): a repeated erasure kept newer streams out of a restore.
 - [Bug 272](bug-272-copy-that-lacked-keys.md): `adopt-copy` ended a WAL without a report at keys that the copy had missed.
 - [Bug 273](bug-273-offsets-after-a-whole-restore.md): a restored cluster accepted offsets from after its backup. It now begins an era.
+- [Eras for copies](eras-for-copies.md): how an adopted, rebuilt or restarted copy refuses its original's later offsets and feed positions.
 - [Bug 274](bug-274-deleted-erasure-log.md): the erasure log could be deleted, and a restore then brought back what was erased.
 - [Bug 275](bug-275-first-keys-without-a-witness.md): the loss of every key of a WAL was silent just after a first adoption.
 - [Bugs 7 and 276](listing-a-sealed-ring.md): a listing beside each seal finds long runs of forgotten writes, and tells whether a silent key may be passed over. If it is slow, all keys are read.

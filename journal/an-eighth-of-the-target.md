@@ -55,7 +55,7 @@ Four nodes of four cores, on a machine of 32. One run each.
 | 250 million | All, rising over 45 s | 16 GiB, with the three changes below | 19 s | 13.2 | 85 MB/s | Up to 3,500 replays a second were answered. The host withheld 2,343 CPU-seconds. |
 
 The last run ended when a tail found its answer's stream gone. Deliveries were then 74 s behind, and a tenth of the answers had a TTL of a minute. So the
-stream had probably expired before its tail was served, but that was not established. The error now gives the TTL and the tail's lag.
+stream had probably expired before its tail was served, which [the rules allow](ttl-and-tails.md#under-overload). The error now gives the TTL and the tail's lag.
 Four smaller overloads, with waits of up to 56 s and that TTL or one of an hour, lost no stream.
 
 ## Why replays collapsed

@@ -13,7 +13,7 @@
 **What failed.** A trial restored only the SQLite file and ran `adopt-database`, which then began a new life too. That command now keeps it: `an_adopted_database_in_one_folder_with_its_bucket_keeps_the_positions`.
 Each of the two tests fails when its own fix is undone.
 
-**What is left.** The trial showed that a copy keeps its life if it was taken at `070fa5e`, which recorded no lineage, or if it is rebuilt. So it does if its database is adopted. And a copy keeps its life if it has the lineage, as a snapshot of a volume does, or if it has log buckets, in which its WALs are found by its life.
+**What is left.** A copy that was rebuilt or adopted, or had log buckets, kept its life too. Those now [begin an era](eras-for-copies.md). Nothing tells a copy from its original if it has the lineage, as a snapshot of a volume does, or was taken before a lineage was recorded.
 `a_snapshot_of_a_volume_refuses_the_originals_later_positions` is expected to fail.
 
 A new life at each claim of the bucket was tried, whatever the lineage, and dropped: the original then refused its own positions after a restart. By reading, no check of today's positions can do better.

@@ -15,3 +15,6 @@ Node.js 20 has no `JSON.rawJSON`, and the client has no dependencies, so the num
 | Reading | 0.5 | 0.6, or 4.8 if its page has a long integer |
 
 **The tests** are "numbers come back exactly…" and "text that is cut inside a character…". Decimals are still read as doubles, in Python too.
+
+A later trial found more of this kind. A nested `Error`, `ArrayBuffer`, `RegExp` or `Promise` was stored as `{}`, and an invalid `Date` as `null`. The client now refuses those, and any other object
+of a built-in kind that has no keys of its own.

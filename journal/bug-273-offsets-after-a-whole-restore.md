@@ -18,4 +18,4 @@ with a row for each stream, as an accepted loss does. The row uses the list of o
 ## What is left
 
 - Two restores from one era pick the same new era once in 4,096 times, and then accept each other's offsets.
-- `adopt-copy`, and a rebuild from a copy of the bucket, begin no era. They accept the original's later offsets, as [a snapshot that is put back](bug-208-positions-in-a-copied-folder.md) does.
+- [A snapshot that is put back](bug-208-positions-in-a-copied-folder.md) begins no era. [Other copies do](eras-for-copies.md).

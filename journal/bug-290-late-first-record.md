@@ -29,7 +29,27 @@ An erasure by prefix cannot know the name.
 3. Every owner makes another batch durable, once its map has the fence. Whatever was decided without the fence is then in the erasure's listing.
 
 By count, that costs two WAL commits and one command for each erasure. Once a cluster has a fence, a call on a free name takes a SHA-256 for each segment. Neither was timed.
-The map keeps up to 128 fences, and joins older ones into one for all names. So a look-up that is older than those is refused once, and a first record that is in doubt by then fails. A rebuild fences all names.
+The map joins its oldest fences into one for all names, and a rebuild fences all names.
 
 The price is that an erasure by prefix needs the database. An append without a condition is not refused, since it looks like a new one.
 The tests are `an_erasure_of_a_prefix_refuses_a_first_record_that_is_on_its_way` and the two that begin with `an_erased_prefix`.
+
+## Refusals of other names
+
+At five erasures a second, 9 of 543 creations outside any erased prefix got `deleted_since`, within seconds of their look-ups. Nothing was done, and Freshet's producers then look up again.
+But a first record that is in doubt ends as `unknown`, and a program that takes the code at its word concludes that its stream was deleted.
+
+**The wrong guess** was that the fences were the cause, since the map kept only 128, and fewer with over 32 shards. But a build from before the fences refused 6 of 545 in the same trial.
+A young shard is compacted from its oldest run every minute or so. That dropped tombstones which were a second old, and every free name of the shard then counted as deleted at their time.
+
+| Cause | Fix | Cost |
+|---|---|---|
+| A young tombstone was dropped. | It is kept for a 288th of `--reclaim-within`, which is five minutes. Its table still obsoletes, so a purge or the next rewrite drops it. | A rewrite of the shard comes up to five minutes sooner. After a last deletion there can be one more. |
+| An old fence covered all names. | It keeps its marks, and shares only its times. It covers all names after 2,000 erasures or more, with any number of shards. | Up to 128 KiB in the map |
+
+In trials of 90 s on three nodes, with kills and pauses, 11 of 469 and 12 of 460 were refused before, and none of 486 afterwards.
+
+No bounded memory of deletions can answer exactly. So `deleted_since` still means that the name *may* have been deleted, and that nothing was done. A look-up of an unused name gets it
+after those five minutes or 2,000 erasures, and across a purge or a rebuild. A code of its own for that case was not added: released clients would not retry it.
+
+The tests are `a_compaction_after_another_names_deletion_refuses_no_first_record_and_a_purge_drops_that_name` and `a_fence_covers_its_prefix_alone_until_it_is_old_and_then_all_names`.

@@ -23,3 +23,9 @@ and 1,200 runs are too few to prove that so rare a failure is gone. The second h
 
 **Cost.** After half a second of lag, carry takes 7 s to grow back even if the store was not short of bandwidth. An eviction pass counts a sixteenth of the resident streams.
 In long storms of creates, a trial saw a tenant that was near its share lose 98 to 152 resident streams, against 19 to 32 before. The noise of that sample is the likely cause, but was not traced.
+
+## A backup without a stream object
+
+`a_recheck_mends_a_backup_though_its_store_was_swapped_for_one_put` failed for 3 of 300 seeds, and for 1799424194629173946, before it had injected any fault. Its node was killed after the first compaction's commit,
+and before a marker showed that. So the backup rightly had the older runs, and no stream object to damage. With each of those seeds, a restore gave all ten records.
+The test's setup was wrong. It now waits until a backup has a stream object, and the faults and assertions are as they were.

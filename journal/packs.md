@@ -86,6 +86,9 @@ They were to become deltas. With packs, the manifests have a twelfth of the byte
 - Only the sweep straight after a compaction deleted packs. A move or a split in between left dead records until the daily sweep. An owner now sweeps each shard that it has gained.
 - A sweep listed the packs of its shard and of its ancestors. A rebuild that undoes a split leaves packs of the halves, and those kept erased records through a purge. It now lists by hash.
 - A purge that met a damaged pack compacted its shard without a pause. It now waits for the damage to clear.
+- A backup left out a pack whose streams had all been deleted. By reading, a restored cluster would report that as damage if a merge took the pack's run without the deletion's.
+  A backup now copies such a pack, as it does a deleted stream's object: `a_restored_cluster_has_the_packs_of_deleted_streams_that_a_merge_may_still_read`.
+- `verify` judged each pack by one shard, and so none from before a split. It now asks all descendants: `verify_reports_the_packs_from_before_a_split_once_neither_half_uses_them`.
 
 ## What is still wrong
 
@@ -93,6 +96,6 @@ They were to become deltas. With packs, the manifests have a twelfth of the byte
 - **A split copies all of a shard's packs,** since neither half can tell what the other has deleted.
 - **If streams last for ever and are deleted one by one,** each deletion rewrites 256 KiB and costs a PUT. Once deletions match creations, packs save few PUTs.
 - The pass holds about 150 bytes for each pack, and 8 for each gap in one, which `--memory` does not bound. That is 10 MB for a shard of the target, and 60 MB for 100 GB of lasting packs.
-- `freshet verify` and a salvage take a GET for each packed stream. `verify` does not say whether a pack from before a split is unreferenced.
-- A backup leaves out a pack whose streams have all been deleted. A restored cluster could report that as damage, until it has compacted the whole shard. This has not been seen.
+  Several passes would not bound it: the new place of every copied block must be kept until the merge comes to its stream, and after a split that is every block.
+- `freshet verify` and a salvage take a GET for each packed stream.
 - A conversation that has had a session since the last rewrite lies in several runs, and its cold replay takes two GETs for each.

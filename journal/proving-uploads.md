@@ -23,13 +23,30 @@ With over a thousand old ones for each new one in a commit, each takes a LIST an
 
 **What is open.**
 
-- A handoff's checkpoint is only read back if its listing takes over 0.5 s. To wait would keep its shards closed for as long as the listing takes, and to end the epoch would seal healthy nodes whenever listings are slow.
-  The handoff would have to reopen its shards, or leave its WAL to the next owner. Neither is built. A rebuild's checkpoints are proved. So is a failover's, since [its shards are served meanwhile](serving-before-the-checkpoint.md).
 - A store may cut a page short. The client then joins two answers, which could be from two buckets.
 
 **The tests** are `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`, its twins for a compaction and a recovery, `a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint`, and `crates/storage/tests/upload_proof.rs`.
 
 **What failed.** On SeaweedFS a node's first checkpoint was never committed: a listing that starts after `claims` skips that whole folder. It now starts earlier. `clients_see_no_error_when_a_node_joins` showed it.
+
+## Handoffs
+
+A handoff's shards are closed while its last checkpoint is written. If the listing took over 0.5 s, that checkpoint was only read back, and its commit trimmed the WAL. A stray one lost its records.
+A rebuild's checkpoints were always proved, and so is a failover's, since [its shards are served meanwhile](serving-before-the-checkpoint.md). These options were weighed on paper:
+
+| Option | What stands against it |
+|---|---|
+| Wait for the listing | The shards are closed for as long as it takes, which breaks P4. |
+| Open the shards again | Closing drops cold loads, feeds' polls and compactions, all on the rule that a closed shard never opens. |
+| Leave the WAL to the next owner, as a failover does | The writer lives on. Its ring, its markers, backups and rebuilds would all need a second trim point. |
+| Prove blanks beforehand, and replace them with `If-Match` | Each attempt of an upload has a key of its own, so their number is unknown. And runs would no longer be immutable. |
+| End the epoch if the listing is late | With slow listings, every move would seal a healthy node, which calls for more moves. |
+| **Try a listing before closing, and end the epoch only if the proof is then 5 s late** | Chosen. |
+
+A move costs one more LIST, while its shards are open, unless its owner has nothing to write. The last checkpoint has no stream objects, so that one page proves it.
+The price is that no shard of a busy node moves while listings take over 2.5 s. A node that is stopping then seals itself after its 20 s, and that failover needs no listing.
+
+The tests are `a_move_whose_listing_turns_slow_loses_no_stray_checkpoint_and_takes_under_ten_seconds` and `a_move_waits_with_its_shard_open_and_seals_nobody_while_listings_are_slow`.
 
 ## A slow look-up
 

@@ -48,3 +48,16 @@ one commit. Streams without a TTL pay a byte in the stored head, and no entries.
 **Left.** If a relay stays cut off from an owner that keeps its shard, for 10 s and the TTL, someone
 else's request can expire the stream. The owner cannot tell that from a relay that has died. An owner that dies within
 2 s of an adoption leaves the grace to begin again, unless a compaction has committed it meanwhile.
+
+## Under overload
+
+An [overloaded run](an-eighth-of-the-target.md) found a stream with a TTL of a minute gone, while deliveries were 74 s behind. Can a stream expire early when its writes wait long?
+
+| What waits | The TTL |
+|---|---|
+| A creation or an append, for the WAL | Cannot end meanwhile, and is renewed when the write is durable. |
+| A repeat of either, for the WAL | **Counted from the decision,** since a repeat has no entry to renew it. A client that had lost the first answer got less than its TTL, by as long as the repeat had waited. |
+| A call that is refused, or has not reached the owner | Runs. Such a call is no use of the stream. |
+
+The second case is fixed: a repeat that waits for a batch puts a touch into it. A call ends within 10 s, so that case cannot explain a minute. The third can, and is as promised.
+`a_ttl_counts_from_the_late_acknowledgement_of_a_creation_an_append_or_a_repeat` tests the first two. A recovery renews only writes, so a repeat's renewal is lost if its owner dies before the next batch is durable.

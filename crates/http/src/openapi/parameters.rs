@@ -103,7 +103,7 @@ const RESPONSE_HEADERS: &[Definition] = &[
     (
         "Freshet-Era",
         Text,
-        "Changes with a whole restore. The binary encoding's offsets follow from it.",
+        "Changes with a whole restore, and in a copy. The binary encoding's offsets follow from it.",
     ),
     ("Freshet-First-Seq", Number, "The number of the first record stored or returned."),
     ("Freshet-Record-Count", Number, "How many records were stored or returned."),
