@@ -35,6 +35,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [Producers are rows](producers-are-rows.md): a stream's producers lie in rows of bounded size, which are read on demand.
 - [Packs](packs.md): short streams share objects with those that expire with them, and a pack is rewritten only for its own dead records.
 - [Histories](histories.md): a replayed conversation is cached by its stream, and grows with each checkpoint.
+- [Gathering runs](gathering-runs.md): runs are compacted once cold replays have paid for it, and caches get the memory that other shares cannot use.
 - [Stream objects](stream-objects.md): a stream gets an object of its own once one compaction holds 256 KiB of it.
 - [A year of history](a-year-of-history.md): small streams get objects too, once rewriting them has cost as much, and tiers merge 20 runs.
 - [Large records](large-records.md): checkpoints go in parallel parts, and a WAL batch has a largest size. Small appends beside them are still slow.

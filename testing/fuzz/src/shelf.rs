@@ -91,6 +91,7 @@ impl Shelf {
             records,
             since,
             bytes: 64,
+            is_replay: true,
         };
         let mut next = head.first;
         for span in replay.read(&self.run_reader).await.ok()? {

@@ -20,6 +20,7 @@ mod faults;
 mod feed;
 mod fingerprints;
 mod forks;
+mod gathering;
 mod growth;
 mod handoffs;
 mod histories;

@@ -160,6 +160,7 @@ impl BackupReader {
             records,
             since: Timestamp::default(),
             bytes,
+            is_replay: false,
         };
         let spans = reader.read(&self.run_reader).await?;
         Ok(spans.into_iter().filter_map(|span| span.ending_at(end)).collect())

@@ -1,5 +1,6 @@
 //! A shard's list of runs.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use freshet_core::codec::{DecodeError, Versioned};
@@ -22,9 +23,10 @@ pub struct Manifest {
     pub runs: Vec<Run>,
 }
 
-/// At least one table, in the order of their keys. Cheap to clone.
+/// At least one table, in the order of their keys. Cheap to clone. Clones share the links to the indexes, and the
+/// count of [avoidable GETs](Self::avoidable_gets).
 #[derive(Clone, Debug)]
-pub struct Run(Arc<[Table]>, Arc<[IndexLink]>);
+pub struct Run(Arc<[Table]>, Arc<[IndexLink]>, Arc<AtomicU64>);
 
 /// The way to a table's index for as long as a cache holds that. Every create asks each run's filter, and
 /// would otherwise queue with all other threads for the cache's few locks.
@@ -42,7 +44,7 @@ impl Run {
     pub fn new(tables: Vec<Table>) -> Self {
         assert!(!tables.is_empty());
         let links = tables.iter().map(|_| IndexLink::default()).collect();
-        Self(tables.into(), links)
+        Self(tables.into(), links, Arc::default())
     }
 
     pub fn tables(&self) -> &[Table] {
@@ -70,6 +72,11 @@ impl Run {
     /// stays while any shard refers to it, with whatever the others have deleted.
     pub(super) fn is_shared(&self, range: HashRange) -> bool {
         self.0[0].is_in_checkpoint() || self.0[0].hashes != range
+    }
+
+    /// The GETs that replays on this node would have been spared, had this run and all newer runs been one.
+    pub(super) fn avoidable_gets(&self) -> u64 {
+        self.2.load(Relaxed)
     }
 
     pub fn packs(&self) -> Option<PackUse> {
@@ -120,6 +127,19 @@ impl Manifest {
     /// The one table of each run that could hold the row with this key, oldest first.
     pub fn tables_of(&self, key: &str) -> impl DoubleEndedIterator<Item = &Table> {
         self.runs.iter().filter_map(move |run| run.table_of(key))
+    }
+
+    /// Notes that a step of a replay takes a GET in each of these tables, which come oldest first. In a single run
+    /// the step would take one GET, so all but the newest run's are [avoidable](Run::avoidable_gets).
+    pub(super) fn charge_runs<'a>(&self, tables: impl IntoIterator<Item = &'a Table>) {
+        let mut ranks = tables.into_iter().map(|table| table.rank).peekable();
+        while let Some(rank) = ranks.next() {
+            if ranks.peek().is_some_and(|&next| next > rank)
+                && let Ok(at) = self.runs.binary_search_by_key(&rank, Run::rank)
+            {
+                self.runs[at].2.fetch_add(1, Relaxed);
+            }
+        }
     }
 
     /// Whether the shard has been written to lately.

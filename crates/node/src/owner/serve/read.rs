@@ -122,6 +122,12 @@ impl StreamReader {
     /// retried.
     pub async fn read_runs(&self, read: RunRead) -> Option<PendingCall> {
         let RunRead { mut pending, shard, info, selection, max_bytes, recent, awaits_wal } = read;
+        let in_runs = Selection {
+            records: recent.in_runs.clone(),
+            since: selection.since,
+            paging: recent.paging_for_runs,
+        };
+        let all_in_runs = info.first..in_runs.records.end;
         let reader = RecordReader {
             tenant: pending.tenant(),
             manifest: &shard.manifest,
@@ -131,14 +137,10 @@ impl StreamReader {
             records: recent.in_runs.clone(),
             since: selection.since,
             bytes: max_bytes,
+            is_replay: !pending.responder.is_tail && is_replay(in_runs.reach(), &all_in_runs),
         };
         let run_reader = &self.context.run_reader;
         let history = HistoryKey::new(info.id, pending.hash(), shard.epoch);
-        let in_runs = Selection {
-            records: recent.in_runs.clone(),
-            since: selection.since,
-            paging: recent.paging_for_runs,
-        };
         let cached = run_reader.read_history(history, &in_runs, max_bytes);
         let may_become_history = cached.is_none() && !pending.responder.is_tail;
         let stored = match cached {
@@ -153,7 +155,10 @@ impl StreamReader {
         pending.responder.waits.begin(CallWait::Wal, self.context.host.now());
         let stored = match stored {
             Ok(spans) => {
-                if may_become_history && is_replay(&spans, info.first..in_runs.records.end) {
+                if may_become_history
+                    && let Some((first, last)) = spans.first().zip(spans.last())
+                    && is_replay(first.first..last.end(), &all_in_runs)
+                {
                     run_reader.keep_history(history, &spans);
                 }
                 shard.meter.count_replay(spans.iter().map(Span::bytes).sum());
@@ -242,12 +247,12 @@ impl StreamReader {
     }
 }
 
-/// Whether the spans are all of a stream's `stored` records, or many of the last. Those of a reader that is only
+/// Whether the `records` are all of a stream's `stored` records, or many of the last. Those of a reader that is only
 /// catching up will not be read again.
-fn is_replay(spans: &[Span], stored: Range<Seq>) -> bool {
+fn is_replay(records: Range<Seq>, stored: &Range<Seq>) -> bool {
     const MANY_RECORDS: u64 = 16;
-    spans.last().is_some_and(|last| last.end() == stored.end)
-        && (spans[0].first == stored.start || stored.end - spans[0].first >= MANY_RECORDS)
+    records.end == stored.end
+        && (records.start == stored.start || stored.end - records.start >= MANY_RECORDS)
 }
 
 /// The most bytes that a read may return, even if that leaves it no record. Only a prefetch has such a limit.

@@ -69,8 +69,17 @@ impl RecentReads {
             |(name, RecentRead { tenant, hash, stream, records, since, .. })| async move {
                 let name = &name;
                 let bytes = BYTES_PER_STREAM;
-                let reader =
-                    RecordReader { tenant, manifest, name, hash, stream, records, since, bytes };
+                let reader = RecordReader {
+                    tenant,
+                    manifest,
+                    name,
+                    hash,
+                    stream,
+                    records,
+                    since,
+                    bytes,
+                    is_replay: false,
+                };
                 let _ = reader.read(run_reader).await;
             },
         ))

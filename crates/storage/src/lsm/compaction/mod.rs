@@ -2,6 +2,7 @@
 
 mod damage;
 mod due;
+mod gathering;
 mod ordinary;
 mod output;
 mod packs;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_core::Timestamp;
 
+use super::gathering::gather_from;
 use crate::lsm::{Manifest, Run};
 
 /// A run that is over this many times the size of every newer one is of a higher tier.
@@ -28,7 +29,7 @@ pub struct Tiers {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DueCompaction {
     pub runs: Range<usize>,
-    /// There is time yet: its tier has only just filled, or it only gives space back and is not late.
+    /// There is time yet: its tier has only just filled, it only spares GETs, or it only gives space back and is not late.
     pub can_wait: bool,
 }
 
@@ -65,10 +66,15 @@ impl Tiers {
             runs: start..manifest.runs.len(),
             can_wait: reclaim_from(manifest, self.reclaim_within * 5 / 12, now).is_none(),
         });
+        // A rewrite starts only while no run is busy, so gatherings that overlapped could put it off for ever.
+        let gather =
+            (first_idle == 0 && reclaim.is_none()).then(|| gather_from(manifest)).flatten();
+        let gather =
+            gather.map(|start| DueCompaction { runs: start..manifest.runs.len(), can_wait: true });
         let overfull = self.fan_in_of(manifest, first_idle) * 5 / 4;
         let tier = self.full_tier(manifest, first_idle);
         let tier = tier.map(|runs| DueCompaction { can_wait: runs.len() < overfull, runs });
-        reclaim.into_iter().chain(tier).collect()
+        reclaim.into_iter().chain(gather).chain(tier).collect()
     }
 
     /// The newest tier that has too many runs. As in RocksDB's universal compaction, a tier ends
@@ -124,10 +130,10 @@ fn reclaim_from(manifest: &Manifest, patience: Duration, now: Timestamp) -> Opti
 
 #[cfg(test)]
 mod tests {
-    use freshet_core::{HashRange, LogicalTime};
+    use freshet_core::{BatchNo, HashRange, LogicalTime};
 
     use super::*;
-    use crate::lsm::{BlockRef, Table, TableSizes, TableSource, TableWriter};
+    use crate::lsm::{BlockRef, PackUse, Table, TableSizes, TableSource, TableWriter};
 
     const TIERS: Tiers = Tiers {
         fan_in: 20,
@@ -149,6 +155,48 @@ mod tests {
         let after_output = |count| manifest_of([8000].into_iter().chain(vec![1100; count]));
         assert_eq!(TIERS.full_tier(&after_output(19), 0), None);
         assert_eq!(TIERS.full_tier(&after_output(20), 0), Some(1..21));
+    }
+
+    /// Runs of 1 GiB, 16 MiB and 16 MiB, of which the middle one is changed by `change`.
+    fn three_runs(change: fn(&mut Table)) -> Manifest {
+        let mut tables = Vec::from_iter(manifest_of([1 << 30, 1 << 24, 1 << 24]).tables().cloned());
+        tables.iter_mut().zip(0..).for_each(|(table, at)| table.rank.batch = BatchNo(at));
+        change(&mut tables[1]);
+        let runs = tables.into_iter().map(|table| Run::new(vec![table])).collect();
+        Manifest { range: HashRange::ALL, runs }
+    }
+
+    /// Where the compaction begins that is due after so many more GETs in each of the `runs`.
+    fn due_after_gets(manifest: &Manifest, runs: Range<usize>, gets: usize) -> Option<usize> {
+        for _ in 0..gets {
+            manifest.charge_runs(manifest.runs[runs.clone()].iter().flat_map(Run::tables));
+        }
+        TIERS.due(manifest, 0, Timestamp(0)).first().map(|due| due.runs.start)
+    }
+
+    #[test]
+    fn runs_are_gathered_only_as_far_back_as_replays_have_paid_for() {
+        let manifest = three_runs(|_| {});
+        assert_eq!(due_after_gets(&manifest, 0..1, 20_000), None);
+        assert_eq!(due_after_gets(&manifest, 1..3, 700), None);
+        assert_eq!(due_after_gets(&manifest, 1..3, 100), Some(1));
+        assert_eq!(due_after_gets(&manifest, 1..3, 20_000), Some(1));
+        assert_eq!(due_after_gets(&manifest, 0..3, 20_000), Some(0));
+    }
+
+    #[test]
+    fn gathering_never_puts_off_the_dropping_of_dead_records() {
+        let manifest = three_runs(|table| table.obsoletes = Some(Timestamp(0)));
+        assert_eq!(due_after_gets(&manifest, 1..3, 800), Some(1));
+        assert_eq!(TIERS.due(&manifest, 1, Timestamp(0)), []);
+        let due = TIERS.due(&manifest, 0, Timestamp(0) + TIERS.rewrite_interval());
+        assert_eq!(due, [DueCompaction { runs: 0..3, can_wait: true }]);
+
+        let manifest = three_runs(|table| {
+            let packs = PackUse { halvings: 0, has_dead_records: true };
+            table.source = TableSource::CompactionWithPacks(packs);
+        });
+        assert_eq!(due_after_gets(&manifest, 1..3, 800), None);
     }
 
     #[test]

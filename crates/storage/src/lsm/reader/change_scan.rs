@@ -155,6 +155,7 @@ impl ChangeQuery<'_> {
                 records: first..head.next,
                 since,
                 bytes: self.bytes,
+                is_replay: false,
             };
             change.spans = match reader.read(run_reader).await {
                 Ok(spans) => portion(spans, self.bytes.max(1), StreamChange::span_bytes).collect(),

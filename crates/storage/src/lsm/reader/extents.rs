@@ -38,6 +38,8 @@ pub(crate) struct FoundExtents {
     pub skipped_to: Seq,
     /// The run has more, beyond the limit or in its next table.
     pub truncated: bool,
+    /// The search had to fetch a part of the directory.
+    pub took_get: bool,
 }
 
 impl ExtentQuery<'_> {
@@ -94,7 +96,7 @@ impl FoundExtents {
             if let Some((after, _)) = query.bound_of_page(row.key)
                 && query.may_start_at(row.key)
             {
-                *self = Self { skipped_to: after, ..Self::default() };
+                *self = Self { skipped_to: after, took_get: self.took_get, ..Self::default() };
             }
             let extents = row.value.extents()?.into_iter();
             for extent in extents.filter(|extent| extent.records.end > query.records.start) {
@@ -163,6 +165,7 @@ impl RunReader {
             if !addresses.iter().all(|address| self.has_block(table, address.block)) {
                 let turn = self.searches.acquire(tenant.into(), 1);
                 _turn = Some(self.within_read_wait(turn).await?);
+                found.took_get |= !self.has_segment(table, &index, addresses[0].block);
             }
             let priority = StorePriority::Replay;
             let blocks = match &addresses[..] {

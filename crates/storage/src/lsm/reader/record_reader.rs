@@ -36,6 +36,8 @@ pub struct RecordReader<'a> {
     pub since: Timestamp,
     /// Stop after about this much.
     pub bytes: usize,
+    /// Whether a client is replaying the stream. Such reads recur, so their GETs count towards a compaction.
+    pub is_replay: bool,
 }
 
 type Located<'a> = (&'a Table, Extent);
@@ -49,6 +51,7 @@ impl<'a> RecordReader<'a> {
             return Err(loss);
         }
         let (now, later) = extents.split_at(prefix(&extents, self.bytes).min(MOST_BLOCKS));
+        self.charge_for_blocks(run_reader, now);
         let addresses = self.addresses(now);
         let _memory = self.wait_for_memory(run_reader, now, &addresses).await?;
 
@@ -104,6 +107,7 @@ impl<'a> RecordReader<'a> {
             }
         }
         needed.sort_by_key(|(_, extent)| extent.records.start);
+        self.charge_for_blocks(run_reader, &needed);
         let addresses = self.addresses(&needed);
         let _memory = self.wait_for_memory(run_reader, &needed, &addresses).await?;
         let fetches = run_reader.blocks(self.tenant, &addresses, StorePriority::Replay);
@@ -113,6 +117,21 @@ impl<'a> RecordReader<'a> {
         }
         let spans = selection.enough(spans, self.bytes);
         loss.filter(|_| spans.is_empty()).map_or(Ok(spans), Err)
+    }
+
+    /// Charges the runs of these tables for a GET each, if this is a replay.
+    fn charge(&self, tables: impl Iterator<Item = &'a Table>) {
+        if self.is_replay {
+            self.manifest.charge_runs(tables);
+        }
+    }
+
+    /// Charges for the extents that must be fetched from tables. A compaction would leave the others where they are.
+    fn charge_for_blocks(&self, run_reader: &RunReader, extents: &[Located<'a>]) {
+        let takes_get = |(table, extent): &&Located| {
+            extent.object.is_none() && !run_reader.has_block(table, extent.block)
+        };
+        self.charge(extents.iter().filter(takes_get).map(|&(table, _)| table));
     }
 
     /// Drops the extents from the first lost one on, and returns the error for that one.
@@ -209,13 +228,14 @@ impl<'a> RecordReader<'a> {
         if !found.first().is_some_and(|found| self.begins_in(found)) {
             found.splice(..0, self.extents(run_reader, older, &query).await?);
         }
+        let tables = &tables[tables.len() - found.len()..];
+        let fetched = tables.iter().zip(&found).filter(|(_, found)| found.took_get);
+        self.charge(fetched.map(|(it, _)| it.table));
 
         let Range { mut start, mut end } = self.records;
         start = found.iter().map(|found| found.skipped_to).fold(start, Seq::max);
         let mut extents = Vec::new();
-        for (&ExtentTable { table, .. }, found) in
-            tables[tables.len() - found.len()..].iter().zip(found)
-        {
+        for (&ExtentTable { table, .. }, found) in tables.iter().zip(found) {
             let cut_at = found.extents.last().filter(|_| found.truncated).map(|it| it.records.end);
             let own = found.extents.into_iter().filter(|extent| extent.records.end > start);
             extents.extend(own.map(|extent| (table, extent)));

@@ -103,6 +103,12 @@ impl RunReader {
         fetches
     }
 
+    /// Whether the segment with this block is cached, or on its way.
+    pub(super) fn has_segment(&self, table: &Table, index: &Index, block: BlockRef) -> bool {
+        let range = table.locate(self.segment_of(index, block));
+        !range.is_empty() && self.blocks.get(place_of_segment(table.object, &range)).is_some()
+    }
+
     /// The range of the table with the blocks that begin in the same aligned stretch as `block`.
     fn segment_of(&self, index: &Index, block: BlockRef) -> Range<u64> {
         let bytes = self.segment_bytes.min(self.sizes.block_bytes / FEWEST_CACHED_SEGMENTS).max(1);

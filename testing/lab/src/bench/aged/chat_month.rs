@@ -262,9 +262,19 @@ impl ColdProbe {
             *self.store.usage.lock() = Usage::default();
             let head = self.run_reader.head(tenant, manifest, name, hash).await?;
             let (stream, records, since) = (head.id, Seq(0)..head.next, Timestamp(0));
-            RecordReader { tenant, manifest, name, hash, stream, records, since, bytes: 4 << 20 }
-                .read(&self.run_reader)
-                .await?;
+            RecordReader {
+                tenant,
+                manifest,
+                name,
+                hash,
+                stream,
+                records,
+                since,
+                bytes: 4 << 20,
+                is_replay: true,
+            }
+            .read(&self.run_reader)
+            .await?;
             let usage = self.store.usage.lock();
             Ok(usage.run_gets + usage.packs.get + usage.streams.get)
         };
