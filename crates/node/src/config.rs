@@ -235,7 +235,11 @@ impl NodeConfig {
     }
 
     pub(crate) fn cache_budget(&self) -> CacheBudget {
-        CacheBudget(self.share(memory::CACHES))
+        let capped = self.log_bytes()
+            + self.checkpoint_memory_bytes()
+            + memory::TABLES_IN_COMPACTION * self.sizes().object_bytes;
+        let surplus = self.share(memory::WAL + memory::CHECKPOINT + memory::COMPACTION) - capped;
+        CacheBudget { bytes: self.share(memory::CACHES), surplus }
     }
 
     /// The part of the heads' memory that much-forked streams may take. A small node adds to it.
@@ -298,9 +302,14 @@ impl NodeConfig {
         (4 * self.tuning.checkpoint_bytes).min(self.share(memory::CHECKPOINT))
     }
 
+    /// The memory for the checkpoints that are being written, of which there are four at most.
+    pub(crate) fn checkpoint_memory_bytes(&self) -> usize {
+        self.share(memory::CHECKPOINT).min(4 * self.largest_checkpoint_bytes())
+    }
+
     /// How many checkpoints of the largest size may be written at once.
     pub(crate) fn parallel_checkpoints(&self) -> usize {
-        (self.share(memory::CHECKPOINT) / self.largest_checkpoint_bytes()).min(4)
+        self.checkpoint_memory_bytes() / self.largest_checkpoint_bytes()
     }
 
     pub(crate) fn cache_sizes(&self) -> CacheSizes {

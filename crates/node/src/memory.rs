@@ -76,7 +76,12 @@ const MOST_BLOCK_BYTES: usize = 4 << 30;
 /// Indexes come first. A stream takes a few bytes there, and without them each create fetches a whole index.
 /// Of the rest, heads are sure of two thirds and blocks of one. Each may also use what the other leaves.
 #[derive(Clone, Copy)]
-pub(crate) struct CacheBudget(pub usize);
+pub(crate) struct CacheBudget {
+    pub bytes: usize,
+    /// What other shares cannot use on a large node. It goes to the blocks and histories alone. More heads would
+    /// lengthen the passes that evict them under the lanes' locks, and more indexes would lengthen a failover.
+    pub surplus: usize,
+}
 
 /// A number of bytes for each of the three.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,26 +94,30 @@ pub(crate) struct CacheParts {
 impl CacheBudget {
     /// The most that each part may hold, while they hold what is `used`.
     pub fn limits(self, used: CacheParts) -> CacheParts {
-        let indexes = self.0 / 3 * 2;
-        let rest = self.0 - used.indexes.min(indexes);
+        let indexes = self.bytes / 3 * 2;
+        let rest = self.bytes - used.indexes.min(indexes);
         let heads = rest - used.blocks.min(rest / 3);
-        let blocks = rest - used.heads.min(rest - rest / 3);
+        let blocks = rest - used.heads.min(rest - rest / 3) + self.surplus;
         CacheParts { indexes, heads, blocks: blocks.min(MOST_BLOCK_BYTES) }
     }
 
     /// The limits on a node with many streams, whose heads and blocks both want more than they get. Sizes that
-    /// cannot follow the limits, such as that of a read-ahead, go by these.
+    /// cannot follow the limits, such as that of a read-ahead, go by these. They leave out the surplus.
     pub fn usual_limits(self) -> CacheParts {
-        self.limits(CacheParts { indexes: self.0 / 6, heads: self.0, blocks: self.0 })
+        let bytes = self.bytes;
+        let used = CacheParts { indexes: bytes / 6, heads: bytes, blocks: bytes };
+        Self { bytes, surplus: 0 }.limits(used)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::NodeConfig;
 
     fn limits([indexes, heads, blocks]: [usize; 3]) -> [usize; 3] {
-        let limits = CacheBudget(1800).limits(CacheParts { indexes, heads, blocks });
+        let budget = CacheBudget { bytes: 1800, surplus: 0 };
+        let limits = budget.limits(CacheParts { indexes, heads, blocks });
         [limits.indexes, limits.heads, limits.blocks]
     }
 
@@ -119,5 +128,21 @@ mod tests {
         assert_eq!(limits([0, 1700, 100]), [1200, 1700, 600]);
         assert_eq!(limits([0, 1700, 1700]), [1200, 1200, 600]);
         assert_eq!(limits([1200, 1200, 600]), [1200, 400, 200]);
+    }
+
+    #[test]
+    fn full_caches_take_what_the_capped_shares_leave_and_no_more() {
+        for mib in [128, 1 << 10, 4 << 10, 8 << 10, 16 << 10, 256 << 10] {
+            let config = NodeConfig { memory_bytes: mib << 20, ..NodeConfig::default() };
+            let [indexes, heads, blocks] = [usize::MAX; 3];
+            let caches = config.cache_budget().limits(CacheParts { indexes, heads, blocks });
+            let capped = config.log_bytes()
+                + config.checkpoint_memory_bytes()
+                + TABLES_IN_COMPACTION * config.sizes().object_bytes;
+            let shares = config.memory_bytes / 100 * (CACHES + WAL + CHECKPOINT + COMPACTION);
+            let taken = caches.indexes + caches.heads + caches.blocks + capped;
+            assert!(taken <= shares, "{mib} MiB");
+            assert!(taken == shares || caches.blocks == MOST_BLOCK_BYTES, "{mib} MiB");
+        }
     }
 }
