@@ -26,6 +26,8 @@ A copy with log buckets must keep its life, by which it finds its WALs. So feeds
 
 **The cost** is one scan of the heads before a copy's shards are served, two shards at a time on each node. A move to another bucket pays it too, since that looks like a copy. It was not timed on a large cluster.
 
+**What failed.** A trial on real processes still got the later offsets past `rebuild` and `adopt-database`. The directory's time was read before a first start had made the directory. It is now read at its first use.
+
 **What nearly failed,** by reading:
 
 - A node refuses log buckets that have an epoch beyond its log's end. After the skip none is, so it also refuses those in the skipped range.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use freshet_metrics::Metered;
+use freshet_node::LazyLineage;
 use freshet_storage::markers::BucketLineage;
 use freshet_storage::{DirectoryStore, ObjectStoreBackend, Store};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -106,10 +107,13 @@ pub fn as_directory(url: &str) -> anyhow::Result<Option<DirectoryStore>> {
 }
 
 /// The lineage of the store at `url`, if that is a directory whose file system keeps the time of its creation.
-pub fn lineage(url: &str) -> Option<BucketLineage> {
-    let Ok(StoreUrl::Directory(path)) = StoreUrl::parse(url) else { return None };
-    let created = std::fs::metadata(path).ok()?.created().ok()?;
-    Some(BucketLineage(created.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64))
+pub fn lineage(url: &str) -> LazyLineage {
+    let url = url.to_owned();
+    LazyLineage::new(move || {
+        let Ok(StoreUrl::Directory(path)) = StoreUrl::parse(&url) else { return None };
+        let created = std::fs::metadata(path).ok()?.created().ok()?;
+        Some(BucketLineage(created.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64))
+    })
 }
 
 /// Whether `path` is meant as a bucket's URL. Whatever tidies paths makes `s3:/bucket` of one.

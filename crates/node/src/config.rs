@@ -1,6 +1,7 @@
 //! A node's settings, and the limits that follow from them.
 
 use std::num::NonZero;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use freshet_admission::ClientMemory;
@@ -31,7 +32,7 @@ pub struct NodeConfig {
     /// The name by which the database knows the bucket. All nodes share it; a copy has another.
     pub bucket_name: String,
     /// What tells the bucket from a copy of the same name, if the store has such a thing.
-    pub bucket_lineage: Option<BucketLineage>,
+    pub bucket_lineage: LazyLineage,
     /// The addresses at which this node reaches the database. A copy of it is at others.
     pub database_addresses: Vec<String>,
     /// Whether to fail, rather than create a cluster, if the database and the bucket are unused.
@@ -114,6 +115,22 @@ pub struct Tuning {
     pub stream_objects_per_sweep_page: usize,
 }
 
+type LineageReader = Box<dyn FnOnce() -> Option<BucketLineage> + Send>;
+
+/// A bucket's lineage, which is read at its first use. A new cluster's directory exists only once it has a claim.
+#[derive(Clone, Debug)]
+pub struct LazyLineage(Arc<LazyLock<Option<BucketLineage>, LineageReader>>);
+
+impl LazyLineage {
+    pub fn new(read: impl FnOnce() -> Option<BucketLineage> + Send + 'static) -> Self {
+        Self(Arc::new(LazyLock::new(Box::new(read))))
+    }
+
+    pub fn get(&self) -> Option<BucketLineage> {
+        **self.0
+    }
+}
+
 impl Default for NodeConfig {
     fn default() -> Self {
         Self {
@@ -121,7 +138,7 @@ impl Default for NodeConfig {
             url: "http://127.0.0.1:4437".to_owned(),
             peer_address: "127.0.0.1:4439".to_owned(),
             bucket_name: "bucket".to_owned(),
-            bucket_lineage: None,
+            bucket_lineage: LazyLineage::new(|| None),
             database_addresses: Vec::new(),
             must_exist: false,
             log_stores: Vec::new(),

@@ -46,7 +46,7 @@ mod waits;
 
 pub use admission::Requester;
 pub use adopt::{Adoption, CopyConsent, adopt};
-pub use config::{NodeConfig, Tuning};
+pub use config::{LazyLineage, NodeConfig, Tuning};
 pub use fatal::{Fatal, Mismatch};
 pub use metadata::ClusterIdentity;
 pub use node::{Environment, Gauges, Node};

@@ -203,7 +203,8 @@ async fn rebuild_from(
     let sizes = TableSizes { version, ..config.sizes() };
     let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
     let reached = reached.max().unwrap_or_default();
-    let is_copy = life != roots.latest_body().life || roots.are_copied_to(config.bucket_lineage);
+    let is_copy =
+        life != roots.latest_body().life || roots.are_copied_to(config.bucket_lineage.get());
     let start = match begins_era || is_copy {
         true => reached.max(old_end).era().start_of_later(host.random()),
         false => reached,

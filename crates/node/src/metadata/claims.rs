@@ -25,7 +25,7 @@ use freshet_core::{ClusterLife, Generation, NodeEpoch};
 use freshet_host::{Event, Host};
 use freshet_meta::{BucketClaim, Incarnation, MetadataSnapshot, Pairing, Wanted};
 use freshet_storage::claim::{self, LastClaim};
-use freshet_storage::markers::{BucketLineage, ProgressMarker, Roots};
+use freshet_storage::markers::{ProgressMarker, Roots};
 use freshet_storage::{RetryingStore, keys};
 use futures::future::join;
 use parking_lot::Mutex;
@@ -34,7 +34,7 @@ use super::claim_lease::ClaimLease;
 use super::client::MetadataClient;
 use super::map_watcher::MapWatcher;
 use super::rollback_check::RollbackCheck;
-use crate::config::NodeConfig;
+use crate::config::{LazyLineage, NodeConfig};
 use crate::fatal::{FatalSignal, Mismatch};
 use crate::timing::control::{
     CLAIM_CONTEST_PERIOD, CLAIM_POLL_INTERVAL, TAKEOVER_WAIT, UNKNOWN_ADDRESS_WAIT,
@@ -51,7 +51,7 @@ pub(crate) struct BucketClaims {
     bucket: RetryingStore,
     /// The name that this process was given for the bucket.
     bucket_name: String,
-    bucket_lineage: Option<BucketLineage>,
+    bucket_lineage: LazyLineage,
     /// The addresses at which this process reaches the database.
     database_addresses: Vec<String>,
     metadata: Arc<MetadataClient>,
@@ -87,7 +87,7 @@ impl BucketClaims {
             host: rollback_check.bucket.host().clone(),
             bucket: rollback_check.bucket.clone(),
             bucket_name: config.bucket_name.clone(),
-            bucket_lineage: config.bucket_lineage,
+            bucket_lineage: config.bucket_lineage.clone(),
             database_addresses: config.database_addresses.clone(),
             metadata: rollback_check.metadata.clone(),
             map_watcher: rollback_check.map_watcher.clone(),
@@ -476,8 +476,8 @@ impl BucketClaims {
             Claimant::Starting => old.is_in_one_folder() && old.is_copied_to(new.lineage),
             // The operator says that the database is this cluster's own, so only the bucket can tell.
             Claimant::AdoptDatabase => {
-                self.bucket_lineage.is_some()
-                    && Roots::read(&self.bucket).await.are_copied_to(self.bucket_lineage)
+                self.bucket_lineage.get().is_some()
+                    && Roots::read(&self.bucket).await.are_copied_to(self.bucket_lineage.get())
             }
         }
     }

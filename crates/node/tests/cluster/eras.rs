@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_core::Offset;
 use freshet_core::stream::{Op, Refusal};
-use freshet_node::{Adoption, Fatal, Mismatch, Node};
+use freshet_node::{Adoption, Fatal, LazyLineage, Mismatch, Node};
 use freshet_storage::markers::BucketLineage;
 use futures::future::join_all;
 
@@ -39,7 +39,7 @@ async fn append_to_all(node: &Node, counter: u64, body: &str) -> Vec<Offset> {
 fn folder() -> Rig {
     let mut rig = Rig::new();
     rig.config.bucket_name = "./bucket".to_owned();
-    rig.config.bucket_lineage = Some(BucketLineage(1));
+    rig.config.bucket_lineage = LazyLineage::new(|| Some(BucketLineage(1)));
     rig
 }
 
@@ -55,7 +55,8 @@ impl Parted {
         }
         drop(node);
         let mut copy = original.copy().await;
-        copy.config.bucket_lineage = original.config.bucket_lineage.map(|_| BucketLineage(2));
+        let lineage = original.config.bucket_lineage.get().map(|_| BucketLineage(2));
+        copy.config.bucket_lineage = LazyLineage::new(move || lineage);
         let node = original.start(1).await.remove(0);
         let later = append_to_all(&node, 1, "the original's").await;
         let later_position = last_position(&node).await;

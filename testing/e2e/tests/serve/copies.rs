@@ -2,8 +2,12 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 
 use freshet_harness::programs;
+use freshet_host::{Host, RealMachine};
+use freshet_storage::markers::{BucketLineage, Roots};
+use freshet_storage::{DirectoryStore, RetryingStore};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -73,4 +77,15 @@ async fn a_bucket_at_a_new_address_takes_its_old_name_and_a_copy_takes_adopt_cop
     for node in [start(&renamed).await, start(&drill).await] {
         assert_eq!(node.stream("s", Http1).read("").await, json!([1]));
     }
+}
+
+#[tokio::test]
+async fn a_directorys_markers_tell_it_from_a_copy_from_its_first_start_on() {
+    let folder = used_data().await;
+    let bucket = folder.path().join("data/bucket");
+    let store = Arc::new(DirectoryStore::new(&bucket).unwrap());
+    let host = Host::new(RealMachine::on_current_runtime());
+    let roots = Roots::read(&RetryingStore::new(store, host)).await;
+    let can_tell = bucket.metadata().unwrap().created().is_ok();
+    assert_eq!(roots.are_copied_to(Some(BucketLineage(1))), can_tell);
 }

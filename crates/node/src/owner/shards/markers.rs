@@ -139,7 +139,7 @@ impl Markers {
             shards: owned.chain(set.also_marked.iter().cloned()).collect(),
             handed_over: set.handed_over,
             bucket_name: Some(bucket_name),
-            bucket_lineage: self.context.config.bucket_lineage,
+            bucket_lineage: self.context.config.bucket_lineage.get(),
             life,
             uncleared_log_buckets: uncleared.collect(),
             rings: self.rings.current(),
