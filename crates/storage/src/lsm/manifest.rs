@@ -24,7 +24,7 @@ pub struct Manifest {
 }
 
 /// At least one table, in the order of their keys. Cheap to clone. Clones share the links to the indexes, and the
-/// count of [avoidable GETs](Self::avoidable_gets).
+/// count of avoidable GETs.
 #[derive(Clone, Debug)]
 pub struct Run(Arc<[Table]>, Arc<[IndexLink]>, Arc<AtomicU64>);
 
