@@ -71,7 +71,7 @@ to 1,500. That compares all three changes and the gradual start with none of the
 ## What is left
 
 - **The nodes have no CPU to spare.** The profile is flat: compaction has 19%, the store's threads 11%, and decompression is the largest function.
-- **A cold history costs two GETs for each run that it lies in.**
+- **A cold history costs two GETs for each run that it lies in,** until those runs have been [gathered](gathering-runs.md).
 - **A cluster that had fallen behind did not catch up** within any of these runs, although its use of the CPU fell. [One cause](pacing-that-never-ended.md) has been removed since.
 - At a tenth of the replays the store took 255 MB/s, for about 20 MB/s of compressed records.
 - **In a deep overload, replays starve batch appends.** One thread that was offered 120,000 appends and 1,800 replays a second served nearly all replays, and 5,000 appends.

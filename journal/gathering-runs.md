@@ -38,3 +38,36 @@ Of the ranges of newest runs that have been paid for, the one that would have sa
 
 The price bounds the extra writes: at most 64 KiB for each GET that was wasted. A shard of that run has 160 MB, and pays after 2,700 GETs. A shard of [the aged target](packs.md) has 6.6 GB in runs,
 and wastes about 3 GETs a second, so its regular rewrite comes first.
+
+## Memory that no share could use
+
+A node of 16 GiB used 4.2. The WAL, checkpoints and compactions stop growing at 1 GiB, 512 MiB and 160 MiB, which left 1.8 GB of their shares unused. That goes to blocks and histories, which have 2.7 GB instead of 1.
+A node can then keep 135,000 histories instead of 48,000. Four nodes need 50,000 each for an eighth of the target.
+
+Heads get none of it, since the passes that evict them hold the lanes' locks. Nor do indexes, since a new owner has to fetch those.
+Taking memory from the heads was not built. A head spares one GET for 680 bytes, and a gathered history two for 15 KB, and no history had been evicted.
+
+## What each change gains
+
+These are counts from one node on a simulated clock, in a test that was not kept. It had one shard of that run: 2,700 histories in 12 runs, which other records filled up to 165 MB, and 51 turns a second in the same sessions.
+There was one run of each, and the larger cache was had by giving the node more memory.
+
+| GETs for a replay | The first 60 s | To 160 s | To 460 s | Compacted |
+|---|---|---|---|---|
+| Neither change; the six nodes had 1.3 from 60 to 160 s | 6.42 | 1.53 | 0.88 | 0.8 MB |
+| A cache of 230 MB instead of 80 | 2.90 | 0.46 | 0.25 | 0.8 MB |
+| Gathering | 2.07 | 0.07 | 0.04 | 165 MB |
+| Gathering, at a GET for each 16 KiB | 6.36 | 0.09 | 0.04 | 165 MB |
+| **Both** | 2.27 | **0.08** | 0.03 | 165 MB |
+
+So the shard was written once more, and only once. From 160 s on, loads of heads took 1,400 GETs instead of 2,900, with either change.
+
+**The table flatters both changes.** The shard had no idle streams, so its gathered directory fitted in the cache. With them, arithmetic gives 0.15 GETs for a replay from 60 to 160 s. And a node with more memory
+fetches more directories when it starts, which the surplus does not make it do.
+
+## What is not known
+
+- **What the rewriting costs in latency.** `freshet-lab bench target --nodes 1 --scale 0.021 --streams 8000000 --histories 50000` gave no comparison. Its machine was so busy that compactions,
+  which have a low priority, hardly ran, and the run without the changes fell behind and failed. With them every answer was right, and the node took 5.3 GiB instead of 4.0.
+- Smaller runs of that benchmark hide the problem. With 4 or 8 million streams on three nodes, the tiers had left few runs by the end of the seeding.
+- The price leaves out the packs that a compaction from the oldest run surveys and joins. `bench aged-chats` replays through a reader of its own, and was not run again.

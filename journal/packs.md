@@ -98,4 +98,4 @@ They were to become deltas. With packs, the manifests have a twelfth of the byte
 - The pass holds about 150 bytes for each pack, and 8 for each gap in one, which `--memory` does not bound. That is 10 MB for a shard of the target, and 60 MB for 100 GB of lasting packs.
   Several passes would not bound it: the new place of every copied block must be kept until the merge comes to its stream, and after a split that is every block.
 - `freshet verify` and a salvage take a GET for each packed stream.
-- A conversation that has had a session since the last rewrite lies in several runs, and its cold replay takes two GETs for each.
+- A conversation that has had a session since the last rewrite lies in several runs, and its cold replay takes two GETs for each. Runs are [gathered](gathering-runs.md) only once many replays have paid that.
