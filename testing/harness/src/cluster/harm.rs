@@ -45,6 +45,14 @@ impl Cluster {
         self.nodes[node].set_paused(true).with_context(about(node))
     }
 
+    /// SIGSTOP to them all in one instant. Returns when all have stopped.
+    pub fn pause_together(&mut self, nodes: &[usize]) -> Result<()> {
+        for &node in nodes {
+            self.nodes[node].signal(Signal::SIGSTOP).with_context(about(node))?;
+        }
+        nodes.iter().try_for_each(|&node| self.pause(node))
+    }
+
     /// SIGCONT.
     pub fn resume(&mut self, node: usize) -> Result<()> {
         self.nodes[node].set_paused(false).with_context(about(node))

@@ -150,7 +150,7 @@ impl Drill<'_> {
 
     async fn lose(&mut self, victims: &[usize]) -> anyhow::Result<()> {
         if self.options.freeze {
-            victims.iter().try_for_each(|&node| self.cluster.pause(node))
+            self.cluster.pause_together(victims)
         } else {
             self.cluster.kill_together(victims).await
         }

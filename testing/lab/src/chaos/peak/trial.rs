@@ -220,7 +220,7 @@ impl Trial {
         }
         match harm {
             Harm::Kill => self.cluster.kill_together(nodes).await,
-            Harm::Pause => nodes.iter().try_for_each(|&node| self.cluster.pause(node)),
+            Harm::Pause => self.cluster.pause_together(nodes),
             Harm::Cut => nodes.iter().try_for_each(|&node| {
                 let cut = |link| self.cluster.cut(node, link, Direction::Both);
                 [Link::Peers, Link::Sql, Link::Store].into_iter().try_for_each(cut)
