@@ -20,14 +20,14 @@ const FEWEST_SAMPLES: u64 = 100;
 pub fn judge(scenario: &str, observations: &Observations, story: Story, end: Micros) -> Report {
     let attempts = &observations.attempts;
     let everything = Vec::from_iter(attempts.iter().map(|attempt| attempt.op.clone()));
-    let mut breaches = checker::check(&everything);
+    let breaches = checker::check(&everything);
     drop(everything);
 
     let run = story.phases.first().map_or(0, |&(_, start)| start)..end;
     let available = without(run.clone(), story.excused.iter().cloned());
     // What is under way when an excuse begins belongs to neither phase.
     let onsets = Vec::from_iter(story.excused.iter().map(|it| it.start..it.start));
-    let (mut timed, mut untouched) = (Vec::new(), Vec::new());
+    let (mut timed, mut untouched, mut delays) = (Vec::new(), Vec::new(), Vec::new());
     let (mut longest_outage, mut longest_wait, mut slowest_delivery) = (0, 0, 0);
     for attempts in observations.by_stream() {
         let handoffs = handoffs(&attempts);
@@ -38,7 +38,7 @@ pub fn judge(scenario: &str, observations: &Observations, story: Story, end: Mic
         slowest_delivery = slowest_delivery.max(timing.slowest_delivery);
         longest_outage = longest_outage.max(timing.longest_outage);
         longest_wait = longest_wait.max(wait(&ops, timing.longest_outage, &available));
-        breaches.extend(timing.breaches);
+        delays.extend(timing.breaches);
         let spans = ops.iter().filter(|op| is_measured(op)).map(|op| op.start..op.end);
         let touches = || handoffs.iter().chain(&onsets);
         untouched.extend(spans.filter(|span| !touches().any(|it| overlap(it, span))));
@@ -70,6 +70,8 @@ pub fn judge(scenario: &str, observations: &Observations, story: Story, end: Mic
 
     let mut failures = Vec::from_iter(breaches.iter().map(ToString::to_string));
     failures.extend(other_failures(observations, &story, &run));
+    // The report shows only the first failures, and a slow machine causes hundreds of delays.
+    failures.extend(delays.iter().map(ToString::to_string));
     if story.wait_limit.is_some_and(|limit| longest_wait > limit) {
         failures.push(format!("a client has waited for {} s", seconds(longest_wait)));
     }
