@@ -75,12 +75,12 @@ impl Audit {
         self.state.lock().roots = None;
     }
 
-    /// The replay of a WAL has just been committed.
+    /// A recovery has just left a WAL to be replayed, or such a replay has been committed.
     pub fn note_replay(&self) {
         self.state.lock().last_replay = Some(executor::now());
     }
 
-    /// When the replay of a WAL was last committed.
+    /// When a replay was last [noted](Self::note_replay).
     pub fn last_replay(&self) -> Option<Duration> {
         self.state.lock().last_replay
     }
@@ -211,7 +211,6 @@ impl Audit {
     /// be open to the writer in no majority of its buckets, or hold objects that do not extend the log.
     /// In a single bucket one slot may stay open, since an acknowledgement takes two.
     pub(super) fn finished(&self, log: WalKeys, buckets: &[LogBucket], command: &[u8]) {
-        self.note_replay();
         let (objects, mut state) = (self.objects.lock(), self.state.lock());
         let Ok(Command::Finish { outcome, .. }) = Command::from_bytes(command) else {
             unreachable!()
