@@ -61,6 +61,19 @@ def moves(steps, left, family):
 
 
 def objection(steps):
+    """As `search`. If that is undecided, it is repeated without the unknown changes whose records no read has shown.
+
+    Any unknown change may have had no effect, so an order without some is an order of the whole history.
+    """
+    found = search(steps)
+    if not found or found[0] != "undecided":
+        return found
+    shown = {record for step in steps for record in step["got"].get("records", [])}
+    unshown = [s for s in steps if s["got"]["result"] == "unknown" and "records" in s["op"] and shown.isdisjoint(s["op"]["records"])]
+    return search([step for step in steps if step not in unshown]) and found
+
+
+def search(steps):
     """None if there is such an order. Otherwise the step that no order gets past, and the family just before it.
 
     Orders in which fewer unknown changes take effect are tried first, since most have none and their subsets are many.

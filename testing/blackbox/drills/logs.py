@@ -86,12 +86,11 @@ async def meet_a_long_gap(node, reports, is_forgotten=False):
     put_back = (dict.fromkeys(gap, blank) if is_forgotten else {}) | (earlier if reports == "wound back" else {})
     for key, body in put_back.items():
         assert (await call(store, "PUT", f"/freshet/{key}", body)).status == 200
-    is_traceless = is_forgotten and reports != "kept"
     await node.start(*ON_S3, "--checkpoint-every=200ms", "--sweep-every=1s", **aws(store))
     node.claim("it is stopped", await until(lambda: answers(500), 20))
-    node.claim("it is served first only if neither a key nor a report shows the gap", 200 in statuses, is_traceless)
+    node.claim("it is not served first", 200 in statuses, False)
     node.claim("the status names the log", await node.status_says("log/1-"))
-    node.claim("and says whether the streams have gone on", "gone on" in node.status, is_traceless)
+    node.claim("and does not say that the streams have gone on", "gone on" in node.status, False)
     await node.command("cluster", "retry")
     node.kill()
     await node.start(*ON_S3, "--sweep-every=1s", **aws(store))
@@ -117,7 +116,7 @@ async def a_long_gap_is_found_before_the_failover_though_the_progress_reports_ar
     await meet_a_long_gap(node, reports="wound back")
 
 
-async def a_long_gap_is_found_after_the_failover_if_the_store_forgets_it_and_the_reports(node):
+async def a_long_gap_is_found_before_the_failover_though_the_store_forgets_it_and_the_reports(node):
     await meet_a_long_gap(node, reports="wound back", is_forgotten=True)
 
 
@@ -125,5 +124,5 @@ DRILLS = [
     a_restored_log_loses_nothing, a_long_gap_is_found_before_the_failover,
     a_long_gap_is_found_before_the_failover_though_the_progress_reports_are_lost,
     a_long_gap_is_found_before_the_failover_though_the_progress_reports_are_wound_back,
-    a_long_gap_is_found_after_the_failover_if_the_store_forgets_it_and_the_reports,
+    a_long_gap_is_found_before_the_failover_though_the_store_forgets_it_and_the_reports,
 ]
