@@ -105,7 +105,7 @@ FORGERIES = {
 
 def describe(h):
     timeliness.describe(h)
-    print("\nThe nodes' share of their cores, other programs' share of those, and the use of the check's own cores:")
+    print("\nThe nodes' share of their cores, that of other programs and of the machine's host, and the use of the check's own cores:")
     print("fault                         before  during  others   check  healthy stream  background: accepted a second  longest wait")
     for fault, before in zip(h.fault, shares_before_faults(h)):
         t0, t1 = fault["t0"], fault["t1"] + 3

@@ -34,6 +34,10 @@ class PinnedCluster(Cluster):
         self.other_cores, self.core_of_zone = cores[:-3], dict(zip(ZONES, cores[-3:]))
         os.sched_setaffinity(0, self.other_cores)
 
+    async def prepare(self):
+        """The links, the store and the database come before the clients, since a starved link is a fault that nobody ordered."""
+        os.nice(10)
+
     def freshet(self, command, node, *flags, **options):
         if command != "serve":
             return super().freshet(command, node, *flags, **options)

@@ -44,7 +44,7 @@ class SeldomPipes(Seldom, pipes.Pipes):
 WORKLOADS = (*feeds.FEED_WORKLOADS, *extensions.WORKLOADS, webhooks.Webhooks, SeldomFamilies, SeldomPipes)
 
 
-async def observe(out, flags=(), kind_of_faults=BusyFaults):
+async def observe(out, flags=(), kind_of_cluster=PinnedCluster, kind_of_faults=BusyFaults):
     async def faults():
         gateway, users = await load.start(cluster, GATEWAY, "peaks.gateway"), libraries.Libraries(cluster, recorder, USERS)
         writing = asyncio.create_task(names.run())
@@ -58,7 +58,7 @@ async def observe(out, flags=(), kind_of_faults=BusyFaults):
     key, token_flags = await feeds.ask_for_tokens(out)
     tenants = [await key.sign({"read": ["*"], "write": ["*"]}, sub=f"tenant{n}") for n in range(2)]
     recorder = Recorder(out / "run.jsonl")
-    with PinnedCluster(out, 3400, [*flags, *token_flags, "--allow-loopback-webhooks"]) as cluster:
+    with kind_of_cluster(out, 3400, [*flags, *token_flags, "--allow-loopback-webhooks"]) as cluster:
         await cluster.up()
         background, names = Background(cluster, recorder, tenants), scattered.Scattered(Client(cluster.ports, recorder))
         usage = asyncio.create_task(cluster.record_usage(recorder))

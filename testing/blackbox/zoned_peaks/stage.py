@@ -5,6 +5,7 @@ from contextlib import asynccontextmanager
 from urllib.parse import urlsplit
 
 from peaks import stage as peaks
+from peaks.cluster import PinnedCluster
 from peaks.faults import BusyFaults
 from peaks.stage import FORGERIES, History, describe
 from rig.cluster import NODES
@@ -14,10 +15,17 @@ __all__ = ["FORGERIES", "History", "describe", "observe"]
 FLAGS = [f"--log-store=s3://log--az{zone}--x-s3" for zone in range(3)]
 
 
+class DirectCluster(PinnedCluster):
+    """Its nodes reach the store without a link, which could not carry the PUTs of three fast buckets."""
+
+    def environment(self, node):
+        return super().environment(node) | {"AWS_ENDPOINT_URL": self.lab["store_url"]}
+
+
 class BucketFaults(BusyFaults):
     def rounds(self):
         everyone = len(NODES)
-        single = (self.kill, self.pause, self.cut_store, self.terminate)
+        single = (self.kill, self.pause, self.cut_peers, self.terminate)
         return [
             (0.68, [(self.database_down, everyone), *((fault, 1) for fault in single), (self.kill_after_database_down, everyone)]),
             (0.68, [(self.bucket_silent_and_kill, 1), (self.bucket_silent_and_pause, 1), (self.bucket_down_and_kill_twice, 2)]),
@@ -59,4 +67,4 @@ class BucketFaults(BusyFaults):
 
 
 async def observe(out):
-    await peaks.observe(out, FLAGS, BucketFaults)
+    await peaks.observe(out, FLAGS, DirectCluster, BucketFaults)

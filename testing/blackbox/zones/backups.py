@@ -48,7 +48,7 @@ class Backups(Workload):
         while self.running:
             await asyncio.sleep(random.uniform(2, 10))
             ran = await self.command("backup", "--store", self.cluster.store, patience=random.choice((2, 40, 40, 40)))
-            self.note("backup_command", code=ran.code, said=ran.error[-300:] if ran.code > 0 else "")
+            self.note("backup_command", code=ran.code, said=ran.error[-300:] if ran.code > 0 else "", progress=ran.error[-3000:])
 
     async def conclude(self):
         async def listed():
