@@ -78,7 +78,6 @@ class History(safety.History):
 
 TIMES = (
     timeliness.p3_tails_get_a_record_within_2_s,
-    timeliness.p4_appends_are_held_up_for_at_most_10_s,
     timeliness.p4_a_healthy_node_always_answers,
     timeliness.a_dead_or_paused_node_is_replaced_within_seconds,
     timeliness.producers_and_tails_carry_on_when_another_node_dies_or_pauses,
@@ -95,4 +94,5 @@ FORGERIES = {
     **webhooks.FORGERIES,
     **checks.FORGERIES,
     **{check: outages.FORGERIES[check] for check in TIMES},
+    timeliness.p4_appends_are_held_up_for_at_most_10_s: outages.refuse_for(11, "kill"),
 }
