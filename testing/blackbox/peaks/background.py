@@ -6,6 +6,7 @@ It is an open loop of impatient clients, the Rust client's producers and npm's. 
 import asyncio
 import json
 import os
+import signal
 import subprocess
 import time
 from time import monotonic as now
@@ -17,6 +18,14 @@ IDLE_STREAMS = 1_500_000
 SECONDS_TO_OPEN_STREAMS = 12
 STEADY = ["steady", "--zipf=0.6", "--workers=2", "--warm-up=0s", "--json"]
 MIXED = ["--clients=mix", "--streams=60000", "--tailers=9000"]
+
+
+class ProcessGroup(subprocess.Popen):
+    """Is killed with its children, since npm's producers would go on retrying for ever."""
+
+    def kill(self):
+        if self.poll() is None:
+            os.killpg(self.pid, signal.SIGKILL)
 
 
 class Background:
@@ -34,7 +43,7 @@ class Background:
         log = cluster.out / f"bench-{now():.2f}.log"
         with open(log, "w") as file:
             line = ["nice", "-n2", BINARIES / "freshet-lab", "bench", *arguments, *places]
-            process = subprocess.Popen(line, stdout=file, stderr=file, env=self.environment)
+            process = ProcessGroup(line, stdout=file, stderr=file, env=self.environment, process_group=0)
         cluster.loads.append(process)
         return process, log
 
