@@ -169,7 +169,7 @@ const _: () = assert!(sole_refuser_dead_after(1).as_millis() < dead_after(1).as_
 const _: () = assert!(dead_after(1).as_millis() < late_after(1).as_millis());
 const _: () = assert!(silent_to_all_after(1).as_millis() < silent_after(1).as_millis());
 const _: () = assert!(late_after(1000).as_millis() < silent_after(1000).as_millis());
-// `NodeReport::may_be_stalled` subtracts twice the first from the second.
+// `NodeReport::may_be_stuck` subtracts twice the first from the second.
 const _: () = assert!(2 * STORE_STALL_TIMEOUT.as_millis() < WAL_STUCK_TIMEOUT.as_millis());
 // Widespread trouble must delay a seal, not hasten it.
 const _: () = assert!(silent_after(1000).as_millis() < WIDESPREAD_TROUBLE_TIMEOUT.as_millis());

@@ -55,6 +55,8 @@ pub struct Observer {
     pub store_latency: Duration,
     /// How long it has taken the observer's large probes promptly, while several WALs lagged.
     pub store_has_bandwidth: Duration,
+    /// How long it has answered the observer's reads of a stuck WAL's keys promptly.
+    pub stuck_wal_readable: Duration,
     /// Peers whose address refuses connections, or is answered by a different node.
     pub refused: BTreeSet<NodeEpoch>,
     /// Nodes whose heartbeats are late, but that have not failed a probe.
@@ -222,6 +224,12 @@ impl<'a> ClusterHealth<'a> {
             self.observer.store_has_bandwidth > STORE_STALL_TIMEOUT
                 || others.all(|(_, heartbeat)| !heartbeat.report.is_lagging())
         };
+        // A slow partition of the store stops the WALs that have keys in it, one after another, while most
+        // probes pass. A recovery would need the same keys. The longer a writer has waited for them, the
+        // rarer its retries are, and so the longer it gets once they answer again.
+        let overdue = report.log_lag.saturating_sub(WAL_STUCK_TIMEOUT);
+        let is_recoverable =
+            self.observer.stuck_wal_readable > (overdue / 2).min(WAL_STUCK_TIMEOUT);
         // On a slow store a healthy node is close to a stall, so it takes longer to tell them apart. On a
         // very slow one any WAL may seem stuck, and only silence counts.
         let Observer { store_healthy, store_answering, store_latency, .. } = *self.observer;
@@ -231,7 +239,7 @@ impl<'a> ClusterHealth<'a> {
                 > timing::slow_store_stall_timeout(store_latency).max(min_duration);
         works_for_observer
             && (report.stalled > STORE_STALL_TIMEOUT.max(min_duration)
-                || report.log_lag > WAL_STUCK_TIMEOUT && is_store_prompt())
+                || report.log_lag > WAL_STUCK_TIMEOUT && is_recoverable && is_store_prompt())
     }
 }
 

@@ -85,8 +85,12 @@ impl NodeReport {
 
     /// Whether the node shows early signs of a stall, well before it could be sealed for one.
     pub fn may_be_stalled(&self) -> bool {
-        self.stalled > STORE_STALL_TIMEOUT / 3
-            || self.log_lag > WAL_STUCK_TIMEOUT - STORE_STALL_TIMEOUT * 2
+        self.stalled > STORE_STALL_TIMEOUT / 3 || self.may_be_stuck()
+    }
+
+    /// Whether the node's WAL will soon count as stuck, or does already.
+    pub fn may_be_stuck(&self) -> bool {
+        self.log_lag > WAL_STUCK_TIMEOUT - STORE_STALL_TIMEOUT * 2
     }
 }
 

@@ -189,6 +189,7 @@ impl FailureDetector {
             store_answering: self.store_probe.answering_for(),
             store_latency: self.store_probe.latency(now),
             store_has_bandwidth: self.store_probe.has_bandwidth_for(),
+            stuck_wal_readable: self.store_probe.stuck_wal.readable_for(now),
             refused: peers.refused(),
             maybe_alive: late.into_iter().filter(|&other| !peers.seems_gone(other)).collect(),
             recent_seals: failover.count_recent_seals(now),

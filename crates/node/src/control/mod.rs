@@ -21,6 +21,7 @@ mod heartbeater;
 mod recovery;
 mod reliever;
 mod store_probe;
+mod stuck_wal_probe;
 mod sweeper;
 
 use std::sync::Arc;

@@ -6,6 +6,7 @@
 //! seals it only once its own probes have shown that the store works.
 //!
 //! If several WALs lag, the store may be short of bandwidth. A few nodes then upload large probes too.
+//! The same nodes [read the keys](StuckWalProbe) of a WAL that is stuck.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,9 +15,10 @@ use std::time::Duration;
 use freshet_core::cluster::Heartbeats;
 use freshet_core::timing::{STORE_STALL_TIMEOUT, late_after};
 use freshet_host::Instant;
-use futures::future::{join3, join4};
+use futures::future::{join3, join5};
 use parking_lot::Mutex;
 
+use super::stuck_wal_probe::StuckWalProbe;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::timing::control::{
@@ -25,8 +27,8 @@ use crate::timing::control::{
     WRITER_READ_PROBE_INTERVAL,
 };
 
-/// How many nodes upload large probes, which add to the load of a store that may be short already.
-const BANDWIDTH_PROBERS: usize = 2;
+/// How many nodes send large or many probes, which add to the load of a store that may be short already.
+const COSTLY_PROBERS: usize = 2;
 
 pub(super) struct StoreProbe {
     context: Arc<NodeContext>,
@@ -40,6 +42,7 @@ pub(super) struct StoreProbe {
     /// The same, if they showed that this node should probe the store's bandwidth.
     lags_seen_at: Mutex<Option<Instant>>,
     large_probes: ProbeSeries,
+    pub stuck_wal: StuckWalProbe,
 }
 
 /// The time that an unbroken series of successful probes covers, and the highest latency in it.
@@ -73,6 +76,7 @@ impl ProbeSeries {
 impl StoreProbe {
     pub fn new(context: Arc<NodeContext>, owner: Arc<Owner>) -> Self {
         Self {
+            stuck_wal: StuckWalProbe::new(context.clone()),
             context,
             owner,
             healthy_since: Mutex::default(),
@@ -86,18 +90,21 @@ impl StoreProbe {
     pub fn note_heartbeats(&self, heartbeats: &Heartbeats) {
         let has_stall = heartbeats.values().any(|heartbeat| heartbeat.report.may_be_stalled());
         *self.stall_seen_at.lock() = has_stall.then_some(self.context.host.now());
-        let must_probe = has_stall && self.is_bandwidth_prober(heartbeats);
-        *self.lags_seen_at.lock() = must_probe.then_some(self.context.host.now());
+        let is_prober = has_stall && self.is_costly_prober(heartbeats);
+        let lagging = heartbeats.values().filter(|it| it.report.is_lagging()).count();
+        *self.lags_seen_at.lock() = (is_prober && lagging > 1).then_some(self.context.host.now());
+        self.stuck_wal.choose_wal(is_prober.then_some(heartbeats));
     }
 
-    /// Whether several WALs lag, and this node is among the oldest healthy ones.
-    fn is_bandwidth_prober(&self, heartbeats: &Heartbeats) -> bool {
-        let lagging = heartbeats.values().filter(|it| it.report.is_lagging()).count();
+    /// Whether this node is among the oldest healthy ones.
+    fn is_costly_prober(&self, heartbeats: &Heartbeats) -> bool {
         let late_after = late_after(heartbeats.len());
-        let healthy = heartbeats
-            .iter()
-            .filter(|(_, it)| it.lateness() < late_after && !it.report.is_lagging());
-        lagging > 1 && healthy.take(BANDWIDTH_PROBERS).any(|(&node, _)| node == self.owner.epoch)
+        let healthy = heartbeats.iter().filter(|(_, it)| {
+            it.lateness() < late_after
+                && !it.report.is_lagging()
+                && it.report.stalled < STORE_STALL_TIMEOUT
+        });
+        healthy.take(COSTLY_PROBERS).any(|(&node, _)| node == self.owner.epoch)
     }
 
     /// For how long the store has taken every large probe promptly.
@@ -123,7 +130,8 @@ impl StoreProbe {
     pub async fn run_forever(self: Arc<Self>) -> ! {
         let bandwidth = self.probe_bandwidth_forever();
         let reads = self.probe_reads_while_writing();
-        join4(self.probe_forever(), self.probe_patiently_forever(), bandwidth, reads).await.0
+        let keys = self.stuck_wal.run_forever();
+        join5(self.probe_forever(), self.probe_patiently_forever(), bandwidth, reads, keys).await.0
     }
 
     /// An append needs no GET, so a writer whose GETs hang might not notice until its next checkpoint.

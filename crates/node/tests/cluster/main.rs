@@ -58,6 +58,7 @@ mod rows;
 mod seeded;
 mod short_store;
 mod skipped_numbers;
+mod slow_partition;
 mod spills;
 mod stress;
 mod subscriptions;

@@ -1,5 +1,6 @@
 //! A store that takes 30 to 150 ms, fails 1% of PUTs, and can be made short of capacity.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,16 @@ pub struct Limits {
     pub extra_latency: Duration,
     /// How long the PUTs of runs are stuck before they are served.
     pub run_puts_stuck_for: Option<Duration>,
+    pub slow_partition: Option<SlowPartition>,
+}
+
+/// A sixteenth of all keys, whose PUTs and GETs each wait for a random time.
+#[derive(Clone, Copy)]
+pub struct SlowPartition {
+    /// Chooses the keys.
+    pub salt: u64,
+    pub shortest: Duration,
+    pub longest: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,6 +91,14 @@ impl ShortStore {
         self.host.sleep(latency + extra).await;
     }
 
+    async fn wait_for_partition(&self, key: &str) {
+        let Some(slow) = self.limits.lock().slow_partition else { return };
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((slow.salt, key));
+        if hash.is_multiple_of(16) {
+            self.host.sleep(slow.shortest + self.host.part_of(slow.longest - slow.shortest)).await;
+        }
+    }
+
     /// How long until one more request has been served, if the store serves one at a time.
     fn take_turn(&self) -> Option<Duration> {
         let per_s = self.limits.lock().requests_per_s?;
@@ -110,6 +129,7 @@ impl Store for ShortStore {
         if let Some(stuck_for) = stuck_for.filter(|_| key.starts_with(keys::RUNS)) {
             self.host.sleep(stuck_for).await;
         }
+        self.wait_for_partition(key).await;
         self.serve(bytes).await;
         match is_admitted {
             false => Err(StoreError::Throttled("slow down".to_owned())),
@@ -119,6 +139,7 @@ impl Store for ShortStore {
     }
 
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.wait_for_partition(key).await;
         let found = self.objects.get_tagged(key, range).await;
         if key.starts_with(keys::LOG) {
             let is_stuck = WalKeys::parse_key(key).is_some_and(|(_, key)| key.index % 8 == 0);

@@ -219,6 +219,20 @@ impl WalBuckets {
         self.ask(self.majority(), Duration::ZERO, probe).await;
     }
 
+    /// Returns once a recovery's quorum has answered [a probe of `key`](RetryingStore::probe_key). It never
+    /// returns if the probes fail.
+    pub async fn until_key_probed(&self, key: String) {
+        let probe = |bucket: WalBucket| {
+            let key = key.clone();
+            async move {
+                if !bucket.store.probe_key(&key).await {
+                    std::future::pending().await
+                }
+            }
+        };
+        self.ask_all(Duration::ZERO, probe).await;
+    }
+
     /// Whether any bucket of the first majority to answer overwrites despite `If-None-Match`.
     pub async fn ignore_conditions(&self, node: NodeEpoch) -> bool {
         let test = |bucket: WalBucket| async move { bucket.ignores_conditions(node).await };

@@ -177,10 +177,18 @@ impl RetryingStore {
         self.probe_with(StoreRequest::Put(0), put).await
     }
 
-    /// Tests in the same way whether the store answers reads, if only that an object is missing.
+    /// Tests in the same way whether the store answers reads, if only that an object is missing. The key
+    /// keeps changing, since any one may lie in a slow partition.
     pub async fn probe_reads(&self) -> bool {
-        let get = async || self.store.get(&keys::probe(0), None).await.map(drop);
+        let key = || keys::probe(self.host.now().0.as_millis() as u64);
+        let get = async || self.store.get(&key(), None).await.map(drop);
         self.probe_with(StoreRequest::Get(0), get).await
+    }
+
+    /// The same for the first byte of `key`, which must not hold an empty object.
+    pub(crate) async fn probe_key(&self, key: &str) -> bool {
+        let get = async || self.store.get(key, Some(0..1)).await.map(drop);
+        self.probe_with(StoreRequest::Get(1), get).await
     }
 
     async fn probe_with<F: Future<Output = Result<(), StoreError>>>(
