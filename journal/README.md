@@ -91,6 +91,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 ## Overload
 
 - [Admission](admission.md): an overloaded node makes clients wait, and refuses only those that would give up.
+- [A slow partition of the store](slow-partition.md): a node is sealed for a stuck WAL only if another node can read that WAL's keys.
 - [Store congestion](store-congestion.md): one congestion controller, with a window for each priority, paces all requests to the store.
 - [Noisy neighbours](noisy-neighbours.md): cold loads, reads and listings queue for the store round robin by tenant.
 - [Refusals feed themselves](refusals-feed-themselves.md): a refusal costs 0.4 of an append, so retries can sustain an overload. This led to admission by waiting.
