@@ -206,6 +206,17 @@ impl<'a> ClusterHealth<'a> {
         }
     }
 
+    /// A WAL that lags although its node gets answers shows that the store leaves some requests hanging.
+    /// A few in a row can then hang by chance, so a silence must last longer.
+    fn is_stalled(&self, report: &NodeReport, min_duration: Duration) -> bool {
+        let lags_despite_answers = |(&node, Heartbeat { report, .. }): (&NodeEpoch, &Heartbeat)| {
+            self.map.is_live(node) && report.log_lag > report.stalled + STORE_STALL_TIMEOUT
+        };
+        report.stalled > STORE_STALL_TIMEOUT.max(min_duration)
+            && (report.stalled > timing::slow_store_stall_timeout(STORE_STALL_TIMEOUT)
+                || !self.heartbeats.iter().any(lags_despite_answers))
+    }
+
     fn is_cut_from_store(
         &self,
         node: NodeEpoch,
@@ -238,7 +249,7 @@ impl<'a> ClusterHealth<'a> {
             || store_answering.min(slow_outage)
                 > timing::slow_store_stall_timeout(store_latency).max(min_duration);
         works_for_observer
-            && (report.stalled > STORE_STALL_TIMEOUT.max(min_duration)
+            && (self.is_stalled(report, min_duration)
                 || report.log_lag > WAL_STUCK_TIMEOUT && is_recoverable && is_store_prompt())
     }
 }

@@ -295,6 +295,19 @@ fn a_stuck_log_is_a_cause_only_once_its_keys_answer_and_its_writer_has_had_time_
 }
 
 #[test]
+fn a_stall_must_last_longer_while_a_log_lags_whose_node_gets_answers() {
+    let mut scene = Scene::of(&[1; 6]);
+    scene.observer.store_healthy = LONG;
+    scene.node(2).report.stalled = Duration::from_millis(1300);
+    scene.node(2).report.log_lag = Duration::from_millis(1400);
+    assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
+    scene.node(3).report.log_lag = Duration::from_secs(2);
+    assert_eq!(scene.suspects(), []);
+    scene.node(2).report.stalled = Duration::from_millis(3100);
+    assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
+}
+
+#[test]
 fn standbys_that_are_cut_off_get_no_writer_sealed() {
     let (mut scene, writers, standbys) = Scene::with_standbys();
     let zone = &standbys[..8];

@@ -16,7 +16,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::context::NodeContext;
-use crate::timing::control::{PROBE_STORE_AFTER_PEER_STALL_FOR, STORE_PROBE_INTERVAL};
+use crate::timing::control::{
+    DISTRUST_SLOW_KEYS_FOR, PROBE_STORE_AFTER_PEER_STALL_FOR, STORE_PROBE_INTERVAL,
+};
 
 /// How many slots' keys one round reads. It misses a partition with a sixteenth of all keys once in 2,500 times.
 const PROBED_SLOTS: usize = 160;
@@ -69,14 +71,21 @@ impl StuckWalProbe {
 
     pub async fn run_forever(&self) -> ! {
         let host = &self.context.host;
+        let mut trusted_from = host.now();
         loop {
             let began = host.now();
-            let is_recent = |wal: &StuckWal| began - wal.seen_at < PROBE_STORE_AFTER_PEER_STALL_FOR;
+            let is_recent = |wal: &StuckWal| {
+                began - wal.seen_at < PROBE_STORE_AFTER_PEER_STALL_FOR
+                    && self.context.map().is_live(wal.node)
+            };
             let chosen = self.chosen.lock().clone().filter(is_recent);
             let (is_readable, pause) = match chosen {
                 // A store that is short of requests gets at least half of its time for others.
                 Some(wal) => {
-                    (self.is_readable(&wal).await, STORE_STALL_TIMEOUT.max(host.now() - began))
+                    if !self.is_readable(&wal).await {
+                        trusted_from = host.now() + DISTRUST_SLOW_KEYS_FOR;
+                    }
+                    (host.now() >= trusted_from, STORE_STALL_TIMEOUT.max(host.now() - began))
                 }
                 None => (false, STORE_PROBE_INTERVAL),
             };

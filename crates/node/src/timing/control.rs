@@ -201,6 +201,9 @@ pub const BANDWIDTH_PROBE_INTERVAL: Duration = scaled(STORE_STALL_TIMEOUT, 1, 2)
 pub const STORE_PROBE_TIMEOUT: Duration = scaled(STORE_STALL_TIMEOUT, 1, 2);
 /// How long a probe may take for the store to count as slow, and not as down. No call waits longer.
 pub const SLOW_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// For how long after the keys of a stuck WAL have failed a probe their answers count for nothing. The writer
+/// has repeated its requests by then.
+pub const DISTRUST_SLOW_KEYS_FOR: Duration = Duration::from_secs(10);
 /// How often a busy writer tests that the store answers its GETs. That is $2 a month on S3.
 pub const WRITER_READ_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 // A node's first probe has its answer before the node would report itself as stalled.
