@@ -137,6 +137,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [The baseline](baseline.md): versions are measured against `4cf0f4d`, the first that worked end to end.
 - [The history of runs](benchmark-runs.md): the benchmarks keep one table of current figures, and their runs are here. One node's highest throughput has fallen.
 - [An eighth of two billion streams](an-eighth-of-the-target.md): the workload, its seeding and its store, and why replays collapsed under it.
+- [The target on many machines](the-target-on-many-machines.md): what one machine could not answer.
 - [Pacing that never ended](pacing-that-never-ended.md): calls that only kept their order held up all others, and one task sent them all.
 - [The target load](the-target-load.md): eight machines carry 250,000 appends/s, and the runs that first failed say why.
 - [A thousand nodes](a-thousand-nodes.md): one PostgreSQL behind PgBouncer serves 1,000 nodes with about one core.
