@@ -40,16 +40,6 @@ pub struct Pipeline {
     pub failed: usize,
 }
 
-impl Pipeline {
-    /// Takes the next record that may be sent.
-    pub fn next(&mut self, via: Via) -> Option<Due> {
-        // As in the Rust producer, and in npm's.
-        let window = if via == Via::Batch { 32 } else { 5 };
-        let may_send = self.failed == 0 && self.in_flight < window;
-        self.unsent.pop_front_if(|_| may_send).inspect(|_| self.in_flight += 1)
-    }
-}
-
 pub struct Entity {
     pub name: StreamName,
     pub content: Content,
@@ -68,6 +58,22 @@ impl Entity {
         let known = Known { sent: records, acknowledged: records, ..Known::default() }.into();
         let (ttl, pipeline, undelivered) = Default::default();
         Rc::new(Self { name, content, via, first: records, known, ttl, pipeline, undelivered })
+    }
+
+    /// Takes the next record that may be sent.
+    pub fn take_unsent(&self) -> Option<Due> {
+        // An earlier round may have written to this stream. The protocol refuses an append that
+        // overtakes the first of a producer's new epoch, so that first one goes alone.
+        let begins_epoch = self.first > 0 && self.known.get().acknowledged == self.first;
+        // As in the Rust producer, and in npm's.
+        let window = match self.via {
+            _ if begins_epoch => 1,
+            Via::Batch => 32,
+            Via::Stock(_) => 5,
+        };
+        let pipeline = &mut *self.pipeline.borrow_mut();
+        let may_send = pipeline.failed == 0 && pipeline.in_flight < window;
+        pipeline.unsent.pop_front_if(|_| may_send).inspect(|_| pipeline.in_flight += 1)
     }
 
     /// The number of the record that the tailer is to get next.

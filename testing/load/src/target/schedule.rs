@@ -16,7 +16,6 @@ use super::population::{Kind, Population};
 use super::reads;
 use super::tails::GATHER_FOR;
 use super::users::Users;
-use super::writes::LINGER;
 use crate::Share;
 use crate::arrivals::Arrivals;
 use crate::check::Wrong;
@@ -84,7 +83,7 @@ impl Schedule {
     }
 
     fn start_chores(&self) {
-        self.every(LINGER, |users, due| {
+        self.every(self.context.traffic().linger, |users, due| {
             users.context.time(Timed::Lateness, due.elapsed());
             users.writer.flush();
             users.cold_writer.flush();

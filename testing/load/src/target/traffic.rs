@@ -60,6 +60,8 @@ pub struct Traffic {
     pub replay_fraction: f64,
     /// That part rises from nothing during this time, since at first every session is cold.
     pub ramp: Duration,
+    /// How long the items of batch calls are gathered.
+    pub linger: Duration,
     /// The TTL of nine answers in ten.
     pub ttl: Duration,
     /// The TTL of the others, which are seen to expire.

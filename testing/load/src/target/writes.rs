@@ -122,7 +122,7 @@ impl Writer {
     }
 
     fn send_unsent(self: &Rc<Self>, entity: &Rc<Entity>) {
-        while let Some(due) = entity.pipeline.borrow_mut().next(entity.via) {
+        while let Some(due) = entity.take_unsent() {
             let before = entity.known.get();
             let record = Record { entity: entity.clone(), due, before, has_failed: false };
             match entity.via {

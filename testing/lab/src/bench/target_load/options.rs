@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use freshet_load::Share;
-use freshet_load::target::{Population, Rates, Traffic};
+use freshet_load::target::{LINGER, Population, Rates, Traffic};
 
 use super::site::Site;
 
@@ -49,6 +49,9 @@ pub struct TargetLoadOptions {
     /// Percentage of the turns that replay their history
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u8).range(..=100))]
     replay_percent: u8,
+    /// How long each thread gathers the items of its batch calls. It sends one call to each owner
+    #[arg(long, default_value_t = LINGER.into())]
+    linger: humantime::Duration,
     /// The TTL of nine answers in ten
     #[arg(long, default_value = "1day", value_parser = humantime::parse_duration)]
     ttl: Duration,
@@ -112,6 +115,7 @@ impl TargetLoadOptions {
             "--scale and --cost-rate must be above 0"
         );
         ensure!(!self.line_every.is_zero(), "--line-every must be above 0");
+        ensure!(!self.linger.is_zero(), "--linger must be above 0");
         ensure!(self.seeding_batches > 0, "--seeding-batches must be above 0");
         let scaled = |whole: f64| (whole * self.scale).ceil() as u64;
         let population = Population::new(
@@ -131,6 +135,7 @@ impl TargetLoadOptions {
             stock_fraction: f64::from(self.stock_percent) / 100.0,
             replay_fraction: f64::from(self.replay_percent) / 100.0,
             ramp: self.warm_up / 4 * 3,
+            linger: self.linger.into(),
             ttl: self.ttl,
             short_ttl: self.short_ttl,
             round: self.round,
