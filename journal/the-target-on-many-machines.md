@@ -10,3 +10,5 @@ The target's own hardware has three times as many: 48 machines of 8 cores, so si
 3. Whether that load survives a power loss, a pause of 20 s, a lost zone and a restart of all.
 
 The first and the third need six nodes, three stores, a generator and a database. More are worth starting only if those hold.
+
+They held. The second question needs the whole target, since what could stop it grows with the square of the nodes: links, and calls from each client to each owner.
