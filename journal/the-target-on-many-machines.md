@@ -12,3 +12,57 @@ The target's own hardware has three times as many: 48 machines of 8 cores, so si
 The first and the third need six nodes, three stores, a generator and a database. More are worth starting only if those hold.
 
 They held. The second question needs the whole target, since what could stop it grows with the square of the nodes: links, and calls from each client to each owner.
+
+## The machines
+
+All are virtual, on shared hosts, with 8 cores and 32 GiB, in three zones without added delay. Their traffic passes through tunnels that take about a core of each
+node's eight, and a front of the stand-in store takes a fifth of another. Nodes have the default settings and ask for tokens. **The hosts withheld up to half of some
+machines' CPU, and which machines that was changed within minutes.** Each row is one run.
+
+## An eighth, on six nodes
+
+At `32ccb2a6`, in a release build, with three machines for the store and one for the generator. Seeding took 205 s.
+
+For 100 s, delivery took 140 ms at the median and 201 at p99, where a bare PUT's p99 was 156. The nodes used 16.4 of their 48 cores. **So the earlier failure on 16 cores
+was a plain lack of CPU.** The bill was $12,200 a month, of which 7,000 GETs a second were $7,300.
+
+| Fault, under that load | Longest delivery | |
+|---|---|---|
+| A node loses power | 3.3 s | It was sealed after 1.3 s, and its shards were served after 2.1. The rest is its own clients' wait for a silent connection. |
+| A node pauses for 20 s | 4.1 s | |
+| A zone is cut off for 30 s | 6.6 s | |
+| All lose power, and start 3 s later | 9.6 s, until the run ended | |
+
+Each node that came back cost waits of 1 to 3 s more, as shards moved to it. Once, without a fault, one node's calls to one other waited 3.3 s. That was not traced.
+
+The run ended 10 s after the last fault, when an append got `EpochStartsLate`. The generator had sent a producer's second append of a new epoch before the first was answered, and
+the protocol refuses one that overtakes. The Rust producer sends it again, but the generator took it for a wrong answer. It now sends that first append alone, so the refusal would prove a loss.
+
+## The whole, on 48 nodes
+
+At about `878af4cc`, in a release build, with 16 machines for the store and 12 generators. Two billion streams took 510 s to create.
+
+| Load | Appends; replays a second | Delivery p50; p99 | Nodes' cores | |
+|---|---|---|---|---|
+| All, with replays rising over 30 s | Fell to a fifth | 8 s; 40 s | 200, then 130 | [Collapsed](#a-sixteenth-of-the-store) |
+| Half, `--linger 10ms`, replays rising over 90 s | 999,000; 15,000 | 172 ms; 1.3 s | 122 | For 80 s before, p99 was 300 to 480 ms. Then a generator was starved, and woke over 100 ms late. |
+| All, `--linger 20ms`, replays rising over 112 s | 1,982,000; 30,200 | 263 ms; 9.7 s | 186 | The longest wait was 79 s. Every answer was right. |
+
+**Throughput grows nearly in proportion, and p99 does not hold.** An append with its share of all other work took 65 µs on six nodes, and 94 on 48.
+
+- **A listing asks every run of every shard.** So its cost grows with the streams, and the cost of all listings with their square. Planning them took 2% of a node's CPU at an eighth, and 5% at half of the rates.
+- **Calls get smaller.** Each of 48 generator threads calls each of 48 owners. With 5 ms of linger a call has four items.
+- **The seeding was recent.** Shards had just been split, and merges took a quarter of the CPU.
+- **Three or four starved machines set the p99.** A node that is 98% busy beside a median of 26% [gives up shards](slow-nodes.md) within 6 to 20 s. But it takes weight back as soon as it is
+  no busier than its peers, and is then overloaded again. In three minutes there were 223 handoffs, each of which holds its streams for a second or more.
+
+The bill of the last row was $76,000 a month in requests and $11,300 between zones, against a target of $36,000. All 48 nodes wrote, since the seeding's backlog had raised their number for an hour.
+Their 3,050 PUTs a second are $40,000, and 33,000 GETs are $34,000.
+
+### A sixteenth of the store
+
+In the first row all caches were cold, and the nodes made 160,000 GETs a second. One of the store's machines had lost 45% of its CPU to its host, and its tunnel began to drop packets.
+So a sixteenth of the keys timed out for every node. The store was the limit, but the cluster made it worse: 26 healthy nodes were sealed as stalled within 25 s, and their recoveries needed the same keys.
+It was whole again within 35 s of the load's end.
+
+That run also settles [the streams that were not found](an-eighth-of-the-target.md#the-runs). Three tails got `NotFound`, and they were 64, 70 and 74 s behind streams with a TTL of 60 s.
