@@ -81,3 +81,17 @@ It needs a new WAL format, a second kind of object for recovery, collection and 
 
 **Left.** These runs have one tenant. While a second one writes, the first is held to 1 MiB that is not yet durable, to
 [protect its neighbour](noisy-neighbours.md).
+
+## Producers that share a window
+
+Once a Rust client's producers shared their calls, `bench large --bandwidth-mb-s 80 --rate-mb-s 300 --duration 20s` wrote 205, 222 and 212 MB/s, where `67822936` wrote 272, 281 and 281.
+We first blamed the rings, and then the stand-in store's new pages. But the old client wrote 275 MB/s to the new server.
+
+A call of 1 MiB takes about half a second at that rate, which counts as slow, so each window narrowed to two calls. There were now 16 windows, and not 64.
+A narrow window is meant to make calls fuller, which does nothing for those that are full. So those now keep eight in flight.
+
+| For 12 s, in turns, on a crowded machine | MB/s |
+|---|---|
+| `67822936` | 227, 237, 246 |
+| Two calls | 189, 233, 185 |
+| Eight calls | 210, 234, 254 |

@@ -249,6 +249,7 @@ impl Dispatcher {
     }
 
     fn finish(&mut self, SettledCall { owner, took, items, results }: SettledCall) {
+        let bytes: usize = items.iter().map(|it| it.item.op.bytes()).sum();
         for (Item { name, op }, result) in items.into_iter().map(|it| it.item).zip(results) {
             let Entry::Occupied(mut entry) = self.stream_queues.entry(name) else { continue };
             let stream_queue = entry.get_mut();
@@ -284,7 +285,7 @@ impl Dispatcher {
             }
         }
         let mut destination = self.destinations.remove(&owner).expect("it has this call in flight");
-        destination.window.finish_call(took);
+        destination.window.finish_call(took, bytes >= CALL_BYTES);
         self.fill(owner, destination);
     }
 }
