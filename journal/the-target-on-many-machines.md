@@ -66,3 +66,7 @@ So a sixteenth of the keys timed out for every node. The store was the limit, bu
 It was whole again within 35 s of the load's end.
 
 That run also settles [the streams that were not found](an-eighth-of-the-target.md#the-runs). Three tails got `NotFound`, and they were 64, 70 and 74 s behind streams with a TTL of 60 s.
+
+## After the fixes
+
+Three questions were left for the same machines: what [gathering runs](gathering-runs.md) does to p99 and to the GETs, whether an eighth lasts 20 minutes, and whether the whole survives the four faults.
