@@ -1,4 +1,4 @@
-# A profile's guidance saves a third, but releases do not use it yet
+# A profile's guidance saves a third
 
 ## The problem
 
@@ -23,10 +23,22 @@ The profile came from other rates, sizes and numbers of streams than the measure
 
 ## Thin LTO with a profile
 
-Two builds with fat LTO take 50 minutes of CPU, much of it on one core. So `scripts/optimise`, which is in the history at `9e78df2d`, used thin LTO. **It never finished, and has been removed.**
+Two builds with fat LTO take 50 minutes of CPU, much of it on one core. So at `9e78df2d`, `scripts/optimise` used thin LTO. **It never finished.**
 In one attempt its training ended well, and rustc 1.95 then crashed in LLVM's `emitFunctionBody`. A second failed after 634 s, and its log was not kept.
-The next step is that script with `--profile dist`, with which the row above was built by hand. LLVM's continuous mode (`%c`) gave truncated profiles, so the nodes must exit by themselves.
+LLVM's continuous mode (`%c`) gave truncated profiles, so the nodes must exit by themselves.
 That commit's figures in [the benchmarks](../docs/benchmarks.md) are of the plain release build, in which a stock append costs as much as at `67822936`.
+
+## The release build
+
+With fat LTO the same script works, and `scripts/release` uses it. It ran once, at `32ccb2a6`, and took 63 minutes on a share of four crowded cores. Its binary and a plain release build then ran
+side by side, three times, on a machine at a load of 120.
+
+| µs for an append and its delivery | `--release` | `scripts/optimise` | |
+|---|---|---|---|
+| `bench steady --rate 8000 --streams 30000 --tailers 30000 --sse-percent 100 --zipf 0.6 --tenants 1 --warm-up 25s --duration 12s -- --threads 2` | 98.8, 92.8, 93.5 | 63.6, 63.5, 63.0 | 0.68 |
+| `bench delivered --tenants 1 --rate 40000 --streams 150000 --warm-up 5s --duration 30s -- --threads 2` | 16.2, 16.4, 16.3 | 12.3, 12.6, 12.3 | 0.76 |
+
+The benchmarks' page keeps to plain release builds, which anyone gets from Cargo. The Dockerfile has only fat LTO, since its build has no database to train on.
 
 ## Tuning by hand
 
