@@ -204,6 +204,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bugs 154 and 159](bug-154-commands-on-a-swapped-bucket.md): a rebuild, a backup and a prune believed a swapped bucket, and now confirm their requests by a landmark.
 - [Bug 151](bug-151-compaction-missed-its-own-deletion.md): a compaction took the uploads that it had deleted itself for missing.
 - [Bug 152](bug-152-confirmations-swamped-a-store.md): while receipts and read-backs queue, batches are cut further apart, and hedges wait.
+- [Refusals that shortened no queue](refusals-that-shortened-no-queue.md): a lagging WAL allows for the delay that tiny requests have too.
 - [Bug 221](bug-221-stuck-confirmations-went-unseen.md): so they are while some of those are stuck, and the others are prompt.
 
 ### Backups, restores and rebuilds

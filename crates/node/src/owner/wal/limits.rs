@@ -162,12 +162,12 @@ impl WalLimits {
     ///
     /// The limit shrinks as memory fills with entries that await a checkpoint. That leaves
     /// bandwidth for the checkpoints, without which every append would be refused in the end. It
-    /// grows by what arrives while a batch is transferred, and during the writer's `pause` between
-    /// batches, since those times are no queue either.
+    /// grows by what arrives while a batch is transferred, and during the `fixed_wait` that a batch
+    /// of any size has, since refusing appends would shorten neither.
     pub fn limit_lag<'a>(
         &self,
         allowed: Option<usize>,
-        pause: Duration,
+        fixed_wait: Duration,
         in_flight: impl Iterator<Item = &'a WalBatch> + Clone,
     ) {
         let total: usize = in_flight.clone().map(|batch| batch.entry_bytes).sum();
@@ -175,11 +175,11 @@ impl WalLimits {
         let transfer = slow_transfer(in_flight.map(|batch| batch.entry_bytes).max().unwrap_or(0));
         self.largest_entry_in_flight.store(largest, Relaxed);
         let free = 1.0 - self.uncheckpointed_bytes() as f64 / self.soft_limit as f64;
-        let pause_share = pause.div_duration_f64(WAL_TARGET_LAG);
-        let share = free.max(0.25) + transfer.div_duration_f64(WAL_TARGET_LAG) + pause_share;
+        let wait_share = fixed_wait.div_duration_f64(WAL_TARGET_LAG);
+        let share = free.max(0.25) + transfer.div_duration_f64(WAL_TARGET_LAG) + wait_share;
         let room = |allowed: usize| {
             let left = ((allowed as f64 * share) as usize).saturating_sub(total - largest);
-            left.min(allowed / MIN_BATCHES_WHILE_LAGGING + (allowed as f64 * pause_share) as usize)
+            left.min(allowed / MIN_BATCHES_WHILE_LAGGING + (allowed as f64 * wait_share) as usize)
         };
         self.unsent_limit.store(allowed.map_or(usize::MAX, room), Relaxed);
     }

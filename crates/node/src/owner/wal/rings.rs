@@ -262,16 +262,27 @@ impl WalRings {
         needed.count() > self.window.into()
     }
 
+    /// For how long a majority of the buckets has been making the oldest key that is not ready.
+    fn key_wait(&self) -> Duration {
+        let now = self.host.now();
+        let mut began = Vec::from_iter(self.making_since.lock().iter().map(|it| it.unwrap_or(now)));
+        began.sort_unstable();
+        now - began[(began.len() - 1) / 2]
+    }
+
+    /// By how much each of the three round trips that make a key is slower than usual. Those requests are tiny,
+    /// so a smaller batch would be delayed just as long.
+    pub(super) fn small_request_delay(&self) -> Duration {
+        self.key_wait().saturating_sub(USUAL_KEY_MAKING) / 3
+    }
+
     /// The least time between two cuts, for the spare keys to outlast the wait for the next ones. The longer
     /// a majority of the buckets has taken over those so far, the larger the margin.
     ///
     /// A store that is slow to make keys thus gets fewer and larger batches. At its usual pace the writer
     /// would use up its keys, and then take no append at all until more were ready.
     pub(super) fn key_ration(&self) -> Duration {
-        let now = self.host.now();
-        let mut began = Vec::from_iter(self.making_since.lock().iter().map(|it| it.unwrap_or(now)));
-        began.sort_unstable();
-        let waited = now - began[(began.len() - 1) / 2];
+        let waited = self.key_wait();
         let margin = waited.div_duration_f64(USUAL_KEY_MAKING).powi(2).min(LARGEST_RATION_MARGIN);
         waited.mul_f64(margin) / self.read(WriterProtocol::spare_keys).max(1) as u32
     }

@@ -203,7 +203,7 @@ impl WalWriter<'_> {
         }
         self.wal.unsent.limits.limit_lag(
             allowed,
-            pause,
+            pause + self.wal.rings.small_request_delay().min(WAL_MAX_INTERVAL),
             self.in_flight.iter().map(|(_, batch)| batch),
         );
 
