@@ -29,3 +29,20 @@ In long storms of creates, a trial saw a tenant that was near its share lose 98 
 `a_recheck_mends_a_backup_though_its_store_was_swapped_for_one_put` failed for 3 of 300 seeds, and for 1799424194629173946, before it had injected any fault. Its node was killed after the first compaction's commit,
 and before a marker showed that. So the backup rightly had the older runs, and no stream object to damage. With each of those seeds, a restore gave all ten records.
 The test's setup was wrong. It now waits until a backup has a stream object, and the faults and assertions are as they were.
+
+## A second sweep
+
+Each test ran in a process of its own on new seeds, and cheap tests ran more often than dear ones.
+
+| Tests | Runs | Runs of the median test, and of the dearest | Failures |
+|---|---|---|---|
+| The 988 in `tests/cluster` of `node` and `core` | 17,071 | 17 and 3 | 0 |
+| The same with the fix below, and 14 newer ones | 22,037 | 22 and 2 | 0 |
+| 402 others of the library crates | 26,013 | 72 and 7 | 0 |
+
+That says little about the dear tests. The first row has only six runs of `a_store_that_serves_few_requests_gets_fewer_batches…`, which was known to fail one seed in eight.
+[With its fix](refusals-that-shortened-no-queue.md) it passed 200 of 200. `uncommitted_checkpoints_are_not_compacted…` passed 2,185 of 2,185. Its one known failing seed dates from before [its correction](unsettled-fault-tests.md).
+
+**The simulation's tests have fixed seeds,** so one commit always gives one result, but any change to the node draws them anew. One of them is fragile, and has not been mended.
+`a_cluster_at_peak_load_on_a_narrow_store_is_soon_back…` searches up to 900 seeds for bug 71, which 2 of 630 have shown. It fails if a seed comes first whose load takes 80% of the cores
+before any trouble begins, as seed 134 did in one build. Six seeds of the peak suite took 74 to 77%, so the two outcomes may be about equally rare.
