@@ -54,7 +54,7 @@ pub(super) struct ReceiveQueue {
 pub(super) struct ReceivedPiece {
     pub bytes: Bytes,
     pub arrived: Instant,
-    requests: RequestCounts,
+    pub requests: RequestCounts,
     _memory: MemoryPermit,
 }
 

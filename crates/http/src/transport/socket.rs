@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::frame_counter::{FrameCounter, PREFACE};
+use super::frame_counter::{FrameCounter, PREFACE, RequestCounts};
 use super::frame_filter::FrameFilter;
 use super::priority::MORE_REQUESTS;
 use super::receive_queue::{PIECE_BYTES, ReceiveQueue};
@@ -33,6 +33,12 @@ const MAX_CPU_DEBT: u32 = cost::of_reading(PIECE_BYTES);
 const MAX_REQUESTS_ON_CREDIT: usize = 64;
 /// About the memory of the requests that one poll brings.
 const REQUESTS_PER_POLL_BYTES: usize = 256 << 10;
+/// A poll may read this many times as much of bodies whose reading has been paid for, which only have to be
+/// copied. A busy node polls a connection a few times a second. Without this, a connection with large batch calls would
+/// bring 50 appends in a poll, while another brings hundreds of replays that each cost as much as all of those.
+const PREPAID_READ_FACTOR: usize = 16;
+/// What a request that begins or ends among such bytes counts as, so that none gains from being there.
+const BYTES_PER_REQUEST_AMONG_PREPAID: usize = 1 << 10;
 /// hyper's buffers keep their initial size until the connection reads this much without writing.
 const SMALL_BUFFER_BYTES: usize = 8 << 10;
 /// The size of a read that is too small to make those buffers grow.
@@ -77,7 +83,8 @@ impl<S> ThrottledSocket<S> {
         self.unread = [bytes, &self.unread].concat().into();
     }
 
-    fn note_read(&mut self, bytes: &[u8]) {
+    /// Charges the connection for bytes that have been read. Returns whether all of them were paid for in advance.
+    fn note_read(&mut self, bytes: &[u8], requests: RequestCounts) -> bool {
         self.connection.end_silence();
         if self.frames.is_rapid_reset_attack() {
             tracing::debug!(
@@ -85,7 +92,6 @@ impl<S> ThrottledSocket<S> {
             );
             self.connection.evict();
         }
-        self.connection.read_in_poll_bytes.fetch_add(bytes.len(), Relaxed);
         let prepaid = self
             .connection
             .prepaid_bytes
@@ -93,6 +99,15 @@ impl<S> ThrottledSocket<S> {
         self.connection
             .cpu_debt
             .fetch_add(cost::of_reading(bytes.len().saturating_sub(prepaid)), Relaxed);
+        let is_prepaid = prepaid >= bytes.len();
+        let mut counted = bytes.len();
+        if is_prepaid {
+            let RequestCounts { begun, ended, cancelled } = requests;
+            let for_requests = (begun + ended + cancelled) * BYTES_PER_REQUEST_AMONG_PREPAID;
+            counted = counted.min(counted.div_ceil(PREPAID_READ_FACTOR) + for_requests);
+        }
+        self.connection.read_in_poll_bytes.fetch_add(counted, Relaxed);
+        is_prepaid
     }
 
     fn note_write(&mut self, written: Poll<Result<usize>>) -> Poll<Result<usize>> {
@@ -257,14 +272,15 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
         Poll::Ready(Ok(()))
     }
 
-    /// Reads the oldest piece of the receive queue, and returns false if there is none. The piece is
-    /// all that this poll reads, so that younger ones do not pass other connections' requests.
+    /// Reads the oldest piece of the receive queue, and returns false if there is none. Unless the piece is
+    /// paid for, it is the last that this poll reads, so that younger ones do not pass other connections' requests.
     fn read_queued_piece(&mut self, buffer: &mut ReadBuf<'_>) -> bool {
         let Some(piece) = self.received.pop() else { return false };
         self.note_wait(self.connection.now() - piece.arrived);
-        self.note_read(&piece.bytes);
+        if !self.note_read(&piece.bytes, piece.requests) {
+            self.connection.read_in_poll_bytes.store(PIECE_BYTES, Relaxed);
+        }
         self.note_buffered(piece.bytes.len());
-        self.connection.read_in_poll_bytes.store(PIECE_BYTES, Relaxed);
         self.unread = piece.bytes;
         self.read_unread(buffer);
         true
@@ -309,7 +325,11 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
                 }
                 self.note_wait(waited);
             }
-            bytes if bytes < most_bytes => {}
+            bytes if bytes < most_bytes => {
+                if self.read_queued_piece(buffer) {
+                    return Poll::Ready(Ok(()));
+                }
+            }
             _ => {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
@@ -324,8 +344,8 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
             ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
             self.note_buffered(buffer.filled().len() - before);
         }
-        self.frames.count(&buffer.filled()[before..]);
-        self.note_read(&buffer.filled()[before..]);
+        let requests = self.frames.count(&buffer.filled()[before..]);
+        self.note_read(&buffer.filled()[before..], requests);
         Poll::Ready(Ok(()))
     }
 }

@@ -53,7 +53,11 @@ impl RequestHandler for Bulky {
     ) -> Response<ResponseBody> {
         let response_bytes = if head.method == "GET" { 10 * BUDGET_BYTES } else { 0 };
         let answer = async {
-            let _body = upload.read(1 << 20, &context).await?;
+            // A batch call waits for the CPU of its items later, and in another queue.
+            let _body = match head.uri.path() {
+                "/batch" => upload.receive(1 << 20, &context).await?,
+                _ => upload.read(1 << 20, &context).await?,
+            };
             if head.uri.path() == "/slow" {
                 sleep(SLOW).await;
             }
@@ -211,7 +215,7 @@ async fn upload(
     bytes: usize,
     delay: Duration,
 ) -> StatusCode {
-    let head = Request::post("http://node/").header("content-length", bytes).body(()).unwrap();
+    let head = Request::post("http://node/batch").header("content-length", bytes).body(()).unwrap();
     let (response, mut body) = sender.ready().await.unwrap().send_request(head, false).unwrap();
     if !delay.is_zero() {
         sleep(delay).await;
@@ -232,6 +236,19 @@ async fn uploads_that_find_no_memory_do_not_keep_those_that_hold_it_from_arrivin
     let statuses = join_all((0..250).map(send)).await;
     let served = statuses.iter().filter(|status| status.is_success()).count();
     assert!(served >= 60, "only {served} were served");
+}
+
+/// Each round of the runtime's tasks takes 200 ms, as it does when hundreds of replays begin in each.
+#[tokio::test(start_paused = true)]
+async fn large_bodies_arrive_in_time_while_other_work_makes_every_round_long() {
+    let sender = connect_h2(&admission(PLENTY)).await;
+    let uploads = join_all((0..30).map(|_| upload(sender.clone(), 400_000, Duration::ZERO)));
+    let (uploads, began) = (tokio::spawn(uploads), Instant::now());
+    while !uploads.is_finished() {
+        tokio::time::advance(SLOW / 5).await;
+    }
+    assert_eq!(uploads.await.unwrap(), [StatusCode::OK; 30]);
+    assert!(began.elapsed() < 10 * SLOW, "they took {:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
