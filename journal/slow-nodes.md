@@ -27,20 +27,34 @@ A node that is full because of one hot stream waives nothing. Otherwise a standb
 ## Connections
 
 Connections join eight groups in turn, and a group is dismissed by cancelling one token. The alternative was to fail `/ready`. That sends all clients away at once and brings them back at once, and it takes capacity from a cluster that may need it.
-An idle HTTP/1.1 connection is not closed, since a request could cross the close ([bug 255](bug-255-keep-alive-closed-unannounced.md)). Its next response announces it. A batch tail says so in its head, since its end closes the connection if a stream has a TTL; a trial found that close unannounced. A change feed goes on until it ends by itself, since its end would be an error.
+An idle HTTP/1.1 connection is not closed, since a request could cross the close ([bug 255](bug-255-keep-alive-closed-unannounced.md)). Its next response announces it. A batch tail says so in its head, since its end closes the connection if a stream has a TTL; a trial found that close unannounced.
+
+**Live reads go on.** At first a dismissal ended them, as a shutdown does. But a failover's survivors dismiss clients too, once restarted peers have room, and tails on a node that is well are promised to carry on.
+Sparing clients for some time after a failover would have needed a timer, and kept them on the busiest nodes. So only new requests go elsewhere. A long-poll follows within 15 s, and server-sent events within 70 s, or twice that over HTTP/1.1.
+The test is `live_reads_go_on_when_a_busy_node_dismisses_their_connections`.
 
 Dismissal does nothing for a client that knows one address of one node, or behind a balancer that spreads single requests in turn. So its pace is halved after each lap.
 
 ## What it gains
 
 `freshet-lab chaos failure-at-peak --variant slow-node --idle-streams-per-node 200000` was run once, on 16 quiet cores. The cluster's p99 was 1.11 times the quiet one in the first 30 s, and 1.04 times afterwards. The longest wait was 1.2 s, and no record was lost.
-The same scenario has not been run without relief, so the gain itself is not measured, and nor is the part of each half.
+Dismissals still ended live reads in that run.
+
+The baseline is a build in which no node dismisses or waives. Each build ran once, in the development profile, with four nodes on eight cores, about 21,000 appends a second and `--idle-streams-per-node 20000`.
+
+| | p99 over the quiet one, in the first 30 s | In the next 20 s | Longest wait in those 50 s |
+|---|---|---|---|
+| Without relief | 7.6 | 25.5 | 7.4 s |
+| With relief, and live reads that go on | 1.31 | 1.09 | 1.0 s |
+
+The slow node dismissed two groups, and waived weight once. That run still failed the scenario: its p99 was 1.30 times the quiet one after the node was well again, where 1.25 is allowed. Compilers shared two of its cores, but that was not shown to be the cause.
+The part of each half of relief is not measured.
 
 A trial made 38,000 appends without retries through 22 dismissals, over HTTP/1.1 and HTTP/2. None failed. The Rust client had [a bug](bug-292-request-that-crossed-a-goaway.md).
 
 ## What is left
 
 - Only the request threads are measured. In a run of four nodes that were all at 95% of their CPU, with 250 million streams, nodes waived weight five times. Whether their peers' request threads really had room was not checked.
-- A failover's survivors dismiss clients too, once restarted peers have room. That spreads the connections again, but it ends tails on a healthy node, which their clients must resume.
+- Batch tails and change feeds never leave a slow node by themselves.
 - Dismissed clients do not come back when the node is well again, until they next connect.
 - The Rust client of 0.1.0 still has bug 292, so a dismissal can give one of its calls `unknown`.

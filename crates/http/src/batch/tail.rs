@@ -129,7 +129,7 @@ impl TailResponse {
         let mut frame = Frame { bytes: Vec::new(), released_bytes: 0, encoding: self.encoding };
         let is_filled = tokio::select! {
             biased;
-            () = context.closing() => return self.end(),
+            () = context.shutdown() => return self.end(),
             filled = self.fill(&mut frame) => filled.map(|()| true)?,
             () = sleep(patience) => false,
         };

@@ -129,21 +129,16 @@ impl RequestContext {
         self.reset.is_some()
     }
 
-    /// Resolves when the node is shutting down or dismisses the connection, and readers should stop waiting.
-    pub fn closing(&self) -> WaitForCancellationFuture<'_> {
-        self.connection().signals.closing.cancelled()
-    }
-
-    /// Resolves when the node is shutting down.
+    /// Resolves when the node is shutting down, and readers should stop waiting.
     pub fn shutdown(&self) -> WaitForCancellationFuture<'_> {
         self.connection().signals.shutdown.cancelled()
     }
 
-    /// Resolves at the deadline, or earlier if the connection is [closing](Self::closing).
+    /// Resolves at the deadline, or earlier if the node is shutting down.
     pub async fn sleep_unless_closing(&self, deadline: Instant) {
         tokio::select! {
             biased;
-            () = self.closing() => {}
+            () = self.shutdown() => {}
             () = sleep_until(deadline) => {}
         }
     }

@@ -1,7 +1,7 @@
 //! Sends some of a node's clients elsewhere, for its [relief](freshet_core::cluster::relief).
 //!
-//! A dismissed connection ends as it would at a shutdown: its open requests are answered, its live reads end, and the
-//! client is told by `GOAWAY` or `Connection: close`. Connections join their groups in turn, and each group has one
+//! The client of a dismissed connection is told by `GOAWAY` or `Connection: close`, and sends its next requests over
+//! a new one. The open requests go on, live reads included, since no tail on a node that is well may end early. Connections join their groups in turn, and each group has one
 //! token, so nothing is kept or checked for each request.
 
 use std::sync::Arc;
@@ -11,10 +11,10 @@ use freshet_core::cluster::relief::CLIENT_GROUPS;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-/// The two signals on which a connection ends.
+/// The two signals on which a connection ends. Both are the connection's own, since waiting on the node's token would
+/// share one lock among all readers.
 pub(super) struct CloseSignals {
-    /// Cancelled when the connection is dismissed, and at shutdown. It is the connection's own, since waiting on the
-    /// node's token would share one lock among all readers.
+    /// Cancelled when the connection is dismissed, and at shutdown.
     pub closing: CancellationToken,
     /// Cancelled only at shutdown.
     pub shutdown: CancellationToken,
@@ -42,7 +42,7 @@ impl ClientGroups {
         let (groups, joined) = &mut *self.state.lock();
         *joined += 1;
         let closing = groups[*joined % CLIENT_GROUPS].child_token();
-        CloseSignals { closing, shutdown: self.shutdown.clone() }
+        CloseSignals { closing, shutdown: self.shutdown.child_token() }
     }
 
     /// Dismisses the next group whenever the node asks for that.

@@ -31,9 +31,7 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     let connections = TaskTracker::new();
-    let groups = Arc::new(ClientGroups::new(closing.clone()));
-    let dismissals = groups.clone().dismiss_on_request(admission.clone());
-    let _dismissals = AbortOnDropHandle::new(tokio::spawn(dismissals));
+    let (groups, _dismissals) = start_groups(&admission, closing.clone());
     let open = async |socket: TcpStream, was_backlogged: bool| {
         // This fails only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
@@ -81,6 +79,16 @@ pub async fn serve(
     }
 }
 
+/// The groups for a port's connections, and the task that dismisses them.
+fn start_groups(
+    admission: &Arc<Admission>,
+    shutdown: CancellationToken,
+) -> (Arc<ClientGroups>, AbortOnDropHandle<()>) {
+    let groups = Arc::new(ClientGroups::new(shutdown));
+    let dismissals = tokio::spawn(groups.clone().dismiss_on_request(admission.clone()));
+    (groups, AbortOnDropHandle::new(dismissals))
+}
+
 /// Serves a socket that has been given its memory.
 pub(super) fn serve_socket(
     socket: TcpStream,
@@ -114,10 +122,11 @@ pub async fn serve_one(
     handler: impl RequestHandler,
     admission: Arc<Admission>,
 ) {
-    let closing = CancellationToken::new();
+    let (groups, _dismissals) = start_groups(&admission, CancellationToken::new());
     let (hang_up, hung_up) = AbortHandle::new_pair();
     let tenant = handler.auth_cache().first_tenant();
-    if let Some(connection) = ConnectionState::open(admission, tenant, closing, hang_up).await {
+    if let Some(connection) = ConnectionState::open(admission, tenant, groups.join(), hang_up).await
+    {
         let _ = Abortable::new(connection::serve(socket, handler, connection), hung_up).await;
     }
 }

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use freshet_admission::{Backlog, Patience, Tenant};
+use freshet_core::cluster::relief::CLIENT_GROUPS;
 use freshet_node::Node;
 use futures::future::{join, join_all};
+use http_body_util::BodyExt;
 use hyper::{Request, StatusCode};
 use serde_json::json;
 
-use crate::http::{post, send};
-use crate::rig::{Rig, append, create, name, read_all};
+use crate::http::{get, post, put, send};
+use crate::rig::{Rig, append, create, name, read_all, soon};
 
 /// Runs `work` while each of the scheduler's rounds takes 10 ms.
 async fn on_slow_cpu<T>(work: impl Future<Output = T>) -> T {
@@ -86,7 +88,37 @@ async fn an_append_whose_predecessor_never_comes_is_refused_although_the_queue_n
     }
 }
 
-/// A dismissal ends the tail, and with a stream that has a TTL also the connection.
+#[tokio::test(start_paused = true)]
+async fn live_reads_go_on_when_a_busy_node_dismisses_their_connections() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    for (number, kind) in ["batch", "sse", "long-poll"].into_iter().enumerate() {
+        let path = format!("/v1/stream/{}", name(number));
+        assert_eq!(put(node, &path, json!([])).await.status(), 201);
+        let read = async {
+            let mut response = match kind {
+                "batch" => post(node, "/v1/tail", json!([{"stream": name(number).as_str()}])).await,
+                _ => get(node, &format!("{path}?offset=-1&live={kind}")).await,
+            };
+            let mut text = String::new();
+            while !text.contains("later") {
+                let frame = response.frame().await.unwrap_or_else(|| panic!("{kind} has ended"));
+                text += &String::from_utf8_lossy(frame.unwrap().data_ref().unwrap());
+            }
+        };
+        let dismiss_and_append = async {
+            for _ in 0..CLIENT_GROUPS {
+                rig.host.sleep(Duration::from_millis(100)).await;
+                node.admission().dismissals.notify_one();
+            }
+            rig.host.sleep(Duration::from_secs(1)).await;
+            assert_eq!(post(node, &path, json!("later")).await.status(), 204);
+        };
+        soon(join(read, dismiss_and_append)).await;
+    }
+}
+
+/// A node that is cut off ends the tail, and with a stream that has a TTL also the connection.
 #[tokio::test(start_paused = true)]
 async fn a_batch_tail_over_http1_announces_that_its_connection_is_not_to_be_used_again() {
     let rig = Rig::new();
