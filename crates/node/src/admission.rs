@@ -16,6 +16,9 @@ pub(crate) const BACKGROUND: Priority = Priority::fraction(1, 14);
 /// order. It must leave room for calls that will succeed. It must also leave room in the relay's memory
 /// for requests, where each takes three times as much, or the missing append could not be read.
 pub(crate) const SPECULATIVE: Priority = Priority::fraction(1, 7);
+/// The part of the node's memory for requests that may be in use for an item of a batch call to wait in that way.
+/// One such item keeps the memory of up to thousands of others. After a refused call, nearly every call has one.
+pub(crate) const SPECULATIVE_BATCH: Priority = Priority::fraction(1, 2);
 /// The priority of large calls and answers.
 pub(crate) const NORMAL: Priority = Priority::fraction(4, 7);
 /// Up to this size, a call or an answer gets memory before larger ones, so that long reads and

@@ -27,7 +27,7 @@ use super::read_barrier::ReadBarrier;
 use super::reorder::ReorderDeadlines;
 use super::stream::ResidentStream;
 use super::turn::Turn;
-use crate::admission::SPECULATIVE;
+use crate::admission::{SPECULATIVE, SPECULATIVE_BATCH};
 use crate::context::NodeContext;
 use crate::owner::responder::Responder;
 use crate::owner::shards::OwnedShard;
@@ -507,7 +507,11 @@ impl Sequencer {
     ) -> bool {
         // Memory from an earlier wait is returned first, so that it does not count twice.
         responder.memory = None;
-        responder.memory = self.waiting_memory.try_take(responder.class.tenant, bytes, SPECULATIVE);
+        let (class, requests) = (responder.class, self.context.admission.requests.memory());
+        if class.is_ordered && !requests.admits(class.tenant, SPECULATIVE_BATCH) {
+            return false;
+        }
+        responder.memory = self.waiting_memory.try_take(class.tenant, bytes, SPECULATIVE);
         responder.memory.is_some() && stream.reorder_buffer.has_room()
     }
 
