@@ -7,6 +7,8 @@ use freshet_admission::{Admission, ClientMemory, Tenant};
 use freshet_core::cluster::relief::CLIENT_GROUPS;
 use freshet_host::{Host, RealMachine};
 use futures::future::{AbortHandle, AbortRegistration, Abortable, join_all};
+use h2::SendStream;
+use h2::client::ResponseFuture;
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
@@ -209,40 +211,43 @@ async fn connect_h2(admission: &Arc<Admission>) -> h2::client::SendRequest<Bytes
     sender
 }
 
-/// Sends a request's head at once, and its body after `delay`.
-async fn upload(
-    sender: h2::client::SendRequest<Bytes>,
+/// Sends the head of a request whose body has this size.
+async fn begin_upload(
+    sender: &h2::client::SendRequest<Bytes>,
     bytes: usize,
-    delay: Duration,
-) -> StatusCode {
+) -> (ResponseFuture, SendStream<Bytes>) {
     let head = Request::post("http://node/batch").header("content-length", bytes).body(()).unwrap();
-    let (response, mut body) = sender.ready().await.unwrap().send_request(head, false).unwrap();
-    if !delay.is_zero() {
-        sleep(delay).await;
-    }
-    // This fails if the request has been refused meanwhile.
-    _ = body.send_data(vec![0; bytes].into(), true);
+    sender.clone().ready().await.unwrap().send_request(head, false).unwrap()
+}
+
+async fn upload(sender: h2::client::SendRequest<Bytes>, bytes: usize) -> StatusCode {
+    let (response, mut body) = begin_upload(&sender, bytes).await;
+    body.send_data(vec![0; bytes].into(), true).unwrap();
     response.await.unwrap().status()
 }
 
-/// The pool has room for two of these bodies, and the client has five on their way at any time.
+/// One body fills the pool, and before each of its pieces come the heads of as many other uploads as end a poll.
 #[tokio::test(start_paused = true)]
 async fn uploads_that_find_no_memory_do_not_keep_those_that_hold_it_from_arriving() {
-    let sender = connect_h2(&scarce()).await;
-    let send = async |turn| {
-        sleep(SLOW / 50 * turn).await;
-        upload(sender.clone(), 40_000, SLOW / 10).await
-    };
-    let statuses = join_all((0..250).map(send)).await;
-    let served = statuses.iter().filter(|status| status.is_success()).count();
-    assert!(served >= 60, "only {served} were served");
+    let sender = connect_h2(&admission(ClientMemory { uploads: BUDGET_BYTES, ..PLENTY })).await;
+    let ((response, mut body), began) = (begin_upload(&sender, 800_000).await, Instant::now());
+    let mut others = Vec::new();
+    for piece in 1..=40 {
+        sleep(SLOW / 100).await;
+        for _ in 0..16 {
+            others.push(begin_upload(&sender, 40_000).await);
+        }
+        body.send_data(vec![0; 20_000].into(), piece == 40).unwrap();
+    }
+    assert_eq!(response.await.unwrap().status(), StatusCode::OK);
+    assert!(began.elapsed() < 2 * SLOW, "it took {:?}", began.elapsed());
 }
 
 /// Each round of the runtime's tasks takes 200 ms, as it does when hundreds of replays begin in each.
 #[tokio::test(start_paused = true)]
 async fn large_bodies_arrive_in_time_while_other_work_makes_every_round_long() {
     let sender = connect_h2(&admission(PLENTY)).await;
-    let uploads = join_all((0..30).map(|_| upload(sender.clone(), 400_000, Duration::ZERO)));
+    let uploads = join_all((0..30).map(|_| upload(sender.clone(), 400_000)));
     let (uploads, began) = (tokio::spawn(uploads), Instant::now());
     while !uploads.is_finished() {
         tokio::time::advance(SLOW / 5).await;
