@@ -138,7 +138,8 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [The history of runs](benchmark-runs.md): the benchmarks keep one table of current figures, and their runs are here. One node's highest throughput has fallen.
 - [An eighth of two billion streams](an-eighth-of-the-target.md): the workload, its seeding and its store, and why replays collapsed under it.
 - [The target on many machines](the-target-on-many-machines.md): what one machine could not answer.
-- [Pacing that never ended](pacing-that-never-ended.md): calls that only kept their order held up all others, and one task sent them all.
+- [Pacing that never ended](pacing-that-never-ended.md): calls that only kept their order held up all others, and one task sent them all. Uploads that waited for memory stalled their own connection.
+- [Starved uploads](starved-uploads.md): a busy node read large bodies too slowly, and blamed their clients with 408.
 - [The target load](the-target-load.md): eight machines carry 250,000 appends/s, and the runs that first failed say why.
 - [A thousand nodes](a-thousand-nodes.md): one PostgreSQL behind PgBouncer serves 1,000 nodes with about one core.
 

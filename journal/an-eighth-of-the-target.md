@@ -74,5 +74,4 @@ to 1,500. That compares all three changes and the gradual start with none of the
 - **A cold history costs two GETs for each run that it lies in,** until those runs have been [gathered](gathering-runs.md).
 - **A cluster that had fallen behind did not catch up** within any of these runs, although its use of the CPU fell. [One cause](pacing-that-never-ended.md) has been removed since.
 - At a tenth of the replays the store took 255 MB/s, for about 20 MB/s of compressed records.
-- **In a deep overload, replays starve batch appends.** One thread that was offered 120,000 appends and 1,800 replays a second served nearly all replays, and 5,000 appends.
-  After a minute a batch call got 408, which blames the client for a slow body (`--nodes 1 --scale 0.06 --streams 1000000 --histories 3000 -- --threads 1 --memory 10GiB`, with the generator on the same two cores).
+- **In a deep overload, batch appends lose more than replays do.** [One cause](starved-uploads.md) has been removed.

@@ -50,14 +50,29 @@ But most refusals came after 250 ms, four a second on each connection. That is t
 The cost: in those 750 ms, an upload that finds the pool full is refused although a short wait might have served it.
 The test is `uploads_that_find_no_memory_do_not_keep_those_that_hold_it_from_arriving`.
 
-A node with less memory shows the fault in every run. This is the command above with `--scale 0.006 --streams 300000 --histories 2000 --workers 2 -- --threads 3 --memory 1GiB`, which offers 12,000 appends a second.
-Development builds ran side by side, at a load average of 85 to 100 on 16 cores.
+## Gaps that kept whole calls waiting
 
-| Stop | Before | After |
-|---|---|---|
-| 8 s | It never caught up, and delivered 8,100 a second. | Delivery p99 was under 1 s after 17 s. |
-| 20 s | It delivered under 1,000 a second. | It delivered 6,200 a second, and **did not catch up**. |
+The first guess was a smaller cause. Each refused call leaves gaps in hundreds of streams. Nearly every other call then has an item that waits 2 s for its predecessor,
+and keeps the memory of all of its items for as long. That gets more calls refused.
+
+So while a tenant has over half of the node's memory for requests, an item of a batch call is refused for a gap at once. That already happened when the owner's memory for waiting appends was full.
+The owner goes by its own node's memory, so this does nothing for calls that another node relays.
+The test is `a_batch_call_waits_for_a_missing_append_only_while_memory_for_requests_is_plentiful`.
+
+## What those two gain
+
+A node with less memory shows the fault in every run. It got 12,000 appends a second, and was stopped for 20 s. The command is the one above, with
+`--scale 0.006 --streams 300000 --histories 2000 --workers 2 --duration 80s -- --threads 2 --memory 1GiB`. Development builds ran side by side, on two cores each.
+These are the seconds from the end of the stop until delivery p99 was first under 1 s, in steps of five.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Neither | Never: it ended at under 1,000 a second | Never: 2,000 | Never: 6,000 |
+| The connection is read | 35 | 30 | 30 |
+| Gaps are refused at once too | 20 | 30 | 25 |
+
+All runs of the last row, and the last two of the middle one, also had [the larger reads](starved-uploads.md). One run of the last row without them took 30 s.
 
 ## What is left
 
-Each refused call leaves gaps in hundreds of streams. Nearly every other call then has an item that waits 2 s for its predecessor, and keeps the memory of all of its items for as long.
+A client with more bytes in flight than the node has memory for uploads still gets 429 for the excess. With only 0.4 of a core, on a crowded machine, the node delivered six times as much as before, but did not catch up.

@@ -114,8 +114,8 @@ pub const RETRY_AFTER_S: &str = "1";
 
 // Request bodies.
 
-/// How long a request's body may take to arrive, including any wait for memory. After that the
-/// answer is 408.
+/// How long a request's body may take to arrive, without the time for which the node does not read
+/// its connection. After that the answer is 408.
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a body may wait for memory if other requests share its connection. It is short because
@@ -262,7 +262,6 @@ const _: () = assert!(LONG_POLL_TIMEOUT.as_millis() < IDLE_TIMEOUT_MS);
 const _: () = assert!(TAIL_KEEP_ALIVE_INTERVAL.as_millis() < IDLE_TIMEOUT_MS);
 // A request that queues for as long as it may is refused before a timeout ends it.
 const _: () = assert!(PATIENT_MAX_WAIT_MS < PATIENT_FROM_S as u128 * 1000);
-const _: () = assert!(PATIENT_MAX_WAIT_MS < UPLOAD_TIMEOUT.as_millis());
 const _: () = assert!(PATIENT_MAX_WAIT_MS < SHUTDOWN_TIMEOUT.as_millis());
 // A new tail outwaits an eviction, even one that has to close a connection.
 const _: () = assert!(EVICTION_GRACE.as_millis() < TAIL_MEMORY_WAIT.as_millis());

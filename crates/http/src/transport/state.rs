@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::dismissal::CloseSignals;
 use super::priority;
-use crate::timing::{ACCEPT_BACKLOG_LASTS, READ_AFTER_VAIN_PAUSE};
+use crate::timing::{ACCEPT_BACKLOG_LASTS, READ_AFTER_VAIN_PAUSE, RECEIVE_INTERVAL};
 
 /// The memory that a connection is charged. It covers small buffers, and one request over HTTP/1.1.
 const CONNECTION_BYTES: usize = 32 << 10;
@@ -84,7 +84,9 @@ struct ConnectionInner {
     unread_for: Duration,
     /// When the connection was opened, or last had a request with a valid token.
     last_used: Instant,
+    /// When a pause of reading last began or ended, and for how long reading had been paused by then.
     last_paused: Instant,
+    paused_for: Duration,
     /// Until then, no upload that shares the connection may pause it to wait for memory.
     unpaused_until: Instant,
     backlog_until: Instant,
@@ -119,6 +121,7 @@ impl ConnectionState {
             unread_for: Duration::ZERO,
             last_used: admission.host.now(),
             last_paused: Instant::default(),
+            paused_for: Duration::ZERO,
             unpaused_until: Instant::default(),
             backlog_until: Instant::default(),
             write_blocked_since: None,
@@ -296,8 +299,33 @@ impl ConnectionState {
     /// Stops the socket from being read until the result is dropped. Dropping it wakes no task, so
     /// it must be dropped in the connection's own.
     pub fn pause_reading(self: &Arc<Self>) -> ReadPause {
+        self.count_paused_time();
         self.pauses.fetch_add(1, Relaxed);
         ReadPause(self.clone())
+    }
+
+    /// To be called before each change of the number of pauses.
+    fn count_paused_time(&self) {
+        let (mut state, now) = (self.state.lock(), self.now());
+        let since = std::mem::replace(&mut state.last_paused, now);
+        if self.is_paused() {
+            state.paused_for += now - since;
+        }
+    }
+
+    /// A clock that stands still while reading is paused.
+    fn reading_time(&self) -> Duration {
+        let state = self.state.lock();
+        let until = if self.is_paused() { state.last_paused } else { self.now() };
+        until.0.saturating_sub(state.paused_for)
+    }
+
+    /// Resolves once the client has had this much `time` to send, which leaves out every pause of reading.
+    pub async fn allow_client(&self, time: Duration) {
+        let end = self.reading_time() + time;
+        while let Some(left) = end.checked_sub(self.reading_time()).filter(|it| !it.is_zero()) {
+            self.admission.host.sleep(left.max(RECEIVE_INTERVAL)).await;
+        }
     }
 
     /// Pauses reading while an upload that shares the connection is `taking` its memory. Fails at once if
@@ -393,7 +421,7 @@ pub(super) struct ReadPause(Arc<ConnectionState>);
 
 impl Drop for ReadPause {
     fn drop(&mut self) {
-        self.0.state.lock().last_paused = self.0.now();
+        self.0.count_paused_time();
         self.0.pauses.fetch_sub(1, Relaxed);
     }
 }

@@ -150,11 +150,18 @@ impl Upload {
             PartialBody { full: Vec::new(), last: Vec::new(), memory: None, evict, context };
         let rest =
             Abortable::new(self.collect_rest(first, partial, declared, limit_bytes), evicted);
+        let in_time = async move {
+            tokio::select! {
+                biased;
+                outcome = rest => Some(outcome),
+                () = context.connection().allow_client(UPLOAD_TIMEOUT) => None,
+            }
+        };
         // Boxed, so that the usual request carries no room for this.
-        let error = match Box::pin(timeout(UPLOAD_TIMEOUT, rest)).await {
-            Ok(Ok(outcome)) => return outcome,
-            Ok(Err(Aborted)) => NO_MEMORY.into(),
-            Err(_) => {
+        let error = match Box::pin(in_time).await {
+            Some(Ok(outcome)) => return outcome,
+            Some(Err(Aborted)) => NO_MEMORY.into(),
+            None => {
                 let advice = format!("send the whole body within {UPLOAD_TIMEOUT:?}");
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, advice)
             }

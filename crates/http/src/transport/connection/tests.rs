@@ -183,6 +183,23 @@ async fn an_unfinished_body_times_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_time_for_which_a_connection_is_not_read_does_not_count_against_its_bodies() {
+    let admission = scarce();
+    let sender = connect_h2(&admission).await;
+    let (sent, mut body) = begin_upload(&sender, 200).await;
+    let (unsent, _withheld) = begin_upload(&sender, 200).await;
+    sleep(SLOW).await;
+    let busy = admission.requests.memory().charge(Tenant::DEFAULT, 20 * BUDGET_BYTES);
+    body.send_data(vec![0; 200].into(), true).unwrap();
+    sleep(40 * SLOW).await;
+    drop(busy);
+    let read_again = Instant::now();
+    assert_eq!(sent.await.unwrap().status(), StatusCode::OK);
+    assert_eq!(unsent.await.unwrap().status(), StatusCode::REQUEST_TIMEOUT);
+    assert!(read_again.elapsed() <= 30 * SLOW);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unfinished_body_holds_up_only_large_ones_and_only_until_it_is_evicted() {
     let (admission, began) = (scarce(), Instant::now());
     let mut hoarder = post(&admission, 500_000, BUDGET_BYTES).await;
