@@ -47,3 +47,10 @@ with real nodes. From a second, every heartbeat times out, and the failover wait
 
 **Fewer round trips cannot pass that test.** By count, a failover needs two for which a live node's heartbeat may be late, and one each to read the heartbeats, seal, declare the recovery, read the sealed node's rows, finish, read the map, read the manifests and check the claim.
 Those ten take 9 s at 900 ms, if none ever waits for its connection. But reads of the heartbeats and of the map are always in flight, so each of those two comes up to a round trip later.
+
+These are the times from a kill at `d755c3af`, with three nodes on a paused clock, in one run each:
+
+| Each call to the database | 250 ms | 400 ms | 500 ms | 900 ms, as in the test |
+|---|---|---|---|---|
+| Sealed after | 1.8 s | 1.5 s | 2.1 s | 5.0 s |
+| All shards served after | 3.8 s | 7.0 s | 8.0 s | 18.0 s |

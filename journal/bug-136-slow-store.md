@@ -47,3 +47,10 @@ A recovery and an adoption make their requests to the store one after the other,
 The trial also saw a node whose GETs hung keep its shards for 23 s on saturated cores. The same causes would explain that, but it was not traced.
 
 By count, no order of those requests passes the test. The seal takes up to 4 s, since a healthy node's requests take 1.5 s too. Reading the WAL's end, fencing it, storing a marker beside the first batch and looking for the claim would be 6 s more, and [a failover has eight](serving-before-the-checkpoint.md#at-full-size) such steps.
+
+These are the times from when a node's GETs begin to hang, at `d755c3af`, with three nodes on a paused clock, in one run each:
+
+| Each request to the store | 0.7 s | 1 s | 1.5 s, as in the test |
+|---|---|---|---|
+| Sealed after | 4.3 s | 6.5 s | 5.4 s |
+| All shards served after | 8.4 s | 12.6 s | 20.2 s |

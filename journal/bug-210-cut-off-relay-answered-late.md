@@ -44,3 +44,22 @@ An owner in the same process needs no lease to run out. An isolated relay now *r
 `a_cut_off_owner_ends_its_own_clients_changes_at_once_and_decides_none_afterwards` fails without the early answer, and loses its stream without the revocation.
 
 In one run of that scenario at `--size small`, the Rust client's longest wait was then 2.8 s. The stock clients of the cut node waited 7.0 s, since a change that was on its way to another node still waits for its lease. So does one of over 1 MiB.
+
+## Where a cut's time goes
+
+`failure-at-peak --variant busy` gave a cut 7.5 s, against 2.9 s for a pause. It now reports each fault by where a stream's client was connected, with no attempt left out.
+These are two runs at `--size small`, on a machine with a load average of 90:
+
+| | Sealed after | Clients of well nodes | Clients of the hurt node | The Rust client |
+|---|---|---|---|---|
+| Kill | 0.08; 0.11 s | 0.90; 1.16 s | 0.87; 1.22 s | 0.93; 1.18 s |
+| Pause | 1.18; 1.26 s | 2.43; 3.25 s | 2.64; 3.20 s | 2.65; 2.74 s |
+| Cut | 1.15; 1.19 s | 2.07; 3.04 s | **5.91; 5.99 s** | 2.18; 2.39 s |
+
+So the failover after a cut is as quick as after a pause. The rest is the lease. Its figure above ends with the cut, which lasts only 6 s at that size.
+A paused node answers no probe, so its clients give up on it after 2 s. A node that is cut off does answer, so a stock client goes on waiting for the appends that the node had relayed before it noticed.
+
+| Option | Why it was not built |
+|---|---|
+| Answer an append with a producer at once | Its late copy is usually a duplicate. But if the client does not retry, or deletes the stream, the append takes effect after its answer, which is bug 115. |
+| A lease of 2 s | After a failover on busy nodes, calls wait for longer than that at their owner. All of those would be refused and sent again, just when there is no CPU for it. |

@@ -46,3 +46,5 @@ A single kill or pause kept streams away for at most 3.5 s. When a node died and
 The survivor had all of the shards on half of a core, which is the likely cause; it was not traced. At a load average of about 50 the same fault took 4.9 s at `0dfade82`, and 5.7 s at `db75a769`, in one run each.
 
 **What failed.** A line that stands still while the node is busy gave 1.3 to 3.3 s at 150, with strays of 6 s. But its calls then reach their deadlines and are refused, and under a lasting load it never ends.
+
+**At `ac9b6553`** the test's first seed still has a wait of 7.9 s, where 2 s is allowed.

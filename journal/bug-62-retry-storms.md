@@ -50,3 +50,5 @@ the simulation, where a refusal costs a far smaller part of an append.
 
 [A `Retry-After` that grows](refusals-feed-themselves.md#at-the-target-load) has made real clusters worse. Still untried: to make refusals wait only once an overload has
 outlasted its new requests, and to remember a tenant's impatience across its connections.
+
+**At `ac9b6553`** the test's first seed still fails: the backlog grows from 15,030 to 20,378 in the 15 s after the burst.

@@ -30,3 +30,5 @@ in a container that can kill the node too. That is worse than 30 s after seven d
 **Fewer deaths can miss the 10 s too,** as 2 of 6,000 seeds of the simulation did. In both, all nodes started on a database that had been restarted, and first gave any running nodes 3 s to claim the bucket.
 Sealing their earlier epochs took 2 s more, and those epochs had died during a recovery or an adoption. In one seed the retry then waited 4 s. In the other, the shards were adopted one by one from a slow store.
 No fix was built.
+
+**At `d755c3af`** the test's shards are away for 30.6 s, of which 30 s are that promised calm.

@@ -83,3 +83,6 @@ They found that running a known issue's seeds side by side is as strict as befor
 **On real nodes.** The promise check killed one of three nodes at 76 to 96% of their CPU, with one of three log buckets silent or emptied. At `7009387d`, streams were away for 9.3 to 12.2 s,
 and once for 24 s while other programs took some of the cores. At `d01da9af` that was 5.6 to 9.1 s. Nothing was lost. The cause was not traced. [The receipts](bug-25-lost-end-of-a-wal.md) are the likeliest, and
 it has not been measured since [bug 152](bug-152-confirmations-swamped-a-store.md).
+
+**At `ac9b6553`** both open tests still fail. After the lost zone, seeds 0 to 4 pass, and in seed 5 a request that comes 29.6 s later takes over 2 s.
+With three log buckets the first seed's load takes 91% of the cores, where 80% is allowed. An append would have to cost an eighth less, which no change to admission or failover gives.

@@ -16,3 +16,6 @@ The expected failures are in [`known_issues.rs`](../testing/sim/src/peak/known_i
 node changes which. So each goes through seeds until one fails.
 
 [Bug 221's fix](bug-221-stuck-confirmations-went-unseen.md) has made the second rarer: 2 of 630 seeds fail, against 7 of 315, with the same quiet p99. None is among the first 210, so that test now goes through up to 900.
+
+**At `ac9b6553`** the first test still fails in its second seed, with a request of over 2 s that comes 32 s after the zone was lost. [Bug 70](bug-70-mass-suite.md) describes such handoffs from writers with no CPU to spare.
+The second passes 207 seeds. In the next, the p99 after a burst is 632 ms, and was 282 ms before it. Neither was traced further.

@@ -28,3 +28,5 @@ and each new owner must download the whole WAL, all beside the flood. With real 
 The test is still expected to fail. While it looked only at the map it passed, and the bug was wrongly taken for fixed. It now also demands that the new owners have opened the shards.
 
 By arithmetic, no priority can pass the test while the WAL may grow. Its store moves 120 kB/s, so a writer with a third of that logs up to 1 MB in 25 s. Two new owners would need up to 17 s to read it from a store that did nothing else.
+
+**At `ac9b6553`** the test's first seed has owners for all shards after 10 s, but 11 of them are not served yet.

@@ -29,5 +29,5 @@ We also charged a batch call's reads to its connection by their size, since a re
 
 ## What is left
 
-While the load exceeds the capacity, goodput still falls. Bodies that have queued for 8 s have only 1.5 s left for their calls, and 1 to 7% of all items ended as `unknown` and were sent again.
+While the load exceeds the capacity, goodput still falls. Bodies that have queued for 8 s have only 1.5 s left for their calls, and up to a seventh of all items ended as `unknown` and were sent again.
 A queue that is fair by age also favours replays, whose clients have no window, over producers, which have one.
