@@ -24,6 +24,7 @@ The test showed three more ways to be sealed:
 
 - **Just after the partition had healed.** Two writers that had been stuck for over 45 s were sealed 3 s later. The keys must now have answered for half of the time by which the seal is overdue, up to 6 s.
   That was not enough: in 4 runs of 24, a writer that had only just got stuck was sealed. So answers also count for nothing until 10 s after a failed round.
+  That left 1 run of 62, in which the sealer had begun to probe only after the healing. A node does not probe while its own WAL lags, so it also waits for 4.8 s after that.
 - **For a few requests that hung in a row.** A stuck writer sends little but probes, and in 1 run of 24 it got no answer for 1.2 s. While any WAL lags although its node gets answers,
   a silence must now last 3 s. A node that is really cut off at such a time is sealed 1.8 s later.
 - **For unanswered requests, with no lag.** This was seen once, and not traced. Every probe of reads used the key `probes/0`, so if that key was slow, a writer that read nothing else seemed cut off. The key now changes.
@@ -32,7 +33,7 @@ The test showed three more ways to be sealed:
 
     cargo test -p freshet-node --test cluster slow_partition
 
-Twelve writers and two standbys on the simulated clock, with 200 appends of 8 kB a second, a fault of 60 s, and eight seeds for each cell. The new rule here lacks the 10 s, the 3 s and the changing key. These eight seeds were too few to show the need for them.
+Twelve writers and two standbys on the simulated clock, with 200 appends of 8 kB a second, a fault of 60 s, and eight seeds for each cell. The new rule here lacks the waits of 10, 4.8 and 3 s, and the changing key. These eight seeds were too few to show the need for them.
 
 | The fault | Old rule | New rule |
 |---|---|---|

@@ -22,9 +22,9 @@ use super::stuck_wal_probe::StuckWalProbe;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::timing::control::{
-    BANDWIDTH_PROBE_INTERVAL, PROBE_STORE_AFTER_OWN_SILENCE, PROBE_STORE_AFTER_PEER_STALL_FOR,
-    SLOW_STORE_PROBE_TIMEOUT, STORE_PROBE_INTERVAL, STORE_PROBE_TIMEOUT,
-    WRITER_READ_PROBE_INTERVAL,
+    BANDWIDTH_PROBE_INTERVAL, DISTRUST_KEYS_AFTER_OWN_LAG_FOR, PROBE_STORE_AFTER_OWN_SILENCE,
+    PROBE_STORE_AFTER_PEER_STALL_FOR, SLOW_STORE_PROBE_TIMEOUT, STORE_PROBE_INTERVAL,
+    STORE_PROBE_TIMEOUT, WRITER_READ_PROBE_INTERVAL,
 };
 
 /// How many nodes send large or many probes, which add to the load of a store that may be short already.
@@ -93,6 +93,9 @@ impl StoreProbe {
         let is_prober = has_stall && self.is_costly_prober(heartbeats);
         let lagging = heartbeats.values().filter(|it| it.report.is_lagging()).count();
         *self.lags_seen_at.lock() = (is_prober && lagging > 1).then_some(self.context.host.now());
+        if heartbeats.get(&self.owner.epoch).is_some_and(|own| own.report.is_lagging()) {
+            self.stuck_wal.distrust_for(DISTRUST_KEYS_AFTER_OWN_LAG_FOR);
+        }
         self.stuck_wal.choose_wal(is_prober.then_some(heartbeats));
     }
 

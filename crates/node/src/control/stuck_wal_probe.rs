@@ -32,6 +32,8 @@ pub(super) struct StuckWalProbe {
     chosen: Mutex<Option<StuckWal>>,
     /// Since when every round has succeeded. `None` while the node has no reason to probe.
     readable_since: Mutex<Option<Instant>>,
+    /// No round that ends before this time succeeds.
+    trusted_from: Mutex<Instant>,
 }
 
 /// What a heartbeat has said of a WAL that may be stuck.
@@ -45,7 +47,12 @@ struct StuckWal {
 
 impl StuckWalProbe {
     pub fn new(context: Arc<NodeContext>) -> Self {
-        Self { context, chosen: Mutex::default(), readable_since: Mutex::default() }
+        Self {
+            context,
+            chosen: Mutex::default(),
+            readable_since: Mutex::default(),
+            trusted_from: Mutex::default(),
+        }
     }
 
     /// Chooses the owner's WAL that has been stuck for longest, which then stands for all. A node that is
@@ -64,6 +71,12 @@ impl StuckWalProbe {
             });
     }
 
+    /// Notes a sign of trouble in the store, which a stuck writer may need this long to get over.
+    pub fn distrust_for(&self, duration: Duration) {
+        let mut trusted_from = self.trusted_from.lock();
+        *trusted_from = (self.context.host.now() + duration).max(*trusted_from);
+    }
+
     /// For how long the keys have been known to answer promptly.
     pub fn readable_for(&self, now: Instant) -> Duration {
         self.readable_since.lock().map_or(Duration::ZERO, |since| now - since)
@@ -71,7 +84,6 @@ impl StuckWalProbe {
 
     pub async fn run_forever(&self) -> ! {
         let host = &self.context.host;
-        let mut trusted_from = host.now();
         loop {
             let began = host.now();
             let is_recent = |wal: &StuckWal| {
@@ -83,9 +95,12 @@ impl StuckWalProbe {
                 // A store that is short of requests gets at least half of its time for others.
                 Some(wal) => {
                     if !self.is_readable(&wal).await {
-                        trusted_from = host.now() + DISTRUST_SLOW_KEYS_FOR;
+                        self.distrust_for(DISTRUST_SLOW_KEYS_FOR);
                     }
-                    (host.now() >= trusted_from, STORE_STALL_TIMEOUT.max(host.now() - began))
+                    (
+                        host.now() >= *self.trusted_from.lock(),
+                        STORE_STALL_TIMEOUT.max(host.now() - began),
+                    )
                 }
                 None => (false, STORE_PROBE_INTERVAL),
             };

@@ -204,6 +204,8 @@ pub const SLOW_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For how long after the keys of a stuck WAL have failed a probe their answers count for nothing. The writer
 /// has repeated its requests by then.
 pub const DISTRUST_SLOW_KEYS_FOR: Duration = Duration::from_secs(10);
+/// The same after the node's own WAL has lagged. It ends a round before a WAL that got stuck later is due for a seal.
+pub const DISTRUST_KEYS_AFTER_OWN_LAG_FOR: Duration = scaled(STORE_STALL_TIMEOUT, 4, 1);
 /// How often a busy writer tests that the store answers its GETs. That is $2 a month on S3.
 pub const WRITER_READ_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 // A node's first probe has its answer before the node would report itself as stalled.
