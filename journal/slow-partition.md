@@ -47,6 +47,7 @@ The first test had records of one byte, and nobody was sealed in its 40 s. Seals
 
 ## What is left
 
+- **One node is still sealed now and then.** `no_node_is_sealed_while_a_sixteenth_of_the_keys_hang` failed so in 1 run of 13 on the final rule, with the seed 1799440307189650703. That was not traced.
 - **Appends are slow meanwhile.** While the keys hang, 95% take over a second or fail, and about 70% while they take 0 to 15 s. By the code, a checkpoint that hangs trims nothing, so the writer
   begins a new ring. Its keys become ready only in order, so one blank that hangs makes the writer ration its spare keys. Skipping a key would change the commit protocol.
 - A partition in which only PUTs are slow passes the probe, and so does one that holds under two of the 160 keys. Nodes can then be sealed as before.
