@@ -219,7 +219,7 @@ impl WalBuckets {
         self.ask(self.majority(), Duration::ZERO, probe).await;
     }
 
-    /// Returns once a recovery's quorum has answered [a probe of `key`](RetryingStore::probe_key). It never
+    /// Returns once a recovery's quorum has answered a probe of `key`. It never
     /// returns if the probes fail.
     pub async fn until_key_probed(&self, key: String) {
         let probe = |bucket: WalBucket| {
