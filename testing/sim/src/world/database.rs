@@ -113,12 +113,13 @@ impl Database for Sql {
         let (tables, audit) = (tables.to_vec(), self.audit.clone());
         self.call(async move |memory| {
             let at_stake = audit.log_at_stake(epoch.node);
-            let has_shards = audit.map().shards_of(epoch.node).next().is_some();
+            // A node that has written no WAL still passes on those that were deferred to it.
+            let leaves_wal = at_stake.is_some()
+                || audit.map().shards_of(epoch.node).any(|shard| !shard.deferred.is_empty());
             let before = audit.epochs();
             let written = memory.finish(seen, epoch, &tables, command.clone()).await;
             audit.committed(&tables);
-            // A node that has written no WAL still passes on those that were deferred to it.
-            if has_shards && matches!(written, Ok(WriteOutcome::Done(_))) {
+            if leaves_wal && matches!(written, Ok(WriteOutcome::Done(_))) {
                 audit.note_replay();
             }
             if let (Ok(WriteOutcome::Done(_)), Some((log, buckets))) = (&written, at_stake) {
