@@ -38,7 +38,9 @@ impl ClassPolicy {
         use StorePriority::*;
         let (initial_window, least_requests, most_requests, least_rate) = match priority {
             // The log has no window to wait for. Its writer limits what it has in flight.
-            Log => (UNLIMITED, UNLIMITED / REQUEST_BYTES, usize::MAX, 5.0),
+            // A store that throttles at random drives its rate down to the least. That must still pay for two
+            // objects and their blanks within the lag limit: see `journal/throttled-at-random.md`.
+            Log => (UNLIMITED, UNLIMITED / REQUEST_BYTES, usize::MAX, 10.0),
             Recovery => (16 * MIB, 128, 512, 50.0),
             Blank => (MIB, 4, 64, 20.0),
             Load => (8 * MIB, 128, 256, 50.0),

@@ -1,0 +1,23 @@
+# A store that throttles at random
+
+**How it showed.** At `32ccb2a6`, `freshet-lab chaos bad-store` failed at its full size, while a fifth of the store's requests were throttled. Streams were unavailable for 22 s with one bucket, and for 14 s with three log buckets.
+Nothing was lost. The small size, which the tests run, throttles for only 6 s, and passed. The machine was crowded, but the nodes' slow requests had spent their time waiting for the WAL, and milliseconds in queues.
+
+**The cause.** Throttling cuts the log's rate to nine tenths of what was accepted. If the store throttles the same share at any rate, the cuts go on down to the least rate, which was 5 PUTs a second.
+That was enough while an append needed one of them. In [a ring](wal-rings.md) it needs two objects, and during the first lap their two blanks. So an append took over a second,
+and [a log that lags](store-congestion.md#a-log-that-lags) accepts only what it makes durable in 0.75 s.
+
+**The fix** raises the least rate to 10. The first figure is the median append of 30 clients on one new node, in each 5 s of such throttling from its tenth second on. The others are from
+`freshet-lab chaos short-store --variant throttled --size small`, whose store really allows each writer only 15 PUTs a second. All but the first row are of a development build, at a load average of over 100.
+
+| Least rate | Median append, s | Attempts over allowed (at most 1.2) | Longest unavailability, s (at most 10) |
+|---|---|---|---|
+| 5, at `67822936` | 0.37 to 0.42 | | |
+| 5 | 0.84 to 1.32 (a release build) | 0.45, 0.57, 0.55, 0.79 | 4.7, 5.2, 6.0, 10.4 |
+| **10** | 0.45 to 0.60 | 0.92, 0.88, 0.83 | 3.0, 2.8, 4.2 |
+| 12 | 0.39 to 0.56 | 1.02, 1.00, 1.19, 1.17 | 7.0, 3.5, 4.1, 3.1 |
+| 15 | 0.41 to 0.49 | 1.14 | 12.9 |
+
+**The cost.** A writer sends a store that is down, or that allows it under 10 PUTs a second, up to twice as many attempts.
+
+**What is left.** The rate still falls to its least, where no cut helps. A pacer could notice that the throttled share stays the same after a cut, and take the cut back. That was not tried.
