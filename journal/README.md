@@ -429,8 +429,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 223](bug-223-webhook-pause.md): the pause after a failed webhook stays between 1 and 60 s.
 - [Bug 224](bug-224-export-forgot-too-soon.md), partly open: an export remembers a million streams, and not ten seconds.
 - [Bug 216](bug-216-conditional-close.md): a close with `Freshet-If-Next` succeeded on a closed stream that ended elsewhere.
-- [Throttled at random](throttled-at-random.md): the log's least rate was too low for the rings.
-- [The last seeds](last-seeds.md): the 17 of 50,000 that failed, and why.
+- [Throttled at random](throttled-at-random.md), partly open: the log's least rate was too low for the rings.
+- [Do the fixes hold?](rerunning-the-reproducers.md): the bugs' scripts, attempts to break 14 fixes, and every chaos scenario.
+- [The last seeds](last-seeds.md): the 25 of 80,000 that failed, and why.
 - [Bugs 167 and 168](bug-167-shards-for-a-node-far-from-the-database.md): a node whose own way to the database is slow, or drops large packets, is given no shards.
 - [Bug 148](bug-148-stale-copy-of-an-answer.md): a page's copy of an answer adds tools' results, and takes nothing away.
 - [Bug 149](bug-149-closed-worker-went-on.md): `aclose()` ends an asyncio worker's loop. A second loop over one worker raises.

@@ -31,3 +31,17 @@ At `01c5cdf7`, 5 of 20,000 seeds from 114000000 failed, and 3 of 5,000 from 1150
 
 At `e98aca7c`, 1 of 4,000 seeds from 116000000 failed, and none of 1,000 from 117000000 with three log buckets.
 In seed 116002906, which has a rebuild, some old WAL objects and receipts were not collected in time. It lost no record, was not traced, and has no test.
+
+## With the rings
+
+At `32ccb2a6`, the seeds from 400000 to 424999 ran in chunks of 500. Every fifth chunk, from 400500 on, had three log buckets. None of those 5,000 seeds failed, and 7 of the other 20,000 did.
+None lost a record or gave a wrong one, in 25 million operations. One chunk never reached the fault `RivalJoined`.
+
+| Seed | How it failed | The cause |
+|---|---|---|
+| 405093, 408771, 416402, 420204 | A record outlasted its retention | After a rebuild, the first node to start had a slow clock, so 71 to 107 s of the stop did not count: [bug 211](bug-211-records-outlast-their-retention.md), which is now an assumption. The check still fails on it. |
+| 418621 | The same | The check was wrong. A node died with a deferred WAL, before it had written one of its own. The next owner renewed that WAL's writes, as promised, and served them before its commit. The check expected renewals only after such a commit, or after the recovery of a node with rings. It now also does when deferred WALs are passed on. A review had it narrowed to that. |
+| 418932 | Some runs were never collected | The sweep was still under way. The seed gives it five runs to a page, and it had got through 96 pages in 50 s, 79 of them with unused objects. The check is unchanged. |
+| 421281 | A tail waited 2,085 ms | It opened just as its shard was closed for a handoff of 21 shards, by a node with 256 KiB and a window of 2. The release came 1.6 s later, mostly for its checkpoint, and the adoption and a cold read took 0.5 s. Why that checkpoint was so slow was not traced. Not fixed. |
+
+Those three were followed with `dprintf` in gdb, between the lines of `RUST_LOG=debug`. That needs no new build. Seed 418621 was not replayed with the mended check, since the node had changed by then.

@@ -18,6 +18,17 @@ and [a log that lags](store-congestion.md#a-log-that-lags) accepts only what it 
 | 12 | 0.39 to 0.56 | 1.02, 1.00, 1.19, 1.17 | 7.0, 3.5, 4.1, 3.1 |
 | 15 | 0.41 to 0.49 | 1.14 | 12.9 |
 
+With 10, the full `bad-store` passed in one run each. No stream was away for over 5.6 s with one bucket, or 4.5 s with three.
+With 12 it missed limits in other phases, at a load average of 140.
+
 **The cost.** A writer sends a store that is down, or that allows it under 10 PUTs a second, up to twice as many attempts.
 
-**What is left.** The rate still falls to its least, where no cut helps. A pacer could notice that the throttled share stays the same after a cut, and take the cut back. That was not tried.
+## What is left
+
+**Bug 293: an append can still time out.** On a paused clock, three new nodes took 500 appends a second from patient clients for 30 s, while about a quarter of their PUTs to the WAL were throttled at random.
+Some append ended as `unknown` in 3 seeds of 3 at a least rate of 5. It still did in 2 of 12 at 10, in 5 of 24 at 12, and in 6 of 24 at 15. So there is a second cause, which was not traced.
+Our guess was that old blanks starve in the log's queue, which serves the newest first. But in three runs of 90 s on one real node none did, and no append took over 2.3 s.
+
+That test fails by its seed, so it was not kept. The fix has no test but the full `bad-store`.
+
+The rate still falls to its least, where no cut helps. A pacer could notice that the throttled share stays the same after a cut, and take the cut back. That was not tried.
