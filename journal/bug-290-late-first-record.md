@@ -52,4 +52,7 @@ In trials of 90 s on three nodes, with kills and pauses, 11 of 469 and 12 of 460
 No bounded memory of deletions can answer exactly. So `deleted_since` still means that the name *may* have been deleted, and that nothing was done. A look-up of an unused name gets it
 after those five minutes or 2,000 erasures, and across a purge or a rebuild. A code of its own for that case was not added: released clients would not retry it.
 
+**An independent check** made 38 creations, each after other names' deletions and among kills, splits and compactions. None was refused, and no purge left a deleted name in the bucket.
+By the code, one case is left. A merge of newer runs keeps only the time of its oldest deletion. If a compaction of all runs follows within five minutes, with no deletion between, it takes that merge's young tombstones for old ones.
+
 The tests are `a_compaction_after_another_names_deletion_refuses_no_first_record_and_a_purge_drops_that_name` and `a_fence_covers_its_prefix_alone_until_it_is_old_and_then_all_names`.

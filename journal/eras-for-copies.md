@@ -24,7 +24,7 @@ A rebuild writes the rows itself, for each root of an earlier era. So it also ma
 
 A copy with log buckets must keep its life, by which it finds its WALs. So feeds and subscriptions now go by the life together with the era.
 
-**The cost** is one scan of the heads before a copy's shards are served, two shards at a time on each node. A move to another bucket pays it too, since that looks like a copy. It was not timed on a large cluster.
+**The cost** is one scan of the heads before a copy's shards are served, two shards at a time on each node. A move to another bucket pays it too, since that looks like a copy.
 
 **What failed.** A trial on real processes still got the later offsets past `rebuild` and `adopt-database`. The directory's time was read before a first start had made the directory. It is now read at its first use.
 
@@ -36,8 +36,25 @@ A copy with log buckets must keep its life, by which it finds its WALs. So feeds
 
 **The tests** are in `crates/node/tests/cluster/eras.rs`.
 
+## An independent check
+
+Real clusters were killed and copied 21 times, in chains of up to nine, as folders and as buckets with PostgreSQL. Two of the four chains began at `67822936`.
+The copies were adopted, rebuilt, restored or simply started, with 33 kills of those commands and first starts. All 34,908 reads from shared or own offsets were right, and all 13,696 from later offsets got 404.
+The later offsets of `67822936` itself were accepted, and are not in those counts. Log buckets, subscriptions and damaged runs were not tried.
+
+| One new node of two threads, in one run each at a load average of 120 to 155 | All shards served after | CPU | Most memory | Runs |
+|---|---|---|---|---|
+| 4 million streams, the original | 1.7 s | 0.4 s | 134 MiB | 198 MiB |
+| Its copy | 22 s | 9.8 s | 180 MiB | 340 MiB |
+| 16 million streams, the original | 2.2 s | 0.7 s | 204 MiB | 721 MiB |
+| Its copy | 70 s | 50 s | 266 MiB | 1,286 MiB |
+
+Two nodes that joined the last one after 6 s took over none of the work.
+
 ## What is left
 
+- The scan takes about 3 µs of CPU for each stream, so 100 minutes for two billion. Nothing reports that it is running, and it is committed only after each 32 shards.
+- The offsets of `67822936` have no tag, so every copy accepts them.
 - A copy that has all of the original's names and lineages: a snapshot of a volume, a bucket that is put back under its own name, or a directory from before its lineage was recorded.
 - A stream keeps its ends of the last 128 eras, and refuses older offsets.
 - Two copies of one original get the same era once in 4,096 times, and then accept each other's offsets. That chance doubles with every 22 copies in a chain.

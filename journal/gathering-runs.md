@@ -65,6 +65,14 @@ So the shard was written once more, and only once. From 160 s on, loads of heads
 **The table flatters both changes.** The shard had no idle streams, so its gathered directory fitted in the cache. With them, arithmetic gives 0.15 GETs for a replay from 60 to 160 s. And a node with more memory
 fetches more directories when it starts, which the surplus does not make it do.
 
+## An independent check
+
+On real processes, 118,000 replays of 3,000 histories were right, among trims, deletions, 14 splits, 16 kills and 12 purges. Two of the three runs began with the data of `67822936`.
+The purges left no dead record in the bucket. Gatherings were not counted. The only sign of one was a fall from 65 tables to 48, during replays without writes.
+
+A node of 16 GiB replayed 300,000 histories of 16 KB, which filled its caches to 4.3 GiB. It then took 5.1 GiB, and 6.2 GiB during a flood of large appends while the store was paused.
+Its pools for connections and recoveries were not filled.
+
 ## What is not known
 
 - **What the rewriting costs in latency.** `freshet-lab bench target --nodes 1 --scale 0.021 --streams 8000000 --histories 50000` gave no comparison. Its machine was so busy that compactions,

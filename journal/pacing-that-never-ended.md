@@ -73,6 +73,9 @@ These are the seconds from the end of the stop until delivery p99 was first unde
 
 All runs of the last row, and the last two of the middle one, also had [the larger reads](starved-uploads.md). One run of the last row without them took 30 s.
 
+**An independent check** kept 500 appends of 300 KB in flight on each of one or eight connections, to a node of 1 GiB that was paused for 8 s in half of the runs. The node stored exactly as many as it accepted, and took 307 MiB.
+It refused about two thirds of them on one connection, and 95% on eight. Twelve producers, of the command line and the Python and TypeScript clients, stored 7,200 records of 100 KB once and in order, through three pauses of a node of 256 MiB.
+
 ## What is left
 
 A client with more bytes in flight than the node has memory for uploads still gets 429 for the excess. With only 0.4 of a core, on a crowded machine, the node delivered six times as much as before, but did not catch up.

@@ -254,6 +254,13 @@ In three of four runs of the zones, 1 to 4 erasures were not confirmed within 90
 Streams were away for 9.3 to 12.2 s, and for 24.3 s once when other programs shared the cores. Two runs of `d01da9af` on the same cores saw 5.6 to 9.1 s. The cause was not traced.
 It may be [bug 70](bug-70-mass-suite.md), made worse by [the receipts](bug-25-lost-end-of-a-wal.md#wal-receipts).
 
+**The upgrade and the recoveries** were run again at `bd2d0362`, on small clusters. The changelog's upgrade from `67822936` and its rollback kept every record, with and without three log buckets.
+Every command block of [the guide to recovering](../docs/recovering.md) worked, and so did `cluster retry`, `cluster resume` and `rebuild --accept-loss`. No quarantine was tried.
+
+**The changes to existing tests from `32ccb2a6` to `bd2d0362`** were reviewed independently, by reading. Two were less strict than before.
+The simulation had begun to excuse a late retention after any recovery of a node with shards. It now does so only if that node has left or passed on a WAL.
+And `zoned_peaks` cuts a node from its peers instead of from the store, so no stage cuts a busy node with log buckets from the store.
+
 ### Results before the last check
 
 These are the results that said more than "held" or a bug's number. Those of the W's are of `8f2349f4`, from scripts on real processes that are not in this repository.

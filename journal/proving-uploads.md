@@ -48,6 +48,10 @@ The price is that no shard of a busy node moves while listings take over 2.5 s. 
 
 The tests are `a_move_whose_listing_turns_slow_loses_no_stray_checkpoint_and_takes_under_ten_seconds` and `a_move_waits_with_its_shard_open_and_seals_nobody_while_listings_are_slow`.
 
+**An independent check** made 19 rounds of moves, splits and stops on real processes, with five kills and three pauses. Listings turned slow by 0.6 to 30 s, before, at or after the trial listing, and 97 uploads went to another bucket.
+Handoffs were put off 16 times, and became failovers three times. All 70,520 acknowledged records were read back.
+One wait was over 10 s: uploads went astray for 13 s of a move, while listings took 0.6 s, and appends waited for as long.
+
 ## A slow look-up
 
 A new owner remembers no keys, so its first proofs look streams up. On a simulated node with little memory those look-ups took up to 12 s, no checkpoint was committed meanwhile, and the WAL filled,

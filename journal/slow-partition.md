@@ -45,6 +45,22 @@ With either rule, no append took over a second from 4 s after the healing on.
 
 The first test had records of one byte, and nobody was sealed in its 40 s. Seals came with larger records, without carry, or with a fault of 120 s.
 
+## An independent check
+
+Four real writers of `bd2d0362` took a few hundred small appends a second. Each fault ran once with one bucket, and once with three log buckets. All 136,480 acknowledged records were read back.
+
+| Fault | Sealed | Longest wait |
+|---|---|---|
+| A sixteenth of the keys hang for 40 s | Nobody | 5.2; 2.4 s |
+| A sixteenth answer 503 for 30 s | Nobody | 3.2; 2.2 s |
+| An eighth hang for 7 s in every 10 | Nobody | 1.5; 0.5 s |
+| Half of them hang for 25 s | Nobody; one healthy node | 24; 26 s |
+| The PUTs of the oldest node's WAL hang | That node | 6.3; 6.6 s |
+| One node is cut from the store | That node | 1.8; 1.8 s |
+| A node is killed while a sixteenth hang, 20 s before they heal | That node | 25; 27 s |
+
+So a failover waits for the partition to heal.
+
 ## What is left
 
 - **One node is still sealed now and then.** `no_node_is_sealed_while_a_sixteenth_of_the_keys_hang` failed so in 1 run of 13 on the final rule, with the seed 1799440307189650703. That was not traced.
