@@ -703,10 +703,10 @@ mod tests {
         let mut map = after(&[1, 2]);
         let bytes = map.to_bytes();
         let without = |version, missing| [&[version], &bytes[1..bytes.len() - missing]].concat();
-        assert_eq!(ClusterMap::from_bytes(&without(13, 6)).as_ref(), Ok(&map));
+        assert_eq!(ClusterMap::from_bytes(&without(13, 10)).as_ref(), Ok(&map));
         map.require_ref_repair(HashRange::ALL);
-        // The time takes eight bytes, and each other field one.
-        assert_eq!(ClusterMap::from_bytes(&without(8, 18)), Ok(map));
+        // The time takes eight bytes, the prefix fences six, and each other field one.
+        assert_eq!(ClusterMap::from_bytes(&without(8, 22)), Ok(map));
     }
 
     #[test]
