@@ -34,6 +34,14 @@ impl SeededMachine {
     }
 }
 
+/// Runs `test` on a paused clock of its own, as if `FRESHET_TEST_SEED` were `seed`.
+pub fn run_with_seed<T>(seed: u64, test: impl Future<Output = T>) -> T {
+    println!("running with the seed {seed}");
+    TEST.set(Some((seed, 0)));
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().start_paused(true).build().unwrap().block_on(test)
+}
+
 fn choose_seed(real: &RealMachine) -> u64 {
     let given = std::env::var("FRESHET_TEST_SEED");
     let fresh = real.wall().0 * SEEDS_PER_MS + real.random() % SEEDS_PER_MS;

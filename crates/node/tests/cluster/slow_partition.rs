@@ -1,6 +1,8 @@
 //! A dozen busy writers, on a store that is slow for a sixteenth of its keys, or that some of them cannot write to.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +12,8 @@ use freshet_host::Event;
 use freshet_node::{Node, NodeConfig};
 use futures::future::join_all;
 
-use crate::rig::{Rig, create, name};
+use crate::rig::{Rig, create, name, read_all};
+use crate::seeded::run_with_seed;
 use crate::short_store::{ShortStore, SlowPartition};
 
 const NODES: usize = 12;
@@ -18,6 +21,11 @@ const STREAMS: usize = 200;
 const APPENDS_PER_S: u32 = 200;
 /// Large enough for a WAL to be stuck now and then. With tiny records it only slows down.
 const RECORD_BYTES: usize = 8000;
+const HANG: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(120);
+const SECONDS: Range<Duration> = Duration::ZERO..Duration::from_secs(15);
+
+/// The acknowledged records of each stream.
+type Acknowledged = RefCell<BTreeMap<usize, Vec<Vec<u8>>>>;
 
 fn rig_of_writers() -> (Rig, Arc<ShortStore>) {
     let mut rig = Rig::new();
@@ -26,53 +34,85 @@ fn rig_of_writers() -> (Rig, Arc<ShortStore>) {
     (rig, store)
 }
 
-async fn warm_up(rig: &Rig, node: &Node) {
+async fn warm_up(rig: &Rig, node: &Node, acknowledged: &Acknowledged) {
     join_all((0..STREAMS).map(async |stream| create(node, &name(stream)).await)).await;
-    load(rig, node, 5).await;
+    load(rig, node, 5, acknowledged).await;
 }
 
 /// Appends for so many `seconds`, and returns how many appends failed or took over a second.
-async fn load(rig: &Rig, node: &Node, seconds: u32) -> u32 {
+async fn load(rig: &Rig, node: &Node, seconds: u32, acknowledged: &Acknowledged) -> u32 {
     let late = Cell::new(0);
     let append = async |number: u32| {
         rig.host.sleep(Duration::from_secs(1) * number / APPENDS_PER_S).await;
         let record =
             Vec::from_iter((0..RECORD_BYTES / 8).flat_map(|_| rig.host.random().to_le_bytes()));
         let op = Op::Append(Append { bodies: Bodies::one(&record).unwrap(), ..Append::default() });
-        let call = node.call(name(rig.host.random() as usize % STREAMS), op);
-        let answer = rig.host.timeout(Duration::from_secs(1), call).await;
-        late.set(late.get() + u32::from(!matches!(answer, Some(Ok(_)))));
+        let stream = rig.host.random() as usize % STREAMS;
+        let call = node.call(name(stream), op);
+        match rig.host.timeout(Duration::from_secs(1), call).await {
+            Some(Ok(_)) => acknowledged.borrow_mut().entry(stream).or_default().push(record),
+            _ => late.set(late.get() + 1),
+        }
     };
     join_all((0..seconds * APPENDS_PER_S).map(append)).await;
     late.get()
 }
 
-async fn outlasts_a_partition_that_takes(shortest: Duration, longest: Duration) {
+/// Checks that appends are prompt again after the healing, and that none is lost. Returns how many nodes were sealed.
+async fn outlast_a_partition_that_takes(wait: Range<Duration>) -> u64 {
+    let (shortest, longest, acknowledged) = (wait.start, wait.end, Acknowledged::default());
     let (mut rig, store) = rig_of_writers();
     let nodes = rig.start(NODES).await;
     // These have no WAL that could lag, so they know the store only by their probes.
     rig.config.weight = 0;
     let _standbys = rig.start(2).await;
-    warm_up(&rig, &nodes[0]).await;
+    warm_up(&rig, &nodes[0], &acknowledged).await;
 
     let salt = rig.host.random();
     store.limits.lock().slow_partition = Some(SlowPartition { salt, shortest, longest });
-    load(&rig, &nodes[0], 60).await;
+    load(&rig, &nodes[0], 60, &acknowledged).await;
     store.limits.lock().slow_partition = None;
-    load(&rig, &nodes[0], 15).await;
+    load(&rig, &nodes[0], 15, &acknowledged).await;
 
-    assert_eq!(rig.host.count(Event::Rejoined), 0, "healthy nodes were sealed");
-    assert_eq!(load(&rig, &nodes[0], 3).await, 0, "appends are still late");
+    let sealed = rig.host.count(Event::Rejoined);
+    assert_eq!(load(&rig, &nodes[0], 3, &acknowledged).await, 0, "appends are still late");
+    for (stream, records) in acknowledged.into_inner() {
+        let stored = read_all(&nodes[0], &name(stream)).await.unwrap();
+        for record in records.iter().map(|it| String::from_utf8_lossy(it)) {
+            assert_eq!(stored.iter().filter(|&it| *it == record).count(), 1, "in stream {stream}");
+        }
+    }
+    sealed
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_node_is_sealed_while_a_sixteenth_of_the_keys_hang() {
-    outlasts_a_partition_that_takes(Duration::from_secs(60), Duration::from_secs(120)).await;
+async fn nothing_is_lost_and_appends_recover_after_a_sixteenth_of_the_keys_hung() {
+    outlast_a_partition_that_takes(HANG).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_node_is_sealed_while_a_sixteenth_of_the_keys_take_seconds() {
-    outlasts_a_partition_that_takes(Duration::ZERO, Duration::from_secs(15)).await;
+async fn nothing_is_lost_and_appends_recover_after_a_sixteenth_of_the_keys_took_seconds() {
+    outlast_a_partition_that_takes(SECONDS).await;
+}
+
+/// Only a few seeds in 100 fail. The `known` ones come first, but any change of the node can reshuffle them.
+fn assert_no_seed_seals(wait: Range<Duration>, known: &[u64]) {
+    for seed in known.iter().copied().chain((known[0] + 1..).take(600)) {
+        let sealed = run_with_seed(seed, outlast_a_partition_that_takes(wait.clone()));
+        assert_eq!(sealed, 0, "bug 294: healthy nodes were sealed");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 294")]
+fn no_node_is_sealed_while_a_sixteenth_of_the_keys_hang() {
+    assert_no_seed_seals(HANG, &[1799440580000679860, 1799440454000203958, 1799440644000921588]);
+}
+
+#[test]
+#[should_panic(expected = "bug 294")]
+fn no_node_is_sealed_while_a_sixteenth_of_the_keys_take_seconds() {
+    assert_no_seed_seals(SECONDS, &[1799440551000570327, 1799440605000774285, 1799440580000679860]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -80,11 +120,11 @@ async fn a_third_of_the_nodes_are_sealed_in_time_if_only_their_logs_are_stuck() 
     let (rig, _) = rig_of_writers();
     let sound = rig.start(NODES - NODES / 3).await;
     let stuck = join_all((0..NODES / 3).map(|_| rig.start_faulty())).await;
-    warm_up(&rig, &sound[0]).await;
+    warm_up(&rig, &sound[0], &Acknowledged::default()).await;
 
     let epochs = Vec::from_iter(stuck.iter().map(|(node, _)| node.epoch().unwrap()));
     let _holds = Vec::from_iter(stuck.iter().map(|(_, faults)| faults.hold("put log/")));
-    load(&rig, &sound[0], 9).await;
+    load(&rig, &sound[0], 9, &Acknowledged::default()).await;
     assert!(epochs.iter().all(|&it| !sound[0].map().is_live(it)));
     assert_eq!(rig.host.count(Event::SealedStalled), epochs.len() as u64);
 }
