@@ -5,7 +5,7 @@
 Most appends of devices are to streams that are not in memory, and each cost four times a warm one. The time went to decompressing a block for each lookup, decoding its
 rows from the first on, and asking the cache for every run's index. The aims were a third of a cold append's cost, and 0.4 of a create's.
 
-With its block cached, a lookup must miss the processor's cache about ten times: in the filters, the index and the block. That is 1 to 2 µs on this machine.
+With its block cached, a lookup must miss the processor's cache about ten times: in the filters, the index and the block. That took 1 to 2 µs.
 
 ## The steps
 
