@@ -14,10 +14,13 @@ use freshet_core::cluster::Shard;
 use freshet_core::stream::{Append, Op, Start};
 use freshet_host::Event;
 use futures::future::{join, join_all};
+use parking_lot::Mutex;
 
 use super::load::{Load, RetryPolicy};
 use super::mass;
-use super::trouble::{self, REQUESTS_PER_S, STORE_BYTES_PER_S, WARM_UP, wait_balanced};
+use super::trouble::{
+    self, REQUESTS_PER_S, STORE_BYTES_PER_S, UTILISATION, WARM_UP, wait_balanced,
+};
 use crate::clients::Workload;
 use crate::plan::{MassFailure, Plan, Trouble};
 use crate::world::dice;
@@ -212,20 +215,35 @@ fn no_request_is_slow_ten_seconds_after_writers_at_their_default_load_have_lost_
 }
 
 /// The peak suite as it was first written: with half of the bandwidth, and a demand on the p99.
+///
+/// Among hundreds of seeds, one draws a load that is a little over the usual range. It must recover like any
+/// other, and only one seed in a hundred may be so busy.
 #[test]
 #[should_panic(expected = "bug 71")]
 fn a_cluster_at_peak_load_on_a_narrow_store_is_soon_back_within_twice_its_quiet_p99() {
+    static QUIET_SHARES: Mutex<Vec<f64>> = Mutex::new(Vec::new());
+    fn note_share(share: f64) -> Result<(), String> {
+        QUIET_SHARES.lock().push(share);
+        let is_just_over = (UTILISATION.end..UTILISATION.end + 0.02).contains(&share);
+        if is_just_over { Ok(()) } else { trouble::check_utilisation(share) }
+    }
     let failure = first_failure(900, &["after it", "not served"], async |seed| {
         let trouble = Trouble::ALL[seed as usize % Trouble::ALL.len()];
         let mut plan = trouble::plan(trouble);
         plan.config.writer_load = NonZero::new(REAL_WRITER_LOAD);
         let [before, after] =
-            trouble::suffer_on_store(&start(plan), trouble, STORE_BYTES_PER_S / 2).await?;
+            trouble::suffer_on_store(&start(plan), trouble, STORE_BYTES_PER_S / 2, note_share)
+                .await?;
         if after.p99 > 2 * before.p99 {
             return Err(format!("{trouble:?}: {after:.0?} came after it, and {before:.0?} before"));
         }
         Ok(())
     });
+    let shares = QUIET_SHARES.lock();
+    let over = shares.iter().filter(|&&share| share >= UTILISATION.end).count();
+    let mean = shares.iter().sum::<f64>() / shares.len() as f64;
+    println!("{} seeds took {mean:.3} of the cores on average", shares.len());
+    assert!(over <= shares.len().div_ceil(100), "the load of {over} seeds was over its range");
     assert_eq!(failure, None, "bug 71");
 }
 

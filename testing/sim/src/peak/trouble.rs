@@ -29,7 +29,7 @@ pub(super) const STORE_BYTES_PER_S: u64 = 400_000;
 /// part of a request's cost here, so even this takes more of a core than that.
 const WRITER_LOAD: u32 = 160;
 /// The share of the cores' time that the load must take, or the seed would prove little.
-const UTILISATION: Range<f64> = 0.5..0.8;
+pub(super) const UTILISATION: Range<f64> = 0.5..0.8;
 
 pub(super) const WARM_UP: Duration = Duration::from_secs(3);
 /// Latency is measured for this long before the trouble, and again after the recovery.
@@ -79,15 +79,26 @@ pub fn plan(trouble: Trouble) -> Plan {
 }
 
 pub async fn suffer(workload: &Arc<Workload>, trouble: Trouble) -> Result<(), String> {
-    suffer_on_store(workload, trouble, STORE_BYTES_PER_S).await.map(drop)
+    suffer_on_store(workload, trouble, STORE_BYTES_PER_S, check_utilisation).await.map(drop)
 }
 
-/// The same on a store with this bandwidth for each machine. Returns the service before the trouble,
+/// Judges the share of the cores' time that the load takes before the trouble.
+type UtilisationCheck = fn(f64) -> Result<(), String>;
+
+pub(super) fn check_utilisation(share: f64) -> Result<(), String> {
+    if UTILISATION.contains(&share) {
+        return Ok(());
+    }
+    Err(format!("the load took {:.0}% of the cores", share * 100.0))
+}
+
+/// [`suffer`] on a store with this bandwidth for each machine. Returns the service before the trouble,
 /// and after the recovery.
 pub(super) async fn suffer_on_store(
     workload: &Arc<Workload>,
     trouble: Trouble,
     bytes_per_s: u64,
+    check_quiet: UtilisationCheck,
 ) -> Result<[Service; 2], String> {
     let cluster = &workload.cluster;
     wait_balanced(workload).await?;
@@ -96,11 +107,15 @@ pub(super) async fn suffer_on_store(
     cluster.weather.store_bandwidth.set(Some(bandwidth));
     let load = Load::new(workload.clone(), REQUESTS_PER_S * machines, RetryPolicy::IMPATIENT);
     let background = join(load.run(), log_timeline(cluster, &load));
-    let verdict =
-        match select(pin!(endure(cluster, &load, trouble, bandwidth)), pin!(background)).await {
-            Either::Left((verdict, _)) => verdict,
-            Either::Right(_) => unreachable!("the load never ends"),
-        };
+    let verdict = match select(
+        pin!(endure(cluster, &load, trouble, bandwidth, check_quiet)),
+        pin!(background),
+    )
+    .await
+    {
+        Either::Left((verdict, _)) => verdict,
+        Either::Right(_) => unreachable!("the load never ends"),
+    };
     // What follows reads everything back at once, and asks only whether it is right.
     cluster.weather.store_bandwidth.set(None);
     cluster.cores.iter().for_each(|core| core.set_slowdown(0));
@@ -123,12 +138,11 @@ async fn endure(
     load: &Load,
     trouble: Trouble,
     bandwidth: u64,
+    check_quiet: UtilisationCheck,
 ) -> Result<[Service; 2], String> {
     sleep(WARM_UP).await;
     let quiet = Period::pass(cluster, MEASURED).await;
-    if !UTILISATION.contains(&quiet.cpu) {
-        return Err(format!("the load took {:.0}% of the cores", quiet.cpu * 100.0));
-    }
+    check_quiet(quiet.cpu)?;
     sleep(LAST_ANSWERS).await;
     let victim = dice::below(cluster.plan.machines);
     let mut healthy = cluster.servers();
