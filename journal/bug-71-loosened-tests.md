@@ -19,3 +19,6 @@ node changes which. So each goes through seeds until one fails.
 
 **At `ac9b6553`** the first test still fails in its second seed, with a request of over 2 s that comes 32 s after the zone was lost. [Bug 70](bug-70-mass-suite.md) describes such handoffs from writers with no CPU to spare.
 The second passes 207 seeds. In the next, the p99 after a burst is 632 ms, and was 282 ms before it. Neither was traced further.
+
+**At `bd2d0362`** that search ended at seed 134, before any fault, because its load took 80% of the cores. That range only makes sure that a seed is busy enough and not saturated, and the mean of 210 seeds was 76.0%.
+Such a seed now goes on to its fault and must recover, if it is under 82% and at most one seed in a hundred is over the range. Seed 134 recovers, and seed 207 shows the bug as before.

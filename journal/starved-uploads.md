@@ -19,7 +19,7 @@ Both tests run on a paused clock.
 
 | Test | Before | After |
 |---|---|---|
-| `large_bodies_arrive_in_time_while_other_work_makes_every_round_long`: 30 bodies of 400 KB, and rounds of 200 ms | All get 408. | All arrive within 10 s. |
+| `large_bodies_arrive_in_time_while_other_work_makes_every_round_long`: 30 bodies of 400 KB, and rounds of 200 ms | All get 408. That was seen with an earlier form of the test, which read its bodies as a plain append does. | All arrive within 10 s. |
 | `the_time_for_which_a_connection_is_not_read_does_not_count_against_its_bodies`: a pause of 40 s | 408 | 200 |
 
 **On a real node, the first fix's gain is within the noise.** Development builds ran side by side at `--scale 0.025`, on three cores each, of which the host withheld up to 40%.

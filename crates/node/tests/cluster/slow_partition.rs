@@ -95,6 +95,14 @@ async fn nothing_is_lost_and_appends_recover_after_a_sixteenth_of_the_keys_took_
     outlast_a_partition_that_takes(SECONDS).await;
 }
 
+/// Without the probes of a stuck WAL's keys, seven runs in eight seal a node.
+#[test]
+fn most_runs_seal_no_node_while_a_sixteenth_of_the_keys_hang() {
+    let seals = |&seed: &u64| run_with_seed(seed, outlast_a_partition_that_takes(HANG)) > 0;
+    let sealing = (1..=8).filter(seals).count();
+    assert!(sealing <= 2, "{sealing} of 8 runs sealed a healthy node");
+}
+
 /// Only a few seeds in 100 fail. The `known` ones come first, but any change of the node can reshuffle them.
 fn assert_no_seed_seals(wait: Range<Duration>, known: &[u64]) {
     for seed in known.iter().copied().chain((known[0] + 1..).take(600)) {

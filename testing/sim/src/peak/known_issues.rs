@@ -3,6 +3,7 @@
 //! Any change to the node sends a seed another way. So a test goes through seeds until one shows its
 //! bug, and has so many that one all but surely does.
 
+use std::cell::Cell;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
@@ -222,13 +223,13 @@ fn no_request_is_slow_ten_seconds_after_writers_at_their_default_load_have_lost_
 #[should_panic(expected = "bug 71")]
 fn a_cluster_at_peak_load_on_a_narrow_store_is_soon_back_within_twice_its_quiet_p99() {
     static QUIET_SHARES: Mutex<Vec<f64>> = Mutex::new(Vec::new());
+    thread_local!(static IS_JUST_OVER: Cell<bool> = const { Cell::new(false) });
     fn note_share(share: f64) -> Result<(), String> {
         QUIET_SHARES.lock().push(share);
-        let is_just_over = (UTILISATION.end..UTILISATION.end + 0.02).contains(&share);
-        if is_just_over { Ok(()) } else { trouble::check_utilisation(share) }
+        IS_JUST_OVER.set((UTILISATION.end..UTILISATION.end + 0.02).contains(&share));
+        if IS_JUST_OVER.get() { Ok(()) } else { trouble::check_utilisation(share) }
     }
-    let failure = first_failure(900, &["after it", "not served"], async |seed| {
-        let trouble = Trouble::ALL[seed as usize % Trouble::ALL.len()];
+    async fn recover(trouble: Trouble) -> Result<(), String> {
         let mut plan = trouble::plan(trouble);
         plan.config.writer_load = NonZero::new(REAL_WRITER_LOAD);
         let [before, after] =
@@ -238,6 +239,12 @@ fn a_cluster_at_peak_load_on_a_narrow_store_is_soon_back_within_twice_its_quiet_
             return Err(format!("{trouble:?}: {after:.0?} came after it, and {before:.0?} before"));
         }
         Ok(())
+    }
+    let failure = first_failure(900, &["after it"], async |seed| {
+        match recover(Trouble::ALL[seed as usize % Trouble::ALL.len()]).await {
+            Err(_) if IS_JUST_OVER.get() => Err("a load over its range did not recover".into()),
+            outcome => outcome,
+        }
     });
     let shares = QUIET_SHARES.lock();
     let over = shares.iter().filter(|&&share| share >= UTILISATION.end).count();
