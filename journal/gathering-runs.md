@@ -77,5 +77,6 @@ Its pools for connections and recoveries were not filled.
 
 - **What the rewriting costs in latency.** `freshet-lab bench target --nodes 1 --scale 0.021 --streams 8000000 --histories 50000` gave no comparison. Its machine was so busy that compactions,
   which have a low priority, hardly ran, and the run without the changes fell behind and failed. With them every answer was right, and the node took 5.3 GiB instead of 4.0.
+- [On separate machines](the-target-on-many-machines.md#an-eighth-again) the GETs fell as predicted, but those machines were too uneven to show the cost in latency.
 - Smaller runs of that benchmark hide the problem. With 4 or 8 million streams on three nodes, the tiers had left few runs by the end of the seeding.
 - The price leaves out the packs that a compaction from the oldest run surveys and joins. `bench aged-chats` replays through a reader of its own, and was not run again.

@@ -63,10 +63,44 @@ Their 3,050 PUTs a second are $40,000, and 33,000 GETs are $34,000.
 
 In the first row all caches were cold, and the nodes made 160,000 GETs a second. One of the store's machines had lost 45% of its CPU to its host, and its tunnel began to drop packets.
 So a sixteenth of the keys timed out for every node. The store was the limit, but the cluster made it worse: 26 healthy nodes were sealed as stalled within 25 s, and their recoveries needed the same keys.
-It was whole again within 35 s of the load's end.
+It was whole again within 35 s of the load's end. [Such seals are now rare](slow-partition.md).
 
 That run also settles [the streams that were not found](an-eighth-of-the-target.md#the-runs). Three tails got `NotFound`, and they were 64, 70 and 74 s behind streams with a TTL of 60 s.
 
 ## After the fixes
 
 Three questions were left for the same machines: what [gathering runs](gathering-runs.md) does to p99 and to the GETs, whether an eighth lasts 20 minutes, and whether the whole survives the four faults.
+
+These were other machines, and slower: the same generator took 4 to 5 cores for an eighth, where it had taken 3.3. So they do not show what the fixes cost in latency.
+
+### The whole, again
+
+At `bd2d0362`, with 24 machines of 6 cores for the store. Five nodes and seven of the store's machines had lost 20 to 41% of their CPU to their hosts.
+
+**At the full rates it fell behind, and the generators gave up after two minutes.** One node was sealed, as silent, and none as stalled. As slow nodes gave up weight, the 690 shards were split into about 1,100,
+and rewriting the halves took yet more CPU.
+
+Half of the rates, with `--linger 20ms`, then ran for 460 s through all four faults. Every answer was right, and so was the sample that was read back. Only the nodes that were hurt were sealed.
+
+| A million appends and 15,000 replays a second | Delivery p99 in the worst 10 s | Longest delivery |
+|---|---|---|
+| Before any fault, with a median of 195 ms | 1.4 s | 18 s |
+| A node loses power | 1.8 s | 12 s |
+| A node pauses for 20 s, and comes back | 3.6 s | 23 s |
+| A zone of 16 nodes is cut off for 30 s, and comes back | 6.4 s | 18 s |
+| All lose power, and start 3 s later | 30 s | 46 s |
+
+After the last, throughput was back within 20 s of the start, and p99 within a minute. A replay and its share of the listings took 0.9 GETs over that whole run.
+
+### An eighth, again
+
+| Run | Commit | What happened |
+|---|---|---|
+| 2 | Just before the last fixes of overload | We stopped it after 270 s, since its one generator's machine was nearly full and added 40 ms. Four nodes in turn were 100% busy beside peers at 40%, and p99 was between 0.4 and 14 s. |
+| 3 | `bd2d0362`, with two generators | For four minutes, p99 was 236 to 305 ms. Then a second machine of the six turned slow, and **after 420 s the generator gave up** on a call that had failed for two minutes. |
+
+In run 3, that node gave up ten of its thirteen shards within 21 s, and stayed 95% busy with its clients. They had its address, so they came straight back when it dismissed them, and live reads stay in any case.
+Its links then refused calls. **A slow node sheds its shards, but not clients that use no load balancer.** In run 2, a third slow node could not give up shards for 45 s, since two had done so already.
+
+Gathering runs and the larger cache together cut the GETs from 7,000 a second to 2,300, and the bill from $12,200 to $7,700. The first run's were still falling when it ended, and had reached 2,300 too after another four minutes,
+once most histories were cached. The later runs got there within three minutes of a start with empty caches.
