@@ -46,3 +46,9 @@ That says little about the dear tests. The first row has only six runs of `a_sto
 **The simulation's tests have fixed seeds,** so one commit always gives one result, but any change to the node draws them anew. One of them is fragile, and has not been mended.
 `a_cluster_at_peak_load_on_a_narrow_store_is_soon_back…` searches up to 900 seeds for bug 71, which 2 of 630 have shown. It fails if a seed comes first whose load takes 80% of the cores
 before any trouble begins, as seed 134 did in one build. Six seeds of the peak suite took 74 to 77%, so the two outcomes may be about equally rare.
+
+## A scenario asked a node that was starting
+
+`a_kill_a_pause_and_a_cut_on_a_busy_cluster_get_no_healthy_node_sealed` failed once while the host withheld about 70% of the machine's CPU. To choose its second victim, it asked the first node for the map,
+3 s after it had started that node again. The node had joined after 2.4 s, had then heard from neither its peers nor the database for half a second, and answered 503. No limit of the scenario was missed.
+The harness now asks the next node that is well. The faults come at the same times as before.

@@ -2,11 +2,11 @@
 
 use std::process::Output;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde::Deserialize;
 
 use super::Cluster;
-use crate::admin::NodeView;
+use crate::admin::{ClusterView, NodeView};
 
 /// A part of a node's answer to `/stats`.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -72,9 +72,21 @@ impl Cluster {
         self.live_members(|_| true).await?.first().copied().context("no node is live")
     }
 
+    /// Passes over a node that has only just been started, and does not answer yet.
+    async fn view_of_a_well_node(&self) -> Result<ClusterView> {
+        let mut view = Err(anyhow!("no node is well"));
+        for node in Vec::from_iter(self.well_nodes()) {
+            view = self.view(node).await;
+            if view.is_ok() {
+                break;
+            }
+        }
+        view
+    }
+
     /// The nodes that are live and `is_wanted`, oldest first, as a node that is well sees them.
     async fn live_members(&self, is_wanted: fn(&NodeView) -> bool) -> Result<Vec<usize>> {
-        let view = self.view(self.well_nodes().next().context("no node is well")?).await?;
+        let view = self.view_of_a_well_node().await?;
         let urls = self.state().urls();
         let members = view.nodes.iter().filter(|member| !member.sealed && is_wanted(member));
         let number = |member: &NodeView| urls.iter().position(|url| *url == member.url);
