@@ -12,9 +12,8 @@ on_trial = {}  # Inherited by each fork, which is cheaper than sending it.
 
 def examine(index):
     """A check with no cases, or one that its forgery gets past, has not passed."""
-    stage, events = on_trial["stage"], on_trial["events"]
+    stage, events, history = on_trial["stage"], on_trial["events"], on_trial["history"]
     check, forge = list(stage.FORGERIES.items())[index]
-    history = stage.History(events)
     cases = list(check(history))
     broken = [json.dumps(case) for case in cases if case]  # Written out before the forgery can change them.
     with suppress(LookupError, StopIteration, ValueError):  # The record lacks what the forgery would doctor, so it is missed.
@@ -28,9 +27,10 @@ def examine(index):
 
 def judge(stage, folder):
     gc.disable()
-    on_trial.update(stage=stage, events=record.load(folder))
+    events = record.load(folder)
+    on_trial.update(stage=stage, events=events, history=stage.History(events))
     print(f"\n== {folder.name}\n")
-    stage.describe(stage.History(on_trial["events"]))
+    stage.describe(on_trial["history"])
     print(flush=True)
     # A fork for each check, so that its forgery spoils only its own copy of the record.
     with get_context("fork").Pool(4, maxtasksperchild=1) as pool:

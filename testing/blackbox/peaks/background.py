@@ -11,7 +11,7 @@ import subprocess
 import time
 from time import monotonic as now
 
-from peaks.cluster import WRITERS
+from peaks.cluster import LOADS_NICENESS, WRITERS
 from rig.command import BINARIES, ROOT
 
 IDLE_STREAMS = 1_500_000
@@ -42,7 +42,7 @@ class Background:
         places = ["--urls", cluster.urls(cluster.ports[:count]), "--admin-urls", cluster.urls(cluster.admins[:count])]
         log = cluster.out / f"bench-{now():.2f}.log"
         with open(log, "w") as file:
-            line = ["nice", "-n2", BINARIES / "freshet-lab", "bench", *arguments, *places]
+            line = ["nice", f"-n{LOADS_NICENESS + 2}", BINARIES / "freshet-lab", "bench", *arguments, *places]
             process = ProcessGroup(line, stdout=file, stderr=file, env=self.environment, process_group=0)
         cluster.loads.append(process)
         return process, log

@@ -1,6 +1,7 @@
 """What only busy nodes put to the test, and the control that they were busy. Each check has its forgery."""
 
 from collections import Counter
+from math import inf
 from statistics import mean, median
 
 from outages import forgeries, timeliness
@@ -76,7 +77,7 @@ def p4_no_stream_of_the_background_load_waits_for_over_10_s(h):
     """No time is promised in an overload, or without the store."""
     for fault in h.fault:
         if fault["name"] not in ("overload", "pause_in_store_down"):
-            wait = max(second["unavailable_ms"] for second in background_seconds(h, fault)) / 1000
+            wait = max((second["unavailable_ms"] for second in background_seconds(h, fault)), default=inf) / 1000
             yield unless(wait <= 10, f"{wait:.1f} s", fault["name"], fault["t0"])
 
 

@@ -17,6 +17,7 @@ from rig.cluster import ZONES, Cluster
 
 WRITERS, RELAY = range(3), 3
 MEMORY = 2 << 30
+LOADS_NICENESS = 10
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 
@@ -34,9 +35,11 @@ class PinnedCluster(Cluster):
         self.other_cores, self.core_of_zone = cores[:-3], dict(zip(ZONES, cores[-3:]))
         os.sched_setaffinity(0, self.other_cores)
 
-    async def prepare(self):
-        """The links, the store and the database come before the clients, since a starved link is a fault that nobody ordered."""
-        os.nice(10)
+    def put_loads_last(self):
+        """The links, the store and the database come first for their cores, since a starved link is a fault that nobody ordered."""
+        for process in self.loads:
+            if process.poll() is None:
+                os.setpriority(os.PRIO_PROCESS, process.pid, os.nice(0) + LOADS_NICENESS)
 
     def freshet(self, command, node, *flags, **options):
         if command != "serve":

@@ -47,6 +47,7 @@ WORKLOADS = (*feeds.FEED_WORKLOADS, *extensions.WORKLOADS, webhooks.Webhooks, Se
 async def observe(out, flags=(), kind_of_cluster=PinnedCluster, kind_of_faults=BusyFaults):
     async def faults():
         gateway, users = await load.start(cluster, GATEWAY, "peaks.gateway"), libraries.Libraries(cluster, recorder, USERS)
+        cluster.put_loads_last()
         writing = asyncio.create_task(names.run())
         await kind_of_faults(cluster, recorder, load.hot_streams(0) + load.hot_streams(GATEWAY), background).run()
         names.running = False
