@@ -4,10 +4,10 @@ The other checks were written with the server in view. `scripts/promise-check` w
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl and its libnghttp2 for HTTP/2,
 OpenSSL for signatures, and the AWS CLI for the restore drill. It takes about seven minutes after the build, and exits with 1 if anything is
 broken. It has found 25 faults in the server or its documents: [Findings](#findings) says what became of each.
-[The list of promises](../testing/promises.md) has the latest results, of twelve stages. The last whole run that this entry records, the 48th, failed 2 of 366 checks: one for finding 24, which has since been fixed, and one for a 429 that came 0.1 s late. No run has found a lost or wrong record: see [Runs](#runs).
+[The list of promises](../testing/promises.md) says which stage checks which. No run has found a lost or wrong record. [The last check](#the-last-check) has the latest results.
 `--only` picks a stage, `--drill` some drills, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
-Eleven stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
+Twelve stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
 takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
 
 - **Outages.** About 450 appends and 200 reads a second, and 108 tails (SSE, long-poll, `/v1/tail`). The node with
@@ -45,13 +45,85 @@ takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them l
   is lost together with every node and a log bucket, and rebuilt.
 - **Blackouts.** The same feeds, through 133 s without the database, in which one writer is killed and another paused. The second is killed as the database
   returns. Then the database is dropped, every node dies within 28 s, and it is rebuilt.
+- **Strains.** Nodes whose clocks are a day apart, under 200,000 scattered names, records of 8 MiB, and the TypeScript and Python clients.
 - **Drills.** Single nodes on SQLite and a directory, for what needs a special set-up or would ruin a cluster.
+
+Those loads are light. Two more stages keep the nodes busy. Each needs six quiet cores, so it runs only when `--only` names it, and CI does not run it.
+
+- **Peaks.** Three writers have one thread and one core each, and 1.7 million idle streams. `freshet-lab` adds a load that is calibrated to 68% and then 82% of their CPU.
+  The recorded clients are the steady load over HTTP/1.1 and over shared HTTP/2 connections, the feeds, the families, the command line, the TypeScript, Python and npm clients, and a webhook.
+  Others claim, page, change settings, append with a trim, and repeat a deleted stream's first record. Of 17 faults, five are double, and one is an overload.
+- **Zoned peaks.** The same clients, with the WAL in three fast log buckets. In five of 11 faults one bucket is silent, down or emptied while nodes fail.
+  These nodes reach the store directly, so **no busy node with log buckets is ever cut from the store**. The zones do that at a light load.
 
 Each check says how many cases it judged, and runs twice: on the record, and on a copy doctored to
 break it (`forgeries.py`). One with no cases, or that misses its forgery, fails. A drill compares answers with
 those written beside them, so its forgery shows little; where it could pass for the wrong reason it has a control.
 When one acknowledged change in a real family was relabelled as refused, the model noticed 100 of 100 deletes, 96
 of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted before anyone looks leaves no trace.
+
+## The last check
+
+It ran twice, on six cores of a shared machine. Other programs and the machine's host often took a part of those cores, so its times are upper bounds.
+
+### The first pass
+
+| What | Commit | Load average | Result |
+|---|---|---|---|
+| The twelve stages, four at a time | `32ccb2a6` | 75-134 | 401 of 404 checks held. The other three were faults of the check: see below. |
+| Peaks, at 67 to 97% of the CPU before a fault | `07226fb3` | 38-134 | A pause at 97% held appends for 6.9 s, where 5 are allowed. In five faults, a stream of the background load waited for 12 to 19 s. Three safety checks and the check of claims were void, since two clients drew the same values, and three more had wrong rules. The other 55 held. |
+| Peaks | `7afdcd06` | 74-155 | No verdict. Others took up to 66% of the nodes' cores, which misled the calibration into an overload. One background load never ended, the judge failed on its missing report, and there was no time to judge again. |
+| Zoned peaks | `7afdcd06` | 122-144 | It did not finish. The check's proxy to the store stalled for up to 5 s at a time, so nodes were sealed, and shards stayed away for minutes. |
+| Zoned peaks without that proxy, at 62 to 74% | `7afdcd06` | 88-102 | All 64 checks held, on 206,443 acknowledgements. The longest wait was 2.9 s, and 7.3 s in the background load. |
+
+The three faults of the twelve stages:
+
+- A drill still demanded what [bug 7](listing-a-sealed-ring.md) did: that shards are served before a forgotten gap is found. It now demands that they are not.
+- The search for one family's order ran out of its budget. It now tries again without the unknown changes that no read has shown, and finds an order.
+- The zones completed three backups, where their control needs four. Their proxy to the store was stalled for over half of the time.
+  Without it, a backup took 13 to 17 s, whether a log bucket was silent, down or emptied, or a node was killed every 6 s.
+
+Scripts that are not in this repository tried what no stage does:
+
+| What | Commit | Result |
+|---|---|---|
+| Packs with three log buckets: a model of 500 streams, through 67 faults, splits and moves, and 30 faults of a log bucket | `32ccb2a6` | No wrong answer in 554,000 records read. After ten purges, none of the four buckets had a dead record. |
+| A rolling upgrade to the mock of the next release, its rollback and the upgrade again, with log buckets | `32ccb2a6` | None of 72,358 plain appends failed, and the longest took 1.04 s. |
+| Four mixes of those releases through 40 faults while log buckets failed, and two upgrades from killed nodes of `67822936` | `32ccb2a6` | All 128,952 records were read back. |
+| Copies in the WAL while the uploads of runs hang for 34 s | `32ccb2a6` | Each of 5,795 records was in at least two objects. With `--log-single-copy`, the control, 1,339 of 1,772 were in one. |
+| [Eras](eras-for-copies.md): four chains of five copies, whose commands and first nodes were killed | `7afdcd06` | 33,268 reads at earlier offsets were right, and 11,348 at later ones got 404. |
+| Bug 260: a node with tokens, short of CPU for 18 s and for 36 s, under clients that wait | `7afdcd06` | It recovered within 8 s both times. Its queue had reached 8 and 12 s. |
+| The same, offered 17,000 and 19,000 appends a second while it could take about 14,000 | `7afdcd06` | **Two faults.** Small appends got 408 after 30 s in the node's own queue. And once the queue passed about 20 s, the node stored under 1,000 a second, and answered up to 10,000 with 409. |
+
+The 408 has since been fixed. The fall in throughput is [a known issue](../docs/known-issues.md#throughput-falls-in-a-long-overload).
+
+### The second pass, at `bd2d0362`
+
+**It is incomplete.** No stage that reached a verdict found a lost, repeated, reordered or wrong record, but six stages have no verdict.
+To save time the twelve ran six at once, which was too many. The load average was 22 to 144.
+
+| Stage | Checks that held | The others |
+|---|---|---|
+| Peaks, alone, at 49 to 88% of the CPU before a fault, and 72% in the median | 62 of 64, on 301,147 acknowledgements | See below. |
+| Floods, rebuilds | 24 of 24, 31 of 31 | |
+| Outages | 30 of 34 | Appends and tails waited for up to 20 s in the stall that is described below. In every other fault, appends waited 3.4 s at most. |
+| Copies | 21 of 23 | Two nodes were sealed in that stall, and 461 requests failed. |
+| Churn | 52 of 54 | Seven reads and forks got records after their retention, around a failover that the stall had delayed. Five long-polls outlasted their tokens, without getting a record: three in the stall, and two by 4 s after a later kill of all nodes, which was not traced. |
+| Drills | 58 of 59 | Slow headers were dropped after 136 s, where 135 are allowed. That wait spanned the stall, and the drill held when it ran again alone. |
+| Crowds | 23 of 24 | One check missed its forgery, since the starved clients had sent too little. |
+| Feeds, zones, blackouts | No verdict | They gave up when a group's commit had no answer for two minutes. |
+| Mishaps, strains | No verdict | They were stopped for lack of time. |
+| Zoned peaks | Not run | |
+
+In the first group of six, the proxies of all five clusters stalled together for most of 20 s. In the second, an overload for bug 260 shared the cores, and the machine's host took much of them.
+Its proxies stalled for 70 to 97% of two minutes, and for up to 40 s at a time. That explains the three stages that gave up, but no quiet run has confirmed it.
+
+- **After double failures in the peaks,** streams of the background load waited for 14, 20 and 26 s. Others were taking 31 to 56% of the nodes' cores, so the survivors were overloaded, as in
+  [bugs 61](bug-61-busy-failover.md) and [62](bug-62-retry-storms.md). The recorded clients waited 3.6 s at most.
+- **Three appends that were in flight in a failover got `unknown`,** where P26 has them succeed. Each came from the holder of a claim that had just been fenced. None was stored, and each retry got 403.
+  The answer is true, but the check still counts it as a miss.
+- **The Python client logs an `AttributeError`** if a connection ends before `Http1Connection.open` has returned. The strains showed that. It is not fixed at this commit.
+- The overload for bug 260 met no 408, but it was too starved to prove the fix. The other scripts of the first pass were not repeated.
 
 ## Runs
 
