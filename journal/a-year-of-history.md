@@ -106,7 +106,7 @@ separate scan for expired streams, since finding them and dropping them now take
 
 ## The result
 
-![Each figure by month, with the old policy in grey](../docs/a-year-of-history.svg)
+![Each figure by month, with the old policy in grey](a-year-of-history.svg)
 
 | | Month 1 | Month 12 | All months | Goal for month 12 |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The history of the benchmarks' runs
 
-[The benchmarks](../docs/benchmarks.md) have the current figures, their commands and the machines. This entry has the detail
-behind them, and the earlier runs.
+[The benchmarks](../docs/benchmarks.md) have the current figures and their commands. This entry has every run behind them, and the earlier runs,
+whose machines are [listed by letter](#how-they-were-run).
 
 ## Against `4c988f6`, on a quiet machine
 
@@ -94,7 +94,7 @@ Without huge pages, at `8a08d8e`, it was 152, 154 and 153 ms, for 62 to 66:
     freshet-lab bench steady --warm-up 3s --duration 15s --rate 93750 --tailers 112500 \
       --streams 750000 --workers 8 -- --threads 4
 
-The latencies in [the plot of cost](../docs/latency-and-cost.svg) are from `bench steady --nodes 2 --duration 20s -- --threads 2 --log-puts-per-s N`
+The latencies in [the plot of cost](latency-and-cost.svg) are from `bench steady --nodes 2 --duration 20s -- --threads 2 --log-puts-per-s N`
 at `a24d5f2` ([carry.md](carry.md)), and the
 costs worked out for 8 and for 80, at $13 a month for one PUT a second.
 
@@ -237,3 +237,171 @@ of earlier commits.
 | PostgreSQL's cores | 0.04 | 0.31 | 0.79 |
 | A tenth are killed at once: every stream is back after, s | 0.7 | 0.9 | 4.8 |
 | The same at `4027dfc` | | 0.8 | 4.7 |
+
+## The figures up to `9e78df2d`
+
+Every run is given, and **misses are in bold**. "Before" is `4c988f6` on the same machines, unless a row names another commit, and changes are between medians. A CPU cost is in
+CPU-seconds per million appends, with their deliveries. All ran against a stand-in store, and none against real S3.
+
+† marks a time that was measured with active streams that were neighbours by name, or with no idle ones. That hid
+[bug 53](bug-53-scattered-names.md), and real names take longer. The lab now scatters its names, and these have not been measured again.
+Its other figures are also from before, with shorter names. Latencies of other commits than `3cc2fe82`, `a676c2cb`, `9d57bfed` and `9e78df2d` are from when [one object was enough](../docs/commit-protocol.md) for a batch.
+
+| | Target | Measured | Commit, profile, [machine](#how-they-were-run) | `freshet-lab` |
+|---|---|---|---|---|
+| *Latency and throughput* | | | | |
+| Delivery p50; p99 at the usual load: 3,125 appends/s and 3,750 tailers for each node | 125 ms; 1.2 times a bare PUT's | 122, 124, 123; 177, 178, 176 ms, or 1.17 to 1.19 times. At `67822936`: 204, 204, 204; 269, 276, 270 | `9e78df2d` release G | `bench steady --warm-up 30s --duration 10s -- --threads 2` |
+| Its requests a month; its CPU | No worse | $2,014, $2,027, $2,028; **13% more: 148, 164, 172**. At `67822936`: $3,403, $3,428, $3,444; 144, 145, 153 | The same runs | |
+| With three log buckets | p99 of 25 ms | 15, 15, 15; 22.6, 22.9, 22.7 ms, for $2,744, $2,753, $2,747 | `3cc2fe82` release, 32 cores | The first, with `--duration 15s --log-stores 3` |
+| With one copy of a batch | | 90, 91, 89; 152, 153, 153 ms | The same | The first, with `--duration 15s` and `--log-single-copy` |
+| Its p99 with 100 WAL PUTs a second, not 50 | | 122, 124, 126 ms | `4d7f861` dist A | `bench steady --duration 15s -- --threads 2 --log-puts-per-s 100` |
+| At ten times the usual load | No worse | 156, 154, 155 ms; before 155, 157, 158 | `3c7b183` dist D | `bench steady --warm-up 3s --duration 15s --rate 93750 --tailers 112500 --streams 750000 --workers 8 -- --threads 4` |
+| One node of 4 threads, offered 120,000 appends/s | No worse | 227, 204, 208 ms; before 323, 220, 664. Below that it uses [**a tenth more CPU**](#the-highest-throughput-fell) | `1ef35da0` release A | [Under the plot](#plots) |
+| Delivery p99 with [three log buckets](three-zones.md#the-targets) and 200 batches a second, by SSE; by long-poll | 25 ms | 20.5, 20.5, 20.7; 24.4, 24.2, 24.8 ms | About `c483034a` release D | `bench steady --warm-up 4s --duration 10s --log-stores 3 --sse-percent 100`, or `0` |
+| With one of them down, slow, silent or empty | 37.5 ms | 29.0 to 32.0 ms, in twelve runs | The same | The same, with `--log-bucket-fault` |
+| Of a [change feed](change-feed.md), over a tail's | 1.25 | 1.01, in one run | About `d66a5291` release C | `bench feed --nodes 3 --rate 25000 --streams 20000 --producers 2 --duration 20s -- --threads 2` |
+| The usual load in a ring's first lap, which doubles the PUTs: delivery p99; CPU; requests a month | 1.2 times a bare PUT's | **184, 183, 224 ms, or 1.23, 1.22, 1.39 times**; **9% more CPU: 177, 192, 224**; **$3,614, $3,691, $3,608**. At `67822936`: 272, 266, 308 ms; 121, 176, 201; $3,389, $3,440, $3,357 | `9d57bfed` release F | `bench steady --warm-up 12s --duration 10s -- --threads 2` |
+| *Batch calls, with every append delivered by `/v1/tail`* | | | | |
+| CPU for an append and its delivery, at 250,000 a second to a million streams on three nodes | A quarter of `67822936`'s | **Two thirds: 15.5, 15.2, 15.6 µs**; at `67822936` 25.0, 23.8, 23.4 | `9e78df2d` release G | `bench delivered --tenants 1 --rate 250000 --streams 1000000 --warm-up 5s --duration 120s -- --threads 4` |
+| Delivery p50; p99 | | 104, 104, 105; 158, 157, 158 ms. At `67822936`: 227, 225, 225; 297, 295, 293 | The same runs | |
+| Requests a month | | [**A quarter more**](writers.md#more-writers-and-more-batches): $4,290, $4,280, $4,270; at `67822936` $3,439, $3,437, $3,442 | The same runs | |
+| CPU for creating a stream | 0.4 of `67822936`'s | **0.68: 9.1, 9.1, 10.5 µs**; at `67822936` 13.2, 13.4, 17.1 | The same runs | |
+| The most that [one node](lanes.md) takes, on sixteen threads; on one | | 1,549, 1,402, 1,430 thousand a second, at a p99 of 0.38 to 0.39 s; 177, 213, 189 thousand | `a676c2cb`, 32 cores on a busy host | `bench delivered --nodes 1 --tenants 1 --warm-up 3s --duration 6s --producers 16 --in-flight 400000 -- --threads 16`. For one thread, leave out `--producers` and `--in-flight` |
+| *CPU and memory* | | | | |
+| CPU for a stock HTTP/2 append with an SSE reader | 0.6 of `67822936`'s | **No less: 77.4, 76.6; 80.8, 82.9; 87.3, 87.3**. At `67822936`: 78.5, 74.5; 81.0, 80.3; 83.1, 83.0 | `9e78df2d` release G, two at a time | `bench steady --rate 30000 --streams 50000 --tailers 50000 --sse-percent 100 --zipf 0.6 --tenants 1 --warm-up 30s --duration 10s -- --threads 2` |
+| Its delivery p99 | No worse | 180, 176; 177, 177; 178, 180 ms. At `67822936`: 273, 274; 274, 276; 273, 274 | The same runs | |
+| CPU at ten times the usual load | 25% less | **No less: 77.6, 74.0, 70.2**; before 70.6, 74.1, 77.3 | `3c7b183` dist D | As for that load's p99 |
+| CPU in conversations | 25% less | **10% less: 84.5, 88.8, 76.1**; before 91.5, 94.2, 102.5 | `3c7b183` dist D | `bench conversations --duration 15s -- --threads 2` |
+| Their delivery p99 | No worse | 149, 152, 150 ms; before 153, 150, 149 | The same runs | |
+| CPU over HTTP/1.1, with tokens | 25% less | **9% less: 163, 175, 142**; before 175, 178, 190 | `3c7b183` dist D | `bench steady --http 1.1 --rate 8000 --tailers 4000 --streams 10000 --tenants 4 --warm-up 3s --duration 10s -- --threads 4` |
+| Its delivery p99 | No worse | 153, 153, 149 ms; before 153, 152, 151 | The same runs | |
+| An append's CPU over a bare HTTP server's, at the owner; relayed | 2; 3 | 1.81, 1.94, 1.69; 2.23, 2.06, 2.12 | `4d7f861` dist A | `bench cpu --warm-up 2s --duration 10s` |
+| A record in a batch call, over an append | 0.125 | **0.43, 0.45, 0.44** | The same runs | |
+| A waiting SSE reader over HTTP/1.1 | 8 KB | 6.6, 5.5, 7.6 KB; before 18.8, 19.0, 18.8. [With TLS, **14**](waiting-readers.md#measurements) | `3c7b183` dist D | `bench fanout --nodes 1 --tenants 1 --http 1.1 --sse-percent 100 --readers 16000 --rate 10 --tailers 0 --streams 10 --warm-up 2s --duration 1s -- --threads 4 --memory 8GiB` |
+| Over HTTP/2 | 5 KB | 3.4, 3.8, 3.4 KB; before 5.0, 4.6, 4.7 | `3c7b183` dist D | The same, with `--http 2` |
+| *Reading* | | | | |
+| Warm replay of 64 KB records, four readers at the owner | Twice as fast | 3.2 times: 4.30, 5.24, 4.54 GB/s; before 1.43, 1.43, 1.40 | `27dd1c3` release D | `bench warm-replay --nodes 2 --memory 8GiB --idle-after 2s --duration 700ms --readers 4` |
+| Of 100 B records | Twice | 2.3 times: 2.80, 2.88, 2.46; before 1.23, 1.26, 1.16 | The same runs | |
+| Of 64 KB records, relayed | Twice | **1.2 times: 0.98, 1.00, 1.00**; before 0.81, 0.83, 0.55 | The same runs | |
+| Of 64 KB records, one reader at the owner | Twice | 2.1 times: 1.64, 1.66, 1.47; before 0.79, 0.78, 0.66 | `27dd1c3` release D | The same, with `--readers 1` |
+| Of 100 B records | Twice | **1.6 times: 1.11, 1.13, 0.98**; before 0.69, 0.69, 0.69 | The same runs | |
+| Cold replay of 1 GB | | 288, 232, 235 MB/s | `4027dfc` dist A | `bench replay` |
+| First to last of 10,000 readers of a stream, median | 50 ms | 29, 34, 31 ms | `4d7f861` dist A | `bench fanout --nodes 1 --warm-up 1s --duration 8s -- --threads 4` |
+| *[Large records](large-records.md), on one node of 4 cores* | | | | |
+| Ingest for a minute; replay straight afterwards | 600; 300 MB/s | **499**; 438 MB/s. Later **411**, for 25 s on 8 cores | `3c7b183` release D | `bench large --bandwidth-mb-s 80 --rate-mb-s 620`, which keeps 37 GB in memory |
+| With 1 MB records, not 64 KB | 600; 300 | **553**; 456 | Before `a052f40`, release, a quiet machine | The same, with `--record-size 1MB` |
+| Small appends' p99 beside 300 MB/s, over quiet | 1.25 | **2.1 to 3.6**. Later up to **10.3**, on 8 cores | The same | `bench large-failover --bandwidth-mb-s 80 --rate-mb-s 300 --duration 12s` |
+| A failover at that rate † | 2 s | **2.9, 3.0, 3.1 s** | The same | The same |
+| *250,000 appends/s and 300,000 tailers* | | | | |
+| On one machine, with nine nodes, the generator and the store: delivery p99; requests a month | 200 ms; $5,500 | **Overloaded: 68 s; $9,317, and two more runs did not end in 190 s**. At `67822936`: 24 s; $9,767, and one more did not end | `9e78df2d` release G | [In the journal](writers.md#more-writers-and-more-batches) |
+| On 8 nodes of 4 cores, one of them killed: delivery p99; requests a month † | | 162 to 163 ms, and [up to **321** on busy hosts](#the-target-load); $5,465 | `4d7f861` dist | [The target load](#the-load-on-80-nodes) |
+| On 80 nodes: requests a month | $7,000 | $6,556; before $53,660. Bytes between zones add $3,743 | `908b7f6` dist E | [The target load](#the-load-on-80-nodes) |
+| Delivery p99, over a bare PUT's | 1.25 | **1.30** (205 ms); before 1.26 (196 ms) | The same run | |
+| CPU | A third less | **26% less: 152**; before 206 | The same run | |
+| With the mix of clients, on busy hosts: requests a month; p99 over a bare PUT's; CPU | $7,000; 1.25; 137 | $5,962; **4.8** (967 ms); **162** | `ac2c1b5f` release E | The same, with `--clients mix --duration 250s` |
+| The longest that a stream is unavailable when a writer loses power † | | 4.6 s, and 7.3 as its shards move again; **10.8 before any fault**. At `fd92cb3`, 5.1 and 4.1 before any fault | The same run | |
+| When a zone of 27 nodes is cut off † | 10 s | 8.0 s; 9.8 at `fd92cb3`, **15.2** at `908b7f6` | The same run | |
+| When all lose power, counted from their new start † | 15 s | **About 20 s**; **19** at `fd92cb3`, **54** at `908b7f6` | The same run | |
+| On [8 nodes at 61% of their CPU](many-nodes-at-once.md#eight-nodes-at-65-of-their-cpu): a power loss; a pause; a cut † | 5 s | **7.7**, 4.2, 4.3; **5.6, 7.5**, 4.7; **5.3, 5.3, 5.9** s | `ac2c1b5f` release, 8 cores each | The same, with `--duration 440s`, and `--threads 5` on the nodes |
+| [Rebuilding the database](rebuild.md) under that load † | 60 s | 24.5 s for the command. Streams were unavailable for up to 80 s, and **one healthy node was sealed** | `782f011` release E | `freshet rebuild`, during a run on 80 nodes |
+| A tenth of the load on 24 nodes | 200 PUTs a second | 143 | [One busy machine](writers.md#two-designs) | `bench steady --nodes 24 --rate 25000 --tailers 30000 --streams 200000 -- --threads 2` |
+| *Failures on one machine: the longest that a stream is unavailable* | | | | |
+| After `kill -9` | 2 s | **2.06**, 1.74, 1.82 s | `6e0a63c6` release, 8 cores | `chaos kill` |
+| After a pause | 4 s | **4.49, 4.25, 4.22 s** | The same | `chaos zombie` |
+| After a partition | 4 s | 3.87, 3.83, 3.36 s | The same | `chaos partition` |
+| In a planned move | 1 s | **1.22, 1.16, 1.25 s** | The same | `chaos epoch-burst` |
+| On 4 busy nodes, the worst of a kill, a pause and a cut | 4 s | **9.6, 8.0, 8.6 s**, each in the cut. Latency was back 11 to 12 s after it, and once not within 10 s of the pause | `43d61633` release, 8 cores | `chaos failure-at-peak --variant busy` |
+| After 100 of 1,000 nodes are killed † | 10 s | 4.8 s | `722a608` dist C | `bench scale --nodes 1000 --duration 4s` |
+| The same with eight writers, one of them among the killed, at a 125th of the target load † | 10 s | 2.0 s | [One run](writers.md#two-designs) | `bench scale --nodes 1000 --rate-per-node 2 --duration 16s -- --writer-load 320` |
+| While the database is [down for 120 s](database-outages.md), at 28,000 appends/s for each writer | 2 s | 0.5 s, in one run; 149 s at `fde4765` | `8edfe15` release D | `chaos database-failover --idle-streams-per-node 300000` |
+| *Many streams, and long runs* | | | | |
+| Month three of [a simulated year](a-year-of-history.md): write amplification; requests beside the WAL's | 6; $1,000 | **6.27; $2,005** ([why](packs.md#what-it-costs-a-year-of-devices)) | About `b31588f8` | `bench aged --months 3` |
+| Its failover, and a cold first chunk's p99, over month one's | 1.25 | 1.04; **1.32** | The same run | |
+| 40 million idle streams | | 7.9 bytes of memory each, and 8.6 MB of SQL | `4027dfc` dist A | `bench idle` |
+| The largest node's peak memory in 30 minutes | | 169, 171, 172 MiB | `4027dfc` dist A | `bench soak` |
+
+The journal explains the misses of [the port](cost-of-the-port.md), [batch calls](cost-per-record.md),
+[warm replay](warm-replay.md), [large records](large-records.md), [80 nodes](writers.md) and
+[their failures](many-nodes-at-once.md). Many scenarios [at peak load](../docs/peak-load.md) miss their targets too, and are not in this table.
+
+### Plots
+
+![Delivery p99 against the load on one node](latency-and-load.svg)
+
+The lines join the medians of three runs. The plot is of `27dd1c3`, which collapsed past 90,000 appends a second.
+That has been [explained and mended](#the-highest-throughput-fell), and the table has the later figures.
+
+    freshet-lab bench steady --nodes 1 --rate R --tailers 7500 --streams 50000 --zipf 0.6 --workers 5 \
+      --warm-up 2s --duration 6s -- --threads 4
+
+![Delivery p99 against the monthly cost of WAL PUTs](latency-and-cost.svg)
+
+These latencies are from `bench steady --nodes 2 --duration 20s -- --threads 2 --log-puts-per-s N` at `a24d5f2`, without LTO
+([journal/carry.md](carry.md)). The costs are worked out for 8 and for 80 nodes that all write, at $13 a month for one PUT a second.
+
+### How they were run
+
+`cargo build --profile dist --workspace` builds `target/dist/freshet-lab`. On one machine, each command starts its own cluster with PostgreSQL and
+the stand-in store (30-150 ms, 1% of PUTs fail), uses a fresh seed, and checks every answer. `FRESHET_BIN` names another server to measure.
+
+`dist` optimises the whole program as one unit (fat LTO), which [saves about 8% of an append's
+CPU](cost-per-append.md#a-second-round) and takes minutes longer to build. `release` does without. At `4c988f6` and before,
+today's `dist` was called `release`. Both sides of each comparison had the same settings for LTO.
+
+| Virtual machine | |
+|---|---|
+| A | 8 cores, with nothing else to do |
+| C | 32 cores that were shared with other work, so its latencies are poor evidence |
+| D | 32 cores, with nothing else to do. Old and new took turns, and [some commands ran side by side](#against-4c988f6-on-a-quiet-machine) on separate cores. |
+| E | 80 machines of 4 cores in three zones, with no added delay. The store, the database and ten generators had 8 cores each. |
+| F | 32 cores, with nothing else to do, on a shared host. Old and new took turns, and the new `freshet-lab` ran `bench delivered` for both. The host was busy in the third round: the cores waited for it for 1,476 s in all during the new version's turn and 204 s during the old one's, against at most 31 s in the other rounds. |
+| G | As F, with the new `freshet-lab` for every command. The usual load had 8 cores, beside two runs with SSE on 12 each. The cores waited for the host for 8, 78 and 18 s in the new version's turns, and for 3 to 7 s in the old one's. |
+
+### The load on 80 nodes
+
+250,000 appends/s, 300,000 tailers, and 2 million active streams of 40 million. On 80 nodes, each with `--threads 2`, a `--zone` and
+`--auth-keys`, generator `I` of ten ran:
+
+    freshet-lab bench bulk --urls $URLS --first $((I * 3800000)) --streams 3800000 --appends 0 --in-flight 2
+    freshet-lab bench steady --urls $URLS --admin-urls $ADMIN_URLS --share $I/10 --seed $SEED --begin-at $TIME --workers 5 \
+      --rate 250000 --tailers 300000 --streams 2000000 --zipf 0.6 --sizes mixed --warm-up 40s --duration 150s --save share-$I.json
+
+`bench merge share-*.json` gives the figures. Those from before are of the first 60 s. Over the same 60 s, the newer run cost $6,847, and its p99 was
+**1.38** times a bare PUT's, since it removed a writer then. The 8 nodes had [four generators, for ten minutes](#the-target-load).
+
+### Its set-up on separate machines
+
+Each role is one command. Run `freshet key new` once, and give `auth-keys.json` to every node. The stand-in store keeps
+everything in memory.
+
+```sh
+# The store
+freshet-lab store --listen 0.0.0.0:9000
+
+# PostgreSQL, not as root
+initdb -D data -U freshet -A trust && echo "host all all all trust" >> data/pg_hba.conf
+postgres -D data -k '' -c listen_addresses='*' -c max_connections=1000
+
+# Each node
+export AWS_ENDPOINT_URL=http://STORE:9000 AWS_ACCESS_KEY_ID=freshet AWS_SECRET_ACCESS_KEY=freshet-secret AWS_REGION=us-east-1
+freshet serve --sql postgres://freshet@SQL:5432/postgres --store s3://freshet --auth-keys auth-keys.json --allow-plaintext \
+  --listen 0.0.0.0:4437 --admin-listen 0.0.0.0:4438 --peer-listen 0.0.0.0:4439 --advertise HOST:4439 --zone ZONE 2>>node.log
+
+# Generator I of four, from 0. All get the same tokens, seed and time, which must leave two minutes for creating streams.
+export FRESHET_TOKENS=$(for tenant in 1 2 3 4; do freshet token --read '*' --write '*' --expires-in 1d --subject t$tenant; done | paste -sd,)
+export FRESHET_ADMIN_TOKEN=$(freshet token --admin --expires-in 1d)    # to count the writers and the bytes between zones
+URLS=http://HOST1:4437,...  ADMIN_URLS=http://HOST1:4438,...
+freshet-lab bench bulk --urls $URLS --first $((I * 10000000)) --streams 10000000 --appends 0
+freshet-lab bench steady --urls $URLS --admin-urls $ADMIN_URLS --clients mix --share $I/4 --seed $SEED \
+  --begin-at 2027-01-05T12:00:00Z --rate 250000 --tailers 300000 --streams 2000000 --zipf 0.6 --sizes mixed \
+  --duration 10m --save share-$I.json
+
+# Afterwards
+freshet-lab bench merge --timeline share-*.json
+grep -h -e 'sealed a node' -e 'epoch is over' node*.log
+```
+
+That database trusts everybody, so keep it to a private network. Without `--clients`, `bench steady` has clients that wait for ever and retry at once, and `--timeout` alone makes them impatient.
+With either, a 408, 429, 503 or broken connection is
+always retried, and a run ends early only on a wrong answer. After its end it waits for as long as there is any progress in
+five minutes. [The journal](failing-at-peak.md) has the failures that these scenarios were made to show.

@@ -61,3 +61,32 @@ scenarios can fail, and measure nothing else.
 
 Four tails of fixed sizes lock others out of an idle node, and did nothing here: the ordinary load's memory moves the threshold
 that the last tail must start under. So that flood feels for the threshold.
+
+## How the lab models them
+
+`stock` is a model of npm's `IdempotentProducer`, one for each JSON stream, with a `fetch` that retries broken connections.
+
+- It joins the records of 5 ms into an append, and never joins a backlog. Five in flight are then too few for a busy
+  stream, so there it lingers for up to 50 ms, as that stream's application would have to.
+- One producer in four speaks HTTP/1.1, over a pool of 4,096 connections for each load. A request that finds the pool
+  full goes over HTTP/2, so that the generator's limit on files is never counted against the server.
+- A lost record is counted, and never counts as accepted. The lab then sends it again, so that the stream still has one
+  right content to check, and so that losing records cannot shorten an outage.
+
+Four producers of the real package run beside the model, at five records a second each, and their streams are read back too.
+They need `node`, and the package as `scripts/install` puts it in `testing/conformance/`, or in the directory that `FRESHET_NPM_DIR`
+names. Without either, the report says `NOT RUN`, and nothing fails.
+
+Tailers of every kind use HTTP/2. A pool puts 1,000 requests on a connection, or fewer if the node says so, and then opens
+another. A report has a line for each kind: its records due, accepted and lost, its waits, and its refusals by their
+`Freshet-Refusal-Reason`.
+
+## How a burst is made
+
+In `bursts` the ordinary clients use half of the CPU of two or three nodes. The excess is a second load of the same kind, on
+100,000 streams for each node. Each of its appends is tried once, on a stream that has none in flight, or is left out if there
+is no such stream. Only batching clients queue every record. The capacity is the most that the nodes accept for two seconds,
+while the rate rises by 15% a second until they fall behind, whether they refuse the rest or make it wait. For `batching`, the
+capacity and the ordinary rate are found with `stock` clients, which batching ones then replace.
+
+The rate grows as the CPU to the power of 1.4, so in `nearly-full` 60% of the CPU is 61% of the rate.

@@ -128,3 +128,23 @@ Of three runs just before the rule on closing connections, one met every target.
 and we do not know why. A flood still takes every idle cycle of a node's one core, so any time that the host withholds comes out of everybody's.
 
 The read-back at the end got 0, 1,934 and **16,161** 503s, and passed by retrying. Letting a read wait 8 s for memory, and not 3, has not ended those.
+
+## The floods
+
+Each lasts 8 s. Throughout, a bystander reads, appends, lists and opens new connections, and none of that may fail.
+
+| `--variant` | At each node | Besides |
+|---|---|---|
+| `unread-reads` | 24 long reads whose answers are never taken | |
+| `stalled-uploads` | 6 uploads that stop before their last byte | |
+| `listings` | 128 listings at a time | |
+| `no-token` | 3 connections full of requests without a token | |
+| `large-appends` | 16 appends of 1 MiB at a time | |
+| `creates` | 16 batches of 1,000 creates at a time | |
+| `huge-tails` | Tails up to just under the tenant's part of the memory, and then one more of 10,000 streams | |
+| `several-subjects` | 5 subjects, each with huge tails, unread reads and stalled uploads | |
+| `crowd-without-tokens` | 1,000 silent connections, and 64 full of requests without a token | The bystander keeps 16 connections that it opens 1 s before their first request. |
+| `shared-gateway` | Huge tails, unread reads and 1,500 long-polls on one connection, whose first token is the flooder's | The bystander uses that connection too. |
+| `cold-loads` | 16 batches at a time that each wake 1,000 idle streams | The p99 of the bystander's reads of idle streams is within 1.25 times that of the 8 s before. |
+| `rapid-resets` | Requests with a valid token that are reset at once | The connection is closed within 50,000 of them. |
+| `many-tokens` | 64 requests at a time, which take turns with 50,000 tokens of one subject | |
