@@ -3,6 +3,79 @@
 [The benchmarks](../docs/benchmarks.md) have the current figures and their commands. This entry has every run behind them, and the earlier runs,
 whose machines are [listed by letter](#how-they-were-run).
 
+## Version 0.2.0 against `67822936`
+
+These are release builds on a virtual machine of 32 cores (AMD EPYC) with nothing else to do, in three series. Old and new took turns, and commands ran side by side under `taskset`.
+[The benchmarks](../docs/benchmarks.md) have the commands. The new lab drove both servers, but for `large`, the replays and `chaos`: the old server refuses a batch call that the new Rust client sends in `bench large`.
+Both versions of the clients wrote to the new server.
+
+### At `bd2d0362`
+
+The cores waited for their host for 181, 231 and 4 s in all in the new version's turns, and for under 2 s in each of the old one's. Only the new turns ended with a run that fills the machine, so not all of that wait
+fell on the rows that are compared. But the third turn, which had that run too, has the best figures for log buckets, SSE and 16 threads.
+
+| | Cores | New | Old |
+|---|---|---|---|
+| The usual load: p50; p99, ms | 4 | 124, 126, 125; 176, 179, 180 | 203, 202, 201; 271, 275, 270 |
+| µs for an append; $ | | 125, 148, 153; 2,019, 2,030, 2,039 | 134, 121, 126; 3,437, 3,398, 3,434 |
+| Its first lap: p99; $ | 4 | 184, 181, 181; 4,012, 4,011, 4,027 | 274, 275, 276; 3,396, 3,410, 3,442 |
+| Three log buckets: p50; p99 | 8 | 15.6, 17.0, 15.1; 36.4, 29.5, 23.0 | 32.6, 33.0, 32.6; 42.1, 41.5, 43.7 |
+| µs; $ | | 227, 248, 220; 2,741, 2,748, 2,752 | 293, 316, 302; 10,671, 10,677, 10,664 |
+| Batch calls: µs for an append; for a create | 12 | 14.8, 15.8, 15.5; 8.7, 8.8, 9.7 | 24.3, 23.7, 23.2; 14.6, 12.5, 12.1 |
+| p99; $ | | 158, 162, 160; 4,271, 4,266, 4,272 | 467, 336, 335; 3,407, 3,437, 3,432 |
+| HTTP/2 with SSE: µs; p99 | 12 | 81.9, 93.7, 75.3; 182, 183, 179 | 71.1, 70.6, 75.1; 274, 273, 276 |
+| Large records, 300 MB/s offered: written; replayed | 8 | 213, 230, 237; 184, 176, 192 | 253, 291, 284; 225, 231, 231 |
+| 620 offered | 8 | 246, 224, 237; 200, 191, 201 | 200, 217, 256; 223, 246, 258 |
+| 16 threads: thousands a second; p50; p99 | 32 | 1,195, 1,437; 294, 253; 1,549, 1,381 | Not run |
+| `busy`: appends a second; the nodes' CPU, % | 12 | 18,633, 18,047, 16,276; 66, 70, 67 | 21,078, 22,924, 20,857; 78, 67, 63 |
+| Longest unavailable, s: quiet; a kill | | 0.24, 0.30, 0.28; 1.95, 1.62, 1.62 | 0.55, 0.57, 0.58; 2.71, 2.52, 2.66 |
+| A pause; a cut | | 2.52, 2.86, 2.78; 6.95, 7.06, 7.16 | 4.63, 4.85, 4.13; 9.50, 9.41, 9.41 |
+| The moves afterwards | | 1.15, 1.26, 1.09 | 2.35, 2.63, 1.91 |
+| Away at well nodes: kill; pause; cut | | 1.80, 1.60, 1.51; 2.25, 2.41, 2.23; 2.14, 2.47, 2.22 | Not reported |
+| At the hurt node | | 1.78, 1.55, 1.52; 2.80, 2.92, 2.97; 9.88, 9.74, 9.42 | The longest wait was 10.2, 10.2, 9.9 |
+| Unacknowledged records on which stock clients gave up | | 2,602, 2,623, 2,426 | 3,564, 3,849, 3,271 |
+| Healthy nodes sealed | | 0, 0, 0 | 0, 1, 0 |
+
+A bare PUT's p99 was 150 to 153 ms throughout. The generator lagged by at most 3 ms at p99, and took 2 to 3.5 µs for a batched append.
+The lab does not report the streams of healthy owners apart during a fault at peak load, so their target, 0.4 s over a quiet run's wait, is unmeasured.
+`bench idle` and the two simulations ran once each, on a busy machine.
+
+### At `cc55006d`
+
+One round's results survive, and the benchmarks give them. The round before it overran its 15 minutes, and its output was lost. All that is known of it is that half of the 250,000 appends a second did not give a p99 of 200 ms within two minutes.
+Its last clusters may have run on beside the next round's first minutes, which had `third-lost`, `slow-node`, the single thread and the hot stream.
+
+- One thread delivered 169,447 a second, at a p99 of 1,252 ms and 10.2 µs each.
+- At 35%, three writers took 87,418 appends a second at 130 ms and 191 at p99, for 154 µs each.
+- `chaos epoch-burst` did not end in the 110 s that it was given.
+- `zone-lost` failed because a tail waited 2.07 s for an acknowledged record.
+- In `restart-all`, stock clients were away for 43.5 s, impatient ones for 14.7 and the Rust client for 18.3, which all include 2 s without nodes. A tail waited 35.9 s. The lab counted five seals of healthy nodes, and found no seal in the logs for at least two killed ones. The logs were not kept, and none of this is traced.
+
+### At `cf4cbb74`
+
+The cores waited for their host for 25 s in the third new turn and 48 s in the third old one, and otherwise for about 1 s.
+
+| | Cores | New | Old |
+|---|---|---|---|
+| A lone append; a lone create, p50 | Shared | 120, 120, 117; 113, 122, 112 | 216, 214, 209; 214, 217, 219 |
+| One log bucket down, p99 | 4 | 28.0, 28.4, 27.4 | 57.3, 62.5, 121 |
+| All three up, p99 | 4, shared with the warm replay by mistake | 28.3, 29.0, 26.4 | 64.2, 76.5, 135 |
+| 100 batches a second: p99; $ | 16 | 145, 141, 143; 3,987, 3,976, 3,980 | 258, 253, 248; 6,131, 6,144, 6,125 |
+| µs for a cold append; a create | 8 | 33.6, 32.2, 37.1; 10.0, 11.6, 13.5 | 68.2, 66.2, 64.1; 17.8, 17.8, 16.8 |
+| Large records at 100 MB/s: p99; bytes for a byte | 8 | 411, 538, 468; 3.03, 3.06, 3.07 | 536, 557, 640; 3.14, 3.26, 3.24 |
+| MB/s of 300; of 620 | 8 | 205, 222, 212; 203, 229, 218 | 272, 281, 281; 201, 252, 204 |
+| Cold replay, MB/s | 8 | 178, 175, 174 | 181, 176, 183 |
+| Warm replay of 64 KB, GB/s: at the owner; relayed | 8 | 4.33, 4.05, 4.04; 1.02, 0.95, 1.06 | 4.40, 5.08, 4.18; 0.91, 0.91, 0.96 |
+| Of 100 B | | 3.14, 2.81, 3.05; 0.83, 0.88, 0.86 | 3.05, 2.87, 2.00; 0.80, 0.77, 0.71 |
+| 10,000 readers: first to last; delivery p99 | 8 | 62.7, 51.7, 55.0; 242, 233, 209 | 46.0, 50.2, 49.1; 340, 335, 287 |
+| A waiting reader, KB: HTTP/2; HTTP/1.1 | 8 | 3.5, 3.4, 3.4; 1.1, 6.4, 2.6 | 3.9, 3.9, 3.8; 5.6, 6.5, 5.3 |
+| TypeScript, thousands of records for a second of CPU: at 20,000 a second; at 2,000 | 5 | 36.3, 33.5, 30.0; 8.5, 9.0, 9.7 | 17.4, 17.9, 18.3; 4.2, 4.0, 4.0 |
+| asyncio: at 5,000; at 1,000 | | 13.5, 15.7, 13.7; 4.3, 4.3, 3.4 | 5.9, 6.1, 6.3; 1.4, 1.4, 1.6 |
+| Plain Python | | 7.9, 9.7, 8.4; 3.4, 3.4, 3.8 | 5.1, 5.2, 5.2; 1.1, 1.2, 1.1 |
+
+**Runs that gave nothing, with either version.** A node of 32 GiB does not open a million tailed streams for one tenant, and `bench delivered` then waits without a word. `bench large-failover` at 300 MB/s did not end in 60 s.
+Most runs of a hot stream did not end in 25 s, which must include reading it back.
+
 ## Against `4c988f6`, on a quiet machine
 
 One `freshet-lab` drove both servers, which took turns, three times each, on machine D. To save time, some commands ran side by

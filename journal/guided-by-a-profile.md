@@ -26,7 +26,7 @@ The profile came from other rates, sizes and numbers of streams than the measure
 Two builds with fat LTO take 50 minutes of CPU, much of it on one core. So at `9e78df2d`, `scripts/optimise` used thin LTO. **It never finished.**
 In one attempt its training ended well, and rustc 1.95 then crashed in LLVM's `emitFunctionBody`. A second failed after 634 s, and its log was not kept.
 LLVM's continuous mode (`%c`) gave truncated profiles, so the nodes must exit by themselves.
-That commit's figures in [the benchmarks](../docs/benchmarks.md) are of the plain release build, in which a stock append costs as much as at `67822936`.
+That commit's figures in [the benchmarks](benchmark-runs.md#the-figures-up-to-9e78df2d) are of the plain release build, in which a stock append costs as much as at `67822936`.
 
 ## The release build
 
