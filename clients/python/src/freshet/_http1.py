@@ -6,6 +6,7 @@ httpx takes over a millisecond of CPU for a request, and a busy producer makes 2
 import asyncio
 from ssl import SSLContext
 from time import monotonic
+from typing import cast
 
 import httptools
 import httpx
@@ -33,9 +34,7 @@ class Http1Connection(asyncio.Protocol):
         host, port = url.raw_host.decode(), url.port or (443 if tls else 80)
         try:
             async with asyncio.timeout(_timing.CONNECT_TIMEOUT):
-                connection._transport, _ = await connection._loop.create_connection(
-                    lambda: connection, host, port, ssl=tls
-                )
+                await connection._loop.create_connection(lambda: connection, host, port, ssl=tls)
         except OSError as error:
             raise httpx.ConnectError(repr(error)) from error
         return connection
@@ -82,6 +81,9 @@ class Http1Connection(asyncio.Protocol):
         self.close()
         if self._answer and not self._answer.done():
             self._answer.set_exception(error)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast("asyncio.Transport", transport)
 
     def data_received(self, data: bytes) -> None:
         try:
