@@ -75,3 +75,21 @@ to 1,500. That compares all three changes and the gradual start with none of the
 - **A cluster that had fallen behind did not catch up** within any of these runs, although its use of the CPU fell. [One cause](pacing-that-never-ended.md) has been removed since.
 - At a tenth of the replays the store took 255 MB/s, for about 20 MB/s of compressed records.
 - **In a deep overload, batch appends lose more than replays do.** [One cause](starved-uploads.md) has been removed.
+
+## What cold requests cost
+
+Before [runs were gathered](gathering-runs.md), on one machine:
+
+    freshet-lab bench target --scale 0.125 --nodes 4 --cores 4 --workers 8 --steps seed,costs,load \
+      --duration 20m --line-every 30s --kill-after 10m -- --memory 16GiB
+
+The step `costs` replaces every node, and then sends each kind of cold request alone, 1,000 a second. These are single runs with `--cost-duration 4s`, **of different commits**.
+The smaller is from before packs, and had 8 GiB for each node. The larger had a busy host.
+
+| | Target | `--streams 25000000` | 250 million |
+|---|---|---|---|
+| A create: GETs; p99 | 0.05 | 0.02; 183 ms | 0.01; 186 ms |
+| A cold append | A quarter more | 0.36; 297 ms | **0.98**; 313 ms |
+| A cold replay | 2 | **3.6**; 295 ms | **23; 561 ms** |
+| A listing of one user's 11 chats | 500 ms | 7.9; 231 ms | 9.7; 165 ms |
+| A node's start: until it is ready; read from the store | A quarter more | 1.0 s; 158 MB | 0.95 s; **345 MB** |

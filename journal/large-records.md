@@ -95,3 +95,5 @@ A narrow window is meant to make calls fuller, which does nothing for those that
 | `67822936` | 227, 237, 246 |
 | Two calls | 189, 233, 185 |
 | Eight calls | 210, 234, 254 |
+
+**That did not close the gap.** On a quiet machine, `bd2d0362` then wrote 213 to 237 MB/s, and `67822936` 253 to 291. The rest was not traced.
