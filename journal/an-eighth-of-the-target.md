@@ -4,7 +4,7 @@
 
 The target is a large consumer assistant: 2 billion streams, 2 million tailers, and 30,000 creates, 30,000 replays and 2 million appends
 a second. No benchmark had all of these at once. `freshet-lab bench target` does. [The benchmarks](../docs/benchmarks.md#two-billion-streams)
-have its commands and its current figures. **An eighth of the target does not hold on 16 cores.** [It does on 48](the-target-on-many-machines.md).
+have its commands and its current figures. **An eighth of the target does not hold on 16 cores.** [48 cores carry it](the-target-on-many-machines.md).
 
 ## What the workload assumes
 

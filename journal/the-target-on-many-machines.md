@@ -98,9 +98,14 @@ After the last, throughput was back within 20 s of the start, and p99 within a m
 |---|---|---|
 | 2 | Just before the last fixes of overload | We stopped it after 270 s, since its one generator's machine was nearly full and added 40 ms. Four nodes in turn were 100% busy beside peers at 40%, and p99 was between 0.4 and 14 s. |
 | 3 | `bd2d0362`, with two generators | For four minutes, p99 was 236 to 305 ms. Then a second machine of the six turned slow, and **after 420 s the generator gave up** on a call that had failed for two minutes. |
+| 4 | `bd2d0362`, with the most starved machine replaced | **It lasted 20 minutes, with every answer right.** Delivery took 157 ms at the median, and 956 at p99: from 206 ms to 12 s in each half minute. A kill cost 4.4 s. |
 
 In run 3, that node gave up ten of its thirteen shards within 21 s, and stayed 95% busy with its clients. They had its address, so they came straight back when it dismissed them, and live reads stay in any case.
 Its links then refused calls. **A slow node sheds its shards, but not clients that use no load balancer.** In run 2, a third slow node could not give up shards for 45 s, since two had done so already.
+
+In run 4, memory levelled off at 6.0 GiB, and the runs stayed between 1,500 and 1,900. Four nodes gave up shards at one time or another, which explains most of the bad lines. The killed node had been behind for 15 s, and its shards were served
+1.1 s after its seal. The load began on three writers, which cost waits of up to 49 s in the warm-up. We blame the hosts for the slow nodes, since they withheld 13 to 48% of the CPU time that the nodes' machines asked for,
+but did not match each spell to that. Run 1 had no such spell in its measured time, so a cause in the later code is not ruled out.
 
 Gathering runs and the larger cache together cut the GETs from 7,000 a second to 2,300, and the bill from $12,200 to $7,700. The first run's were still falling when it ended, and had reached 2,300 too after another four minutes,
 once most histories were cached. The later runs got there within three minutes of a start with empty caches.
