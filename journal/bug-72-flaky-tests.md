@@ -52,3 +52,9 @@ before any trouble begins, as seed 134 did in one build. Six seeds of the peak s
 `a_kill_a_pause_and_a_cut_on_a_busy_cluster_get_no_healthy_node_sealed` failed once while the host withheld about 70% of the machine's CPU. To choose its second victim, it asked the first node for the map,
 3 s after it had started that node again. The node had joined after 2.4 s, had then heard from neither its peers nor the database for half a second, and answered 503. No limit of the scenario was missed.
 The harness now asks the next node that is well. The faults come at the same times as before.
+
+## Azurite has no CPU to spare
+
+`an_owner_that_wakes_from_a_pause_does_no_harm_on_azurite` failed once at `114ce010`, beside seven other tests and five stages of the promise check. Streams were away for 15 s, while every request to Azurite took seconds.
+The test's load fills that emulator's one thread even on a quiet machine. There, streams were away for 3.7 to 4.6 s in four runs at `32ccb2a6`, and for 4.7 to 5.3 s in four at `bd2d0362`.
+Its load and limit are unchanged, and it now runs with no other test beside it.
