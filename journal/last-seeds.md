@@ -45,3 +45,5 @@ None lost a record or gave a wrong one, in 25 million operations. One chunk neve
 | 421281 | A tail waited 2,085 ms | It opened just as its shard was closed for a handoff of 21 shards, by a node with 256 KiB and a window of 2. The release came 1.6 s later, mostly for its checkpoint, and the adoption and a cold read took 0.5 s. Why that checkpoint was so slow was not traced. Not fixed. |
 
 Those three were followed with `dprintf` in gdb, between the lines of `RUST_LOG=debug`. That needs no new build. Seed 418621 was not replayed with the mended check, since the node had changed by then.
+
+At `e70fe71b`, 1,000 more ran from 500000. In seed 500296 a record outlasted its retention. After its rebuild, slow clocks had 95 s left out of the cluster's time, as in bug 211.

@@ -99,7 +99,7 @@ The 408 has since been fixed. The fall in throughput is [a known issue](../docs/
 
 ### The second pass, at `bd2d0362`
 
-No stage found a lost, repeated, reordered or wrong record. Five had no verdict at first, and held all of their 155 checks when they ran again with cores to spare. **Zoned peaks was not run.**
+No stage found a lost, repeated, reordered or wrong record. Five had no verdict at first, and held all of their 155 checks when they ran again with cores to spare. **Zoned peaks has no verdict:** we stopped it after seven minutes, before it had judged anything.
 To save time the twelve ran six at once, which was too many. The load average was 22 to 144.
 
 | Stage | Checks that held | The others |

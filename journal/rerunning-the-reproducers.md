@@ -79,6 +79,8 @@ No run showed an acknowledged record lost, repeated or out of order. The full `b
 
 A report prints only eight failures, and delays came before a failed `verify` or a wrong body. Those two checks are therefore unknown for the failed `zombie` and `sql-stale`. Delays now come last.
 
+At `bd2d0362`, ten of the full-size misses ran again with cores to spare, and nine passed. We stopped `partition` after four minutes, so it has no verdict. `bad-store` and the small ones did not run then.
+
 ## The pause that waits
 
 Since `b9080a29`, the harness returns from a pause only when the node has stopped. For one node that is stricter than before. The same calls were made 1,000 times on a loaded node: no thread ran on afterwards,
