@@ -1,13 +1,17 @@
-// What the settings in deploy/ do with a change whose node fails, against stand-ins for nodes.
+// What the settings in deploy/ do with a request whose node fails, against stand-ins for nodes.
 
 import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { createServer } from "node:http";
+import { readFileSync } from "node:fs";
+import { createServer, get } from "node:http";
 import * as http2 from "node:http2";
 import * as net from "node:net";
+import { resolve } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 
+import { scratch, until } from "../browser/rig.js";
 import { range, startHaproxy, startNginx } from "./rig.js";
 
 // Each balancer adds a listener, which ends it with this process.
@@ -15,14 +19,13 @@ process.setMaxListeners(20);
 
 const EMPTY_HTTP2_SETTINGS = Buffer.from([0, 0, 0, 4, 0, 0, 0, 0, 0]);
 
-/** Three servers that keep each change that they get. They hang up on those to a path with "fatal". */
+/** Three servers that keep each change that they get. They hang up on requests to a path with "fatal". */
 async function startStandIns(t) {
   const changes = [];
   const servers = range(3).map(() =>
     createServer(async (request, response) => {
       const body = await text(request);
-      if (request.method === "GET") return response.end();
-      changes.push(`${request.method} ${request.url} ${body}`);
+      if (request.method !== "GET") changes.push(`${request.method} ${request.url} ${body}`);
       if (request.url.includes("fatal")) response.destroy();
       else response.end();
     }),
@@ -75,4 +78,35 @@ test("HAProxy never tells a client of HTTP/2 that a request which a node has had
   const request = session.request({ ":method": "POST", ":path": "/fatal" }).on("error", () => {});
   await new Promise((resolve) => request.on("close", resolve).end("record").resume());
   assert.notEqual(request.rstCode, http2.constants.NGHTTP2_REFUSED_STREAM);
+});
+
+/** Reads with a token in the query, from a node that answers and from one that hangs up. Returns the client's ports. */
+async function readWithTokens(url) {
+  const ports = [];
+  for (const [path, status] of Object.entries({ sound: 200, fatal: 502 })) {
+    const [response] = await once(get(`${url}/${path}?access_token=secret`, { agent: false }), "response");
+    ports.push(response.socket.localPort);
+    assert.equal(response.statusCode, status);
+    await once(response.resume().socket, "close");
+  }
+  return ports;
+}
+
+test("nginx writes no token into the logs of its main file", async (t) => {
+  const log = resolve(scratch(), "log");
+  const withLogs = (settings) => `error_log ${log} info; access_log ${log};\n${settings}`;
+  await readWithTokens(await startNginx(t, await startStandIns(t), withLogs));
+  assert.doesNotMatch(readFileSync(log, "utf8"), /secret/);
+});
+
+test("HAProxy logs no token, even if it is told to log requests", async (t) => {
+  let log = "";
+  const syslog = createSocket("udp4", (line) => (log += line));
+  await once(syslog.bind(0, "127.0.0.1"), "listening");
+  t.after(() => syslog.close());
+  const withLogs = (settings) =>
+    settings.replace(/^defaults$/m, `$&\n log 127.0.0.1:${syslog.address().port} local0\n option httplog`);
+  const ports = await readWithTokens(await startHaproxy(t, await startStandIns(t), withLogs));
+  await until(() => ports.every((port) => log.includes(`:${port} `)));
+  assert.doesNotMatch(log, /secret/);
 });
