@@ -2,6 +2,7 @@
 //! cluster that is restored from it is one of its own.
 
 mod keeping;
+mod ranks;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use freshet_core::cluster::{Ownership, Shard};
-use freshet_core::stream::{Change, Entry};
-use freshet_core::{BatchNo, LogicalTime, NodeEpoch, StreamEpoch, StreamId, StreamName, Timestamp};
+use freshet_core::{NodeEpoch, StreamId, StreamName, Timestamp};
 use futures::{StreamExt, TryStreamExt, future};
 
 use super::ancestry::Ancestry;
+use super::deletions::{UnloggedDeletion, log_in_new_epoch};
 use super::erasures::KnownErasures;
 use super::error::BackupError;
 use super::reader::{BackupReader, SavedStream};
@@ -15,6 +15,7 @@ use super::store::{Backup, BackupStore};
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::MarkedShard;
+use crate::wal::BatchRange;
 use crate::{ObjectIdAllocator, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 64;
@@ -60,33 +61,20 @@ impl LeftOut {
         self.0.keys()
     }
 
-    /// Deletes the streams in one more run of the backup's `shards`. That run is of the next stream epoch, since
-    /// the backup may have used the last rank of its own. The rebuild that follows skips far more epochs.
+    /// Deletes the streams in one more run of the backup's `shards`.
     pub(super) async fn delete_in(
         &self,
         backup: &Backup,
         bucket: &RetryingStore,
         shards: &mut [MarkedShard],
     ) {
-        if self.0.is_empty() {
-            return;
-        }
-        shards.iter_mut().for_each(|shard| shard.epoch = StreamEpoch(shard.epoch.0 + 1));
+        let deletions = self.0.iter().map(|(name, &ErasedStream { id, changed, has_forks })| {
+            UnloggedDeletion { name: name.clone(), id, at: changed, stays_for_its_forks: has_forks }
+        });
+        let BatchRange { batches, end } = log_in_new_epoch(shards, backup.seed, deletions);
         let free = |shard: &MarkedShard| Shard::new(shard.range, shard.epoch, Ownership::Free);
         let next = Vec::from_iter(shards.iter().map(free));
         let index_of = |hash| next.partition_point(|shard| shard.range.last < hash);
-        let end = BatchNo(1);
-        let mut entries = Vec::new();
-        for (name, &ErasedStream { id, changed: at, has_forks }) in &self.0 {
-            let cleared =
-                LogicalTime { epoch: next[index_of(backup.seed.hash(name))].epoch, batch: end };
-            // The cluster drops the references to the forks that are gone, as it does after a crash.
-            let change = match has_forks {
-                true => Change::SoftDelete { cleared, at },
-                false => Change::Delete { cleared, at },
-            };
-            entries.push(Entry::new(name.clone(), id, change));
-        }
         let checkpoint = Checkpoint {
             seed: backup.seed,
             sizes: TableSizes { version: backup.version, ..TableSizes::default() },
@@ -96,7 +84,7 @@ impl LeftOut {
         };
         let node = NodeEpoch(backup.position.0);
         let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
-        let written = checkpoint.write(bucket, &lease, vec![entries]).await;
+        let written = checkpoint.write(bucket, &lease, batches).await;
         for written in written.expect("the shards cover all hashes") {
             shards[index_of(written.table.hashes.start)].tables.push(written.table);
         }

@@ -11,6 +11,7 @@
 mod ancestry;
 mod copier;
 mod cut;
+mod deletions;
 mod erasures;
 mod error;
 mod forks;

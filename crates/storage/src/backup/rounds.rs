@@ -9,22 +9,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::SupportedVersions;
-use freshet_core::stream::{Change, Entry};
-use freshet_core::{
-    BatchNo, Generation, HashRange, HashSeed, LogPosition, LogicalTime, NodeEpoch, Timestamp,
-};
+use freshet_core::{Generation, HashRange, HashSeed, LogPosition, NodeEpoch, Timestamp};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::copier::ObjectCopier;
 use super::cut::{ShardCut, ShardCutter, read_roots};
+use super::deletions::{UnloggedDeletion, log_in_new_epoch};
 use super::error::BackupError;
 use super::progress::BackupProgress;
 use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
 use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker, UnnamedRuns};
-use crate::wal::{BatchRange, GapReport, LogStores, StoreOpener};
+use crate::wal::{GapReport, LogStores, StoreOpener};
 use crate::{Put, ReadError, RetryingStore, claim, keys, time_setting, timing};
 
 /// The cluster to back up.
@@ -278,23 +276,17 @@ impl BackupJob {
     /// Deletes the forks that are [dangling or narrowed away](super::forks), in one more run of their shards.
     async fn delete_dangling_forks(&self, node: NodeEpoch, round: &mut CopyRound) {
         let CopyRound { time, shards, contents, .. } = round;
-        let end = BatchNo(u64::MAX);
-        let mut entries = Vec::new();
+        let mut deletions = Vec::new();
         let dangling = contents.forks.dangling().map(|fork| (fork, false));
         let deleted = contents.forks.narrowed_away().map(|fork| (fork, fork.has_forks));
         for (fork, stays_for_its_forks) in dangling.chain(deleted) {
             tracing::info!(name = %fork.name, "left out a fork whose records its source does not keep");
-            let hash = self.seed.hash(&fork.name);
-            let epoch = shards[shards.partition_point(|shard| shard.range.last < hash)].epoch;
-            let cleared = LogicalTime { epoch, batch: end };
-            let change = match stays_for_its_forks {
-                true => Change::SoftDelete { cleared, at: *time },
-                false => Change::Delete { cleared, at: *time },
-            };
-            entries.push(Entry::new(fork.name.clone(), fork.id, change));
+            let (name, id) = (fork.name.clone(), fork.id);
+            deletions.push(UnloggedDeletion { name, id, at: *time, stays_for_its_forks });
             contents.streams -= u64::from(fork.is_visible);
         }
-        self.cutter.add_checkpoint(node, shards, BatchRange { batches: vec![entries], end }).await;
+        let logged = log_in_new_epoch(shards, self.seed, deletions);
+        self.cutter.add_checkpoint(node, shards, logged).await;
     }
 
     async fn finish(

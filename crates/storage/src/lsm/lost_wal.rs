@@ -61,9 +61,7 @@ impl LostWalEnd<'_> {
     ) -> Result<Vec<TableRow>, DecodeError> {
         let manifest = Manifest::from_rows(shard.range, tables)?;
         // The run comes after all others, and before the next owner's epoch.
-        let gap = LogicalTime { epoch: shard.epoch, batch: self.from };
-        let last = manifest.runs.last().map_or(gap, |run| run.rank().max(gap));
-        let rank = LogicalTime { batch: last.batch + 1, ..last };
+        let rank = manifest.next_rank(LogicalTime { epoch: shard.epoch, batch: self.from });
         let mut backoff = Backoff::new(self.run_reader.bucket().host(), "a scan of a shard's runs");
         loop {
             match self.try_to_write_run(&manifest, rank).await {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::feed::Watermark;
 use freshet_core::stream::TailState;
-use freshet_core::{HashRange, LogicalTime, Timestamp};
+use freshet_core::{BatchNo, HashRange, LogicalTime, Timestamp};
 use freshet_meta::TableRow;
 use parking_lot::RwLock;
 
@@ -169,6 +169,18 @@ impl Manifest {
             has_any = true;
         }
         has_any
+    }
+
+    /// The rank for a run that stands for no batches of a WAL. It follows every run, and the moment `after`.
+    ///
+    /// Whoever adds such a run takes its rank from here, since two runs of one rank would be read as one.
+    pub fn next_rank(&self, after: LogicalTime) -> LogicalTime {
+        let last = self.runs.last().map_or(after, |run| run.rank().max(after));
+        match last.batch.0.checked_add(1) {
+            Some(batch) => LogicalTime { batch: BatchNo(batch), ..last },
+            // Only the backups of earlier releases use up an epoch. Their restores skip far more than one.
+            None => LogicalTime { epoch: last.epoch + 1, batch: BatchNo(1) },
+        }
     }
 
     /// The manifest with `output` in the place of `inputs`, or at the end if there are none.

@@ -1,0 +1,42 @@
+//! Deleting streams from the shards of a backup or of a restore, where no owner logs the deletions.
+
+use freshet_core::stream::{Change, Entry};
+use freshet_core::{BatchNo, HashSeed, LogicalTime, StreamId, StreamName, Timestamp};
+
+use crate::markers::MarkedShard;
+use crate::wal::BatchRange;
+
+pub(super) struct UnloggedDeletion {
+    pub name: StreamName,
+    pub id: StreamId,
+    pub at: Timestamp,
+    /// The cluster later drops the references to the forks that are gone, as it does after a crash.
+    pub stays_for_its_forks: bool,
+}
+
+/// Moves the `shards`, which cover all hashes, into a stream epoch that follows all of their runs. Returns the WAL
+/// that an owner in that epoch would have written for the `deletions`.
+///
+/// No real owner has that epoch, since the rebuild that ends a restore skips far more epochs.
+pub(super) fn log_in_new_epoch(
+    shards: &mut [MarkedShard],
+    seed: HashSeed,
+    deletions: impl IntoIterator<Item = UnloggedDeletion>,
+) -> BatchRange {
+    for shard in &mut *shards {
+        let adoption = LogicalTime { epoch: shard.epoch, batch: BatchNo(0) };
+        shard.epoch = shard.manifest().next_rank(adoption).epoch + 1;
+    }
+    let end = BatchNo(1);
+    let entry = |UnloggedDeletion { name, id, at, stays_for_its_forks }| {
+        let hash = seed.hash(&name);
+        let epoch = shards[shards.partition_point(|shard| shard.range.last < hash)].epoch;
+        let cleared = LogicalTime { epoch, batch: end };
+        let change = match stays_for_its_forks {
+            true => Change::SoftDelete { cleared, at },
+            false => Change::Delete { cleared, at },
+        };
+        Entry::new(name, id, change)
+    };
+    BatchRange { batches: vec![deletions.into_iter().map(entry).collect()], end }
+}
