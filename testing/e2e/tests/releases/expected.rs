@@ -22,6 +22,7 @@ impl Expected {
     }
 
     /// Compares the listings, every record, each stream's settings and producers, and the revocations.
+    /// Each offset that the release gave out must still be accepted.
     pub async fn check(&self, node: &Node) {
         for (name, layer) in fields(&self.0["layers"]) {
             let listing = node.get(&format!("/v1/streams?prefix={name}/")).await;
@@ -30,6 +31,9 @@ impl Expected {
         for exchange in self.of_each_layer("exchanges").flat_map(items) {
             let request = &exchange["request"];
             assert_has(&answer_to(node, request).await, &exchange["answer"], &request.to_string());
+            if let Some(offset) = exchange["answer"]["headers"].get("stream-next-offset") {
+                node.get(&format!("{}?offset={}", text(&request["path"]), text(offset))).await;
+            }
         }
         for (stream, records) in self.of_each_layer("records").flat_map(fields) {
             assert_eq!(&node.records(stream).await, items(records), "{stream}");
@@ -117,7 +121,7 @@ fn assert_has(actual: &Value, expected: &Value, place: &str) {
                 assert_has(&found[index], item, &format!("{place}[{index}]"));
             }
         }
-        // Those releases wrote zeros in an offset's second half, which now names the stream.
+        // An offset's second half is zeros up to 0.1.0, and differs in a copy or a restore.
         (Value::String(found), Value::String(offset)) if place.ends_with("offset") => {
             assert_eq!(found.split('_').next(), offset.split('_').next(), "{place}");
         }

@@ -42,6 +42,10 @@ macro_rules! release {
 
 release!(release_070fa5e, "070fa5e");
 release!(release_67822936, "67822936");
+release!(release_72a49042, "72a49042");
+
+/// The release that this build runs beside.
+const LAST_RELEASE: &str = "72a49042";
 
 /// A restore ends with a rebuild, so this covers both.
 #[tokio::test]
@@ -100,8 +104,10 @@ async fn restore(release: &str) {
 
 async fn back_up_and_restore(release: &str) {
     let frozen = Frozen::on_sqlite(release).await;
-    frozen.refuses("backup --backups=new-backups", "has not been upgraded").await;
-    frozen.start().await.kill().await;
+    if release != LAST_RELEASE {
+        frozen.refuses("backup --backups=new-backups", "has not been upgraded").await;
+        frozen.start().await.kill().await;
+    }
     frozen.run("backup --backups=new-backups").await;
     restore_from(frozen, "new-backups").await;
 }
