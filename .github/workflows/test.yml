@@ -24,6 +24,9 @@ jobs:
       options: --init --privileged
     steps:
       - uses: actions/checkout@v4
+        with:
+          # The tests build the last release from its commit.
+          fetch-depth: 0
       # The checkout belongs to another user than the container's, and the build asks git for its commit.
       - run: git config --global --add safe.directory "*"
       - uses: azure/setup-helm@v4

@@ -31,6 +31,12 @@ pub fn next_release() -> Result<PathBuf> {
     Ok(binary)
 }
 
+/// The server of the last release: `$FRESHET_LAST_BIN`, or else the one in the build directory.
+pub fn last_release() -> Result<PathBuf> {
+    let dirs = build_dirs().map(|dir| dir.join("last-release/target/debug"));
+    find("freshet", "FRESHET_LAST_BIN", dirs, "run scripts/build-last-release")
+}
+
 pub fn weed() -> Result<PathBuf> {
     let installed = build_dirs().map(|dir| dir.join("tools/seaweedfs/bin"));
     find("weed", "FRESHET_WEED_BIN", installed.chain(search_path()), "run scripts/install")

@@ -26,6 +26,7 @@ scenarios! {
     a_rolling_restart_shows_clients_no_error: Scenario::RollingRestart,
     an_upgrade_and_its_rollback_show_clients_no_error: Scenario::RollingUpgrade,
     neighbouring_releases_recover_each_others_nodes: Scenario::MixedReleases,
+    an_upgrade_from_the_last_release_rolls_both_ways_through_kills: Scenario::LastRelease,
     many_streams_change_epoch_at_once_and_lose_nothing: Scenario::EpochBurst,
     a_node_that_is_cut_off_gives_way: Scenario::Partition,
     service_goes_on_without_the_database: Scenario::SqlOutage,

@@ -14,7 +14,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use freshet_fake_s3::LogStores;
-use freshet_harness::ClusterOptions;
+use freshet_harness::{ClusterOptions, programs};
 
 use super::clients::Mix;
 use super::trial::Trial;
@@ -38,6 +38,8 @@ pub enum Scenario {
     RollingUpgrade,
     /// Each of two releases recovers the other's killed node. After the upgrade the older one is refused.
     MixedReleases,
+    /// From the last release's own executable to this one, back, and forward again, with kills while they are mixed.
+    LastRelease,
     /// All of a node's streams change epoch at once, and then commands pour into the log.
     EpochBurst,
     /// A node is cut from its peers, from SQL and from the store, both ways and one way.
@@ -57,7 +59,7 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    pub fn all() -> [Self; 16] {
+    pub fn all() -> [Self; 17] {
         use Scenario::*;
         [
             Kill,
@@ -68,6 +70,7 @@ impl Scenario {
             RollingRestart,
             RollingUpgrade,
             MixedReleases,
+            LastRelease,
             EpochBurst,
             Partition,
             SqlOutage,
@@ -89,6 +92,7 @@ impl Scenario {
             Self::RollingRestart => "rolling-restart",
             Self::RollingUpgrade => "rolling-upgrade",
             Self::MixedReleases => "mixed-releases",
+            Self::LastRelease => "last-release",
             Self::EpochBurst => "epoch-burst",
             Self::Partition => "partition",
             Self::SqlOutage => "sql-outage",
@@ -114,9 +118,10 @@ impl Scenario {
             nodes: match self {
                 Self::ZoneLoss => 6,
                 // With three, each is a writer.
-                Self::RollingUpgrade | Self::MixedReleases => 3,
+                Self::RollingUpgrade | Self::MixedReleases | Self::LastRelease => 3,
                 _ => 4,
             },
+            server: matches!(self, Self::LastRelease).then(programs::last_release).transpose()?,
             log_stores,
             node_flags: self.node_flags(size).split(' ').map(str::to_owned).collect(),
             cuttable: matches!(
@@ -161,6 +166,7 @@ impl Scenario {
             Self::RollingRestart => nodes::rolling_restart(trial).await,
             Self::RollingUpgrade => upgrade::roll(trial).await,
             Self::MixedReleases => upgrade::kill(trial).await,
+            Self::LastRelease => upgrade::from_last_release(trial).await,
             Self::EpochBurst => burst::epoch_burst(trial).await,
             Self::Partition => nodes::partition(trial).await,
             Self::SqlOutage => database::outage(trial).await,

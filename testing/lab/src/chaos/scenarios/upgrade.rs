@@ -1,10 +1,11 @@
-//! Upgrades to a [mock of the next release](freshet_core::mock_release), whose formats this one cannot read.
+//! Upgrades from the last release, and to a [mock of the next](freshet_core::mock_release), whose formats this one cannot read.
 
 use std::collections::BTreeSet;
 use std::process::Output;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use freshet_core::cluster::SupportedVersions;
 use freshet_harness::programs;
 use freshet_storage::wal::WalObjectKind;
 
@@ -21,6 +22,7 @@ const KIND_AT: usize = 28;
 
 #[derive(Clone, Copy)]
 enum Release {
+    Last,
     This,
     Next,
 }
@@ -52,6 +54,33 @@ pub async fn roll(trial: &mut Trial) -> Result<()> {
         "each WAL must keep the format that it began with, but they have {restarted:?} and {other:?}"
     );
     Ok(())
+}
+
+/// Upgrades a cluster of the last release, rolls that back, and upgrades it for good. On the way each release
+/// recovers the other's WAL, and reads the other's backup.
+pub async fn from_last_release(trial: &mut Trial) -> Result<()> {
+    trial.story.wait_limit = Some(10 * SECOND);
+    let backups = trial.cluster.log_dir().join("backups").display().to_string();
+    for (from, to) in [(Release::Last, Release::This), (Release::This, Release::Last)] {
+        choose(trial, to)?;
+        restart(trial, 0).await?;
+        fail_over(trial, "kill the only node of its release", 0).await?;
+        for node in 1..trial.nodes().end {
+            restart(trial, node).await?;
+        }
+        succeeded(trial.cluster.back_up(&backups).await?)?;
+        choose(trial, from)?;
+        succeeded(trial.cluster.run(&["backup", "verify", "--backups", &backups]).await?)?;
+    }
+    choose(trial, Release::This)?;
+    for node in trial.nodes() {
+        restart(trial, node).await?;
+    }
+    trial.phase("finalise");
+    succeeded(finalise(trial).await?)?;
+    let (version, newest) = (trial.view().await?.version, SupportedVersions::THIS_RELEASE.newest);
+    ensure!(version == newest.0, "the cluster's version is {version}, and not {newest}");
+    fail_over(trial, "kill a node of the finalised cluster", 0).await
 }
 
 /// Has each release recover the other's WAL. Then finalises, and tries this release's node and commands.
@@ -115,6 +144,7 @@ async fn exits_as_too_old(trial: &mut Trial, node: usize) -> Result<()> {
 /// Makes the nodes and commands that are started from now on those of `release`.
 fn choose(trial: &mut Trial, release: Release) -> Result<()> {
     trial.cluster.set_server(match release {
+        Release::Last => programs::last_release()?,
         Release::This => programs::freshet()?,
         Release::Next => programs::next_release()?,
     });
