@@ -166,12 +166,12 @@ async fn exchange(
 ) -> Result<Vec<Outcome>, RequestFailure> {
     let mut request = Vec::with_capacity(items.iter().map(|it| 96 + it.item.op.bytes()).sum());
     batch::encode_items(items, &mut request);
-    let headers = [("content-type", batch::MEDIA_TYPE)];
+    let headers = [("content-type", batch::MEDIA_TYPE), ("accept", batch::TAGGED_MEDIA_TYPE)];
     let (headers, body) =
         node.send(Method::POST, "/v1/batch", &headers, request.into(), Some(backoff)).await?;
     let response = node.read_to_end(body).await?;
-    let outcomes: Vec<Outcome> =
-        batch::decode(&response).map_err(|error| node.mark_unreachable(error))?;
+    let outcomes =
+        batch::decode_results(&response).map_err(|error| node.mark_unreachable(error))?;
     if outcomes.len() != items.len() {
         return Err(node.mark_unreachable("results are missing"));
     }

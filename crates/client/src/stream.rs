@@ -61,7 +61,8 @@ impl Stream {
         self.describe(Op::Inspect).await
     }
 
-    /// Appends the records together, and returns their numbers once they are durable.
+    /// Appends the records together, and returns their offsets once they are durable. No later stream of
+    /// the name accepts those.
     ///
     /// If the node fails meanwhile, the result is [`Error::UNKNOWN`]. A [`crate::Producer`] can
     /// find out, and is much faster for many records.
@@ -69,9 +70,9 @@ impl Stream {
         &self,
         content_type: ContentType,
         records: &[impl AsRef<[u8]>],
-    ) -> Result<Range<Seq>, Error> {
+    ) -> Result<Range<Offset>, Error> {
         let append = Append { content_type, bodies: Bodies::new(records)?, ..Append::default() };
-        self.append_with(append).await?.records.ok_or(Error::UNKNOWN)
+        self.append_with(append).await?.offsets().ok_or(Error::UNKNOWN)
     }
 
     /// Appends with a condition, a stamp of the caller's own, or any other option.
@@ -109,10 +110,10 @@ impl Stream {
         self.describe(Op::Configure(change)).await
     }
 
-    /// Ends the stream for good, and returns the number that follows its last record.
-    pub async fn close(&self) -> Result<Seq, Error> {
+    /// Ends the stream for good, and returns the offset that follows its last record.
+    pub async fn close(&self) -> Result<Offset, Error> {
         let closed = self.append_with(Append { close: true, ..Append::default() }).await?;
-        closed.closed_at.ok_or(Error::UNKNOWN)
+        closed.closed_at.map(|end| closed.tag.at(end)).ok_or(Error::UNKNOWN)
     }
 
     /// Drops the records `before` a record's number, or an [`Offset`], which no later stream of the name accepts.

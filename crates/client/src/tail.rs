@@ -56,7 +56,7 @@ pub fn start(
 #[derive(Clone)]
 struct TailCursor {
     follow: Follow,
-    /// The time at which the caller asked to begin, or 0. A request that resumes names only a number.
+    /// The time at which the caller asked to begin, or 0. A request that resumes names only an offset.
     since: Timestamp,
     id: Option<StreamId>,
     /// Whether the current response has had a delivery for the stream.
@@ -72,10 +72,12 @@ impl TailCursor {
     /// Moves the cursor past what a node delivered. Returns that, unless it tells the caller
     /// nothing new.
     fn advance(&mut self, delivered: Result<Chunk, Error>) -> Option<Result<Chunk, Error>> {
-        // After a reconnection, the name may belong to a later stream.
+        // After a reconnection, the name may belong to a later stream, or to a restored one with other records.
         let replaced = self.id.is_some_and(|id| match &delivered {
             Ok(chunk) => chunk.info.id != id,
-            Err(error) => matches!(error, Error::Refused(Refusal::BeyondTail { .. })),
+            Err(error) => {
+                matches!(error, Error::Refused(Refusal::BeyondTail { .. } | Refusal::OtherStream))
+            }
         });
         let mut delivered = if replaced { Err(Refusal::NotFound.into()) } else { delivered };
         self.ended = delivered.as_ref().map_or(true, Chunk::is_final);
@@ -83,7 +85,7 @@ impl TailCursor {
         if let Ok(chunk) = &mut delivered {
             chunk.skip_before(self.since);
             self.id = Some(chunk.info.id);
-            let end = Start::At(chunk.end());
+            let end = Start::Offset(chunk.next_offset());
             let has_moved = std::mem::replace(&mut self.follow.from, end) != end;
             if !(is_first || has_moved || self.ended) {
                 return None;

@@ -20,12 +20,22 @@ const TAG_UNIT: u64 = 10_000;
 const TAGS: Range<u64> = 100_000_000_000..900_000_000_000;
 
 /// A hash of a stream's ID that fits in an offset.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamTag(pub(crate) u64);
 
 impl StreamTag {
-    /// The tag of a plain number, which is meant for whichever stream has the name.
+    /// The tag of a plain number, which is meant for whichever stream has the name. Only a caller may choose
+    /// it: no answer has it.
     pub const ANY: Self = Self(0);
+
+    /// Stands where no stream is known yet. Every stream refuses its offsets, and so does their parser.
+    pub const fn unknown() -> Self {
+        Self(1)
+    }
+
+    pub fn names_a_stream(self) -> bool {
+        TAGS.contains(&self.0)
+    }
 
     /// The stream's tag in the era in which it was created.
     pub fn of(id: StreamId) -> Self {
@@ -98,7 +108,7 @@ impl FromStr for Offset {
         };
         let (seq, tag) = text.split_once('_').ok_or(BadOffset)?;
         let offset = StreamTag(number(tag)? / TAG_UNIT).at(Seq(number(seq)?));
-        let is_possible = offset.tag == StreamTag::ANY || TAGS.contains(&offset.tag.0);
+        let is_possible = offset.tag == StreamTag::ANY || offset.tag.names_a_stream();
         is_possible.then_some(offset).ok_or(BadOffset)
     }
 }
@@ -147,6 +157,11 @@ mod tests {
         for rest in ["", "_", "_1", "-0000000000000000", "_000000000000000x", "_+000000000000000"] {
             assert_eq!(parse(rest), Err(BadOffset), "{rest}");
         }
+    }
+
+    #[test]
+    fn an_offset_of_no_known_stream_is_refused() {
+        assert_eq!(StreamTag::unknown().at(Seq(42)).to_string().parse::<Offset>(), Err(BadOffset));
     }
 
     #[test]

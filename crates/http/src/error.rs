@@ -92,7 +92,7 @@ impl ApiError {
 
 impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
-        Self::Refused(refusal, StreamTag::ANY)
+        Self::Refused(refusal, StreamTag::unknown())
     }
 }
 

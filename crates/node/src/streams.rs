@@ -50,7 +50,7 @@ impl<'a> Streams<'a> {
 
     /// Like [`Self::fork`], and also gives the tag of the source, whose numbers are in a refusal.
     pub async fn fork_tagged(self, name: StreamName, fork: Fork) -> (Outcome, StreamTag) {
-        let mut source_tag = StreamTag::ANY;
+        let mut source_tag = StreamTag::unknown();
         let outcome = self.relay.forks.create(self.requester, &name, &fork, &mut source_tag).await;
         (outcome, source_tag)
     }

@@ -61,7 +61,7 @@ async fn produce(client: &Client, command: &Value) -> BoxFuture<'static, Outcome
         command["bufferBytes"].as_u64().map_or(config.buffer_bytes, |it| it as u32);
     let name = StreamName::new(text(&command["stream"])).unwrap();
     let receipt = client.producer(config).append(&name, command["value"].to_string()).await;
-    async { Ok(json!(receipt?.await?.0)) }.boxed()
+    async { Ok(json!(receipt?.await?.seq.0)) }.boxed()
 }
 
 async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {

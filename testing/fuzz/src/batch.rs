@@ -15,7 +15,7 @@ pub fn run(input: &[u8]) -> Option<()> {
             batch::check(&Vec::from_iter(items.into_iter().map(|it| it.item))).ok()?;
         }
         1 => assert_travels(&batch::decode::<Bounded<Follow>>(message).ok()?.0),
-        2 => batch::decode::<Vec<Outcome>>(message).ok()?.iter().for_each(use_outcome),
+        2 => batch::decode_results(message).ok()?.iter().for_each(use_outcome),
         3 => {
             while let Some(delivery) = batch::unframe::<Delivery>(&mut message).ok()? {
                 assert_travels(&delivery);

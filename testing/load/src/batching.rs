@@ -29,7 +29,7 @@ pub async fn produce(worker: &Worker, producer: &Producer, stream: &Stream) -> R
         };
         let stored_as = tokio::select! {
             biased;
-            stored_as = receipt => stored_as.map_err(gave_up)?,
+            stored_as = receipt => stored_as.map_err(gave_up)?.seq,
             () = stream.more_due.notified() => continue,
         };
         if stored_as != Seq(append.first) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::{Headers, Record, Seq, StreamName};
+use freshet_core::{Headers, Offset, Record, StreamName};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -83,18 +83,18 @@ impl QueuedRecord {
 /// The other end of a record's [`crate::Receipt`].
 pub struct ReceiptSender {
     /// `None` once the record is settled.
-    pub reply: Option<oneshot::Sender<Result<Seq, Error>>>,
+    pub reply: Option<oneshot::Sender<Result<Offset, Error>>>,
     pub permit: BufferPermit,
     pub name: StreamName,
 }
 
 impl ReceiptSender {
     /// Resolves the receipt, and frees the record's share of the buffer.
-    pub fn settle(mut self, result: Result<Seq, Error>) {
+    pub fn settle(mut self, result: Result<Offset, Error>) {
         self.reply_once(result);
     }
 
-    fn reply_once(&mut self, result: Result<Seq, Error>) {
+    fn reply_once(&mut self, result: Result<Offset, Error>) {
         let Some(reply) = self.reply.take() else { return };
         if let Err(error) = &result {
             self.permit.owner.failures.lock().add(&self.name, error);

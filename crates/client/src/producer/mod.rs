@@ -14,7 +14,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use freshet_core::batch::check_record;
-use freshet_core::{Headers, Record, Seq, StreamName};
+use freshet_core::{Headers, Offset, Record, StreamName};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime;
@@ -118,11 +118,11 @@ impl Producer {
     }
 }
 
-/// Resolves to a record's number once it is durable. Dropping it changes nothing.
-pub struct Receipt(oneshot::Receiver<Result<Seq, Error>>);
+/// Resolves to a record's offset, whose `seq` is its number, once it is durable. Dropping it changes nothing.
+pub struct Receipt(oneshot::Receiver<Result<Offset, Error>>);
 
 impl Future for Receipt {
-    type Output = Result<Seq, Error>;
+    type Output = Result<Offset, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         self.0.poll_unpin(context).map(|reply| reply.unwrap_or(Err(Error::UNKNOWN)))

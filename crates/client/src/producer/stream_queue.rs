@@ -210,7 +210,7 @@ impl StreamQueue {
             Ok(Answer::Appended(ack)) => {
                 let first = ack.records.map(|records| records.start).ok_or(Error::UNKNOWN);
                 for (waiter, place) in append.waiters.drain(..).zip(0..) {
-                    waiter.settle(first.clone().map(|first| first + place));
+                    waiter.settle(first.clone().map(|first| ack.tag.at(first + place)));
                 }
                 if let OpeningState::LookedUp { .. } = self.opening {
                     news = OpeningNews::WorthRemembering(self.last_deletion.expect("it was sent"));
@@ -271,7 +271,7 @@ mod tests {
     use std::sync::Arc;
 
     use freshet_core::stream::Ack;
-    use freshet_core::{Seq, StreamEpoch, StreamName};
+    use freshet_core::{Seq, StreamEpoch, StreamId, StreamName, StreamTag};
     use futures::FutureExt;
     use tokio::sync::oneshot;
 
@@ -304,9 +304,20 @@ mod tests {
         (queue, receipts)
     }
 
+    fn tag() -> StreamTag {
+        StreamTag::of(StreamId::default())
+    }
+
     fn stored(at: u64) -> ItemAttempts {
         let (records, epoch) = (Some(Seq(at)..Seq(at + 1)), StreamEpoch(1));
-        let ack = Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch };
+        let ack = Ack {
+            records,
+            duplicate: false,
+            highest_counter: None,
+            closed_at: None,
+            epoch,
+            tag: tag(),
+        };
         ItemAttempts { last: Ok(Answer::Appended(ack)), in_doubt: false }
     }
 
@@ -382,7 +393,7 @@ mod tests {
         queue.answer(1, refused(closed.clone()));
         queue.answer(0, stored(7));
         let results = receipts.map(|receipt| receipt.now_or_never().unwrap());
-        assert_eq!(results, [Ok(Seq(7)), Err(closed.clone()), Err(closed)]);
+        assert_eq!(results, [Ok(tag().at(Seq(7))), Err(closed.clone()), Err(closed)]);
         assert!(queue.is_empty());
     }
 

@@ -89,7 +89,8 @@ async fn a_rejected_call_goes_again_stream_by_stream_and_keeps_its_doubt() {
             call.answer_as_proxy(StatusCode::FORBIDDEN);
         }
     }
-    assert_eq!(join_all(receipts).await, [Ok(Seq(0)), Err(Error::UNKNOWN)]);
+    let numbers = join_all(receipts).await.into_iter().map(|receipt| receipt.map(|it| it.seq));
+    assert_eq!(Vec::from_iter(numbers), [Ok(Seq(0)), Err(Error::UNKNOWN)]);
 }
 
 #[tokio::test]

@@ -178,6 +178,7 @@ impl Call {
                 highest_counter: None,
                 closed_at: None,
                 epoch: StreamEpoch(1),
+                tag: freshet_core::StreamTag::of(Default::default()),
             }),
             Op::LookUp => Answer::LookedUp { last_deletion: Default::default() },
             _ => panic!("not an append"),
@@ -188,7 +189,7 @@ impl Call {
 
     pub fn answer(self, outcomes: &[Outcome]) {
         let mut body = Vec::new();
-        batch::encode(&outcomes, &mut body);
+        batch::encode_tagged_results(outcomes, &mut body);
         self.answer_with(body);
     }
 

@@ -3,6 +3,7 @@
 //! The binary encoding is a version byte followed by these types in [`crate::codec`]'s form.
 
 mod check;
+mod results;
 mod routes;
 
 use std::fmt;
@@ -11,6 +12,7 @@ use std::marker::PhantomData;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op, check_record};
+pub use self::results::{TAGGED_MEDIA_TYPE, decode_results, encode_tagged_results};
 pub use self::routes::{Routes, ShardRoute};
 use crate::codec::{self, DecodeError};
 use crate::feed::{CommitRequest, FeedRequest};

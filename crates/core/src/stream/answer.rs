@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
 use super::{ContentType, Info};
-use crate::{LogicalTime, Offset, Record, Seq, Span, StreamEpoch, StreamId, Timestamp};
+use crate::{LogicalTime, Offset, Record, Seq, Span, StreamEpoch, StreamId, StreamTag, Timestamp};
 
 /// The result of an [`Op`](super::Op).
 pub type Outcome = Result<Answer, Refusal>;
@@ -45,6 +45,13 @@ impl Answer {
             _ => None,
         }
     }
+
+    /// Completes a decoded answer with the tag that came beside it.
+    pub fn restore_tag(&mut self, tag: StreamTag) {
+        if let Self::Appended(ack) = self {
+            ack.tag = tag;
+        }
+    }
 }
 
 impl From<ForkReply> for Answer {
@@ -66,6 +73,17 @@ pub struct Ack {
     /// The stream's final tail, if it is closed.
     pub closed_at: Option<Seq>,
     pub epoch: StreamEpoch,
+    /// The stream that has the records. Peers and clients get this beside the acknowledgement's bytes, and
+    /// [put it back](Answer::restore_tag).
+    #[serde(skip, default = "StreamTag::unknown")]
+    pub tag: StreamTag,
+}
+
+impl Ack {
+    /// [`Self::records`], in the form to save: no later stream of the name accepts them.
+    pub fn offsets(&self) -> Option<Range<Offset>> {
+        self.records.as_ref().map(|records| self.tag.at(records.start)..self.tag.at(records.end))
+    }
 }
 
 /// Consecutive records, and the state of the stream when they were read.

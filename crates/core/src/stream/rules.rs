@@ -14,7 +14,7 @@ use super::{
     Ack, Answer, Append, Change, CohortChoice, Context, Create, Creation, Decision, Info,
     OffsetTerm, Op, Read, Refusal, Retention, Settings, Start, StreamHead, Write,
 };
-use crate::{LogicalTime, Seq, Span, Timestamp};
+use crate::{LogicalTime, Seq, Span, StreamTag, Timestamp};
 
 /// The trim that the stream's retention calls for now, to be logged after
 /// [`due_expiry_change`](super::due_expiry_change).
@@ -246,9 +246,10 @@ fn create_by_append(
 
 fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Context) -> Decision {
     let (next, epoch) = (head.next, context.after.epoch);
+    let tag = StreamTag::in_era(head.id, context.era());
     let duplicate = |records, highest_counter| {
         let closed_at = head.closed.then_some(next);
-        let ack = Ack { records, duplicate: true, highest_counter, closed_at, epoch };
+        let ack = Ack { records, duplicate: true, highest_counter, closed_at, epoch, tag };
         Decision::Answer(Ok(Answer::Appended(ack)))
     };
     let received = append.stamp.as_ref().map(|stamp| stamp.counter);
@@ -301,6 +302,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         highest_counter: received,
         closed_at: close.then(|| span.end()),
         epoch,
+        tag,
     };
     // A stream without records starts a new cohort, since the runs no longer say when the last is
     // due.

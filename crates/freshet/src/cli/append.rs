@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::Context;
 use clap::Args;
 use freshet_client::{Ack, Append, Error, Offset, Producer, ProducerConfig};
-use freshet_client::{Receipt, Refusal, Seq, StreamName};
+use freshet_client::{Receipt, Refusal, StreamName};
 use indicatif::{HumanCount, ProgressBar};
 use rustix::fs::{FileType, fstat};
 use serde_json::json;
@@ -54,14 +54,14 @@ pub struct AppendFlags {
 #[derive(Default)]
 struct StoredPrefix {
     records: u64,
-    /// The range of their record numbers. Other writers' records may lie among them.
-    numbers: Option<Range<Seq>>,
+    /// The range of their offsets. Other writers' records may lie among them.
+    offsets: Option<Range<Offset>>,
 }
 
 impl StoredPrefix {
-    fn add(&mut self, numbers: Range<Seq>) {
-        self.records += numbers.end - numbers.start;
-        self.numbers.get_or_insert(numbers.clone()).end = numbers.end;
+    fn add(&mut self, offsets: Range<Offset>) {
+        self.records += offsets.end.seq - offsets.start.seq;
+        self.offsets.get_or_insert(offsets.clone()).end = offsets.end;
     }
 }
 
@@ -103,14 +103,14 @@ pub async fn append(
             Some(next) => stream.append_if(next, append).await,
             None => stream.append_with(append).await,
         };
-        ack.about(name)?.records.into_iter().for_each(|numbers| stored.add(numbers));
+        ack.about(name)?.offsets().into_iter().for_each(|offsets| stored.add(offsets));
         drop(bar);
         return report(&flags, stored, close);
     }
     let sent = match &mut holder {
         Some(holder) => {
             let note = |ack: Ack, bytes| {
-                ack.records.into_iter().for_each(|numbers| stored.add(numbers));
+                ack.offsets().into_iter().for_each(|offsets| stored.add(offsets));
                 bar.inc(bytes);
                 bar.set_message(HumanCount(stored.records).to_string());
             };
@@ -144,9 +144,16 @@ pub async fn append(
 
 fn report(flags: &StreamFlags, stored: StoredPrefix, close: bool) -> anyhow::Result<()> {
     let (name, records) = (&flags.name, count(stored.records, "record"));
-    let (first, next) = stored.numbers.map(|numbers| (numbers.start, numbers.end)).unzip();
+    let (first, next) = stored.offsets.as_ref().map(|it| (it.start.seq, it.end.seq)).unzip();
+    let next_offset = stored.offsets.map(|it| it.end.to_string());
     flags.format.print(
-        json!({ "stream": name, "records": stored.records, "first": first, "next": next }),
+        json!({
+            "stream": name,
+            "records": stored.records,
+            "first": first,
+            "next": next,
+            "next_offset": next_offset,
+        }),
         format_args!("appended {records} to {name}{}", if close { ", and closed it" } else { "" }),
     )
 }
@@ -170,8 +177,8 @@ async fn settle(
     bar: &ProgressBar,
 ) -> Result<(), Error> {
     while let Some((receipt, bytes)) = receipts.recv().await {
-        let number = receipt.await?;
-        stored.add(number..number + 1);
+        let offset = receipt.await?;
+        stored.add(offset..offset.tag.at(offset.seq + 1));
         bar.inc(bytes as u64);
         if stored.records.is_multiple_of(1024) || receipts.is_empty() {
             bar.set_message(HumanCount(stored.records).to_string());

@@ -211,8 +211,9 @@ pub async fn claim(flags: StreamFlags) -> anyhow::Result<()> {
 pub async fn close(flags: StreamFlags) -> anyhow::Result<()> {
     let name = &flags.name;
     let next = flags.open().await?.close().await.about(name)?;
-    let text = format!("{name} is closed after {}", count(next.0, "record"));
-    flags.format.print(json!({ "stream": name, "next": next, "closed": true }), text)
+    let text = format!("{name} is closed after {}", count(next.seq.0, "record"));
+    let closed = json!({ "stream": name, "next": next.seq, "next_offset": next.to_string(), "closed": true });
+    flags.format.print(closed, text)
 }
 
 #[derive(Args)]

@@ -1,14 +1,12 @@
 //! The two encodings of the batch calls: JSON, and the binary one that the Rust client uses.
 
-use std::collections::BTreeMap;
-
 use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Invalid, Item};
 use freshet_core::codec::DecodeError;
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName};
 use freshet_core::stream::{Answer, Chunk, Outcome, Refusal, Terms};
-use freshet_core::{BadHeaders, Record, StreamName, StreamTag};
+use freshet_core::{BadHeaders, Record, StreamName};
 use http::StatusCode;
-use http::header::CONTENT_TYPE;
+use http::header::{ACCEPT, CONTENT_TYPE};
 use http::request::Parts;
 use serde::de::DeserializeOwned;
 
@@ -27,7 +25,10 @@ const BINARY_SPAN_BYTES: usize = 24;
 #[derive(Clone, Copy)]
 pub enum BatchEncoding {
     Json,
-    Binary,
+    /// `tagged` says that the client wants the tags of its acknowledgements.
+    Binary {
+        tagged: bool,
+    },
 }
 
 impl BatchEncoding {
@@ -35,7 +36,8 @@ impl BatchEncoding {
         let given = head.headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
         let essence = given.and_then(|given| given.split(';').next()).unwrap_or_default().trim();
         if essence.eq_ignore_ascii_case(batch::MEDIA_TYPE) {
-            Ok(Self::Binary)
+            let accepted = head.headers.get(ACCEPT);
+            Ok(Self::Binary { tagged: accepted.is_some_and(|it| it == batch::TAGGED_MEDIA_TYPE) })
         } else if essence.eq_ignore_ascii_case(json::MEDIA_TYPE) {
             Ok(Self::Json)
         } else {
@@ -47,7 +49,7 @@ impl BatchEncoding {
     pub fn media_type(self, if_json: &'static str) -> &'static str {
         match self {
             Self::Json => if_json,
-            Self::Binary => batch::MEDIA_TYPE,
+            Self::Binary { .. } => batch::MEDIA_TYPE,
         }
     }
 
@@ -55,7 +57,7 @@ impl BatchEncoding {
     pub fn items(self, body: &[u8]) -> Result<(Vec<Item>, Vec<Terms>), ApiError> {
         let items = match self {
             Self::Json => json::items(body)?,
-            Self::Binary => batch::decode_items(body).map_err(bad_list)?,
+            Self::Binary { .. } => batch::decode_items(body).map_err(bad_list)?,
         };
         let (items, terms): (Vec<_>, _) =
             items.into_iter().map(ConditionalItem::into_parts).unzip();
@@ -66,36 +68,37 @@ impl BatchEncoding {
     pub fn follows(self, body: &[u8]) -> Result<Vec<Follow>, ApiError> {
         match self {
             Self::Json => json::follows(body),
-            Self::Binary => batch::decode(body).map(|Bounded(list)| list).map_err(bad_list),
+            Self::Binary { .. } => batch::decode(body).map(|Bounded(list)| list).map_err(bad_list),
         }
     }
 
     pub fn commit(self, body: &[u8]) -> Result<CommitRequest, ApiError> {
         match self {
             Self::Json => json_request(body),
-            Self::Binary => batch::decode_commit(body).map_err(ApiError::bad_request),
+            Self::Binary { .. } => batch::decode_commit(body).map_err(ApiError::bad_request),
         }
     }
 
     pub fn group_name(self, body: &[u8]) -> Result<GroupName, ApiError> {
         match self {
             Self::Json => json_request(body),
-            Self::Binary => freshet_core::codec::decode(body).map_err(ApiError::bad_request),
+            Self::Binary { .. } => freshet_core::codec::decode(body).map_err(ApiError::bad_request),
         }
     }
 
     pub fn feed(self, body: &[u8]) -> Result<FeedRequest, ApiError> {
         match self {
             Self::Json => json_request(body),
-            Self::Binary => batch::decode_feed(body).map_err(ApiError::bad_request),
+            Self::Binary { .. } => batch::decode_feed(body).map_err(ApiError::bad_request),
         }
     }
 
-    pub fn results(self, outcomes: &[Outcome], tags: &BTreeMap<usize, StreamTag>) -> Vec<u8> {
+    pub fn results(self, outcomes: &[Outcome]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(16 * outcomes.len());
         match self {
-            Self::Json => json::write_results(outcomes, tags, &mut bytes),
-            Self::Binary => batch::encode(outcomes, &mut bytes),
+            Self::Json => json::write_results(outcomes, &mut bytes),
+            Self::Binary { tagged: true } => batch::encode_tagged_results(outcomes, &mut bytes),
+            Self::Binary { tagged: false } => batch::encode(outcomes, &mut bytes),
         }
         // Only the length is charged to the client, so the buffer must have no spare capacity.
         bytes.shrink_to_fit();
@@ -127,7 +130,7 @@ impl BatchEncoding {
                 };
                 r#""headers":[],"#.len() + chunk.records().map(size).sum::<usize>()
             }
-            Self::Binary => records::size(chunk) + chunk.spans.len() * BINARY_SPAN_BYTES,
+            Self::Binary { .. } => records::size(chunk) + chunk.spans.len() * BINARY_SPAN_BYTES,
         }
     }
 
@@ -135,7 +138,7 @@ impl BatchEncoding {
     pub fn frame(self, name: &StreamName, delivery: &Delivery, bytes: &mut Vec<u8>) {
         match self {
             Self::Json => json::write_line(name, &delivery.chunk, bytes),
-            Self::Binary => batch::frame(delivery, bytes),
+            Self::Binary { .. } => batch::frame(delivery, bytes),
         }
     }
 
@@ -143,14 +146,14 @@ impl BatchEncoding {
     pub fn feed_frame(self, event: &Result<FeedEvent, Refusal>, bytes: &mut Vec<u8>) {
         match self {
             Self::Json => json::write_feed_line(event, bytes),
-            Self::Binary => batch::frame(event, bytes),
+            Self::Binary { .. } => batch::frame(event, bytes),
         }
     }
 
     pub fn keep_alive(self) -> &'static [u8] {
         match self {
             Self::Json => b"\n",
-            Self::Binary => &batch::KEEP_ALIVE,
+            Self::Binary { .. } => &batch::KEEP_ALIVE,
         }
     }
 }
@@ -189,8 +192,8 @@ mod tests {
     proptest! {
         #[test]
         fn no_records_add_more_to_a_result_than_they_are_charged(mut chunk in awkward_chunk()) {
-            for encoding in [BatchEncoding::Json, BatchEncoding::Binary] {
-                let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))], &BTreeMap::new()).len();
+            for encoding in [BatchEncoding::Json, BatchEncoding::Binary { tagged: true }] {
+                let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))]).len();
                 let (charged, bare) = (encoding.fit(&mut chunk), Chunk { spans: vec![], ..chunk.clone() });
                 prop_assert!(size(bare.clone()) <= RESULT_BYTES);
                 prop_assert!(size(chunk.clone()) <= size(bare) + charged);

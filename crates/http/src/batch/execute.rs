@@ -1,12 +1,12 @@
 //! Runs the items of `POST /v1/batch`: submits them to the node in order, and collects the outcomes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_admission::cost;
+use freshet_core::StreamName;
 use freshet_core::batch::Item;
-use freshet_core::stream::{Append, Op, Outcome, Refusal, Shortage, Terms};
-use freshet_core::{StreamName, StreamTag};
+use freshet_core::stream::{Outcome, Refusal, Shortage, Terms};
 use freshet_node::{BatchedCall, Node, OutcomesFuture};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -20,14 +20,6 @@ use crate::transport::{EvictableMemory, RequestContext};
 /// milliseconds, and are enough to pay for a visit to each of the owner's lanes.
 const ITEMS_PER_YIELD: usize = 1024;
 
-/// The items that have been submitted to the node.
-pub struct SubmittedCalls {
-    parts: Vec<OutcomesFuture>,
-    /// The places of the appends with `if_next`. Their results have an offset, which would only be a burden
-    /// to other appends.
-    conditional_appends: Vec<usize>,
-}
-
 /// Submits the items in order, as the scheduler allows. Fails, before submitting any, if the wait
 /// for CPU would be too long. If the token ends partway, the remaining items are left out.
 pub async fn submit(
@@ -36,16 +28,13 @@ pub async fn submit(
     access: &Access,
     node: &Node,
     context: &RequestContext,
-) -> Result<SubmittedCalls, ApiError> {
+) -> Result<Vec<OutcomesFuture>, ApiError> {
     let cost_of = |items: &[Item]| -> u32 {
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
     let mut work = context.begin_long_work(cost_of(&items))?;
     let ordered = node.streams(context.requester()).ordered_calls();
     let only_read = streams_only_read(&items);
-    let is_conditional =
-        |&place: &usize| matches!(items[place].op, Op::Append(Append { if_next: Some(_), .. }));
-    let conditional_appends = (0..items.len()).filter(is_conditional).collect();
     let mut parts = Vec::new();
     let mut items = items.into_iter();
     let mut terms = terms.into_iter();
@@ -63,7 +52,7 @@ pub async fn submit(
             BatchedCall { name, op, terms, is_ordered }
         })));
     }
-    Ok(SubmittedCalls { parts, conditional_appends })
+    Ok(parts)
 }
 
 /// The streams that the items read or inspect, and do not change. Their reads need no place in the
@@ -77,13 +66,12 @@ fn streams_only_read(items: &[Item]) -> BTreeSet<StreamName> {
     names
 }
 
-/// Waits for the calls. Returns their outcomes in order, the tags of the conditional appends by their
-/// places, and the memory that accounts for the records in the outcomes.
+/// Waits for the calls. Returns their outcomes in order, and the memory that accounts for their records.
 pub async fn collect(
-    SubmittedCalls { parts, conditional_appends }: SubmittedCalls,
+    parts: Vec<OutcomesFuture>,
     encoding: BatchEncoding,
     context: &RequestContext,
-) -> (Vec<Outcome>, BTreeMap<usize, StreamTag>, Vec<Arc<EvictableMemory>>) {
+) -> (Vec<Outcome>, Vec<Arc<EvictableMemory>>) {
     // Only a read can still be refused for lack of memory: a change has happened by the time that
     // it is answered.
     let memory = Mutex::new(Vec::new());
@@ -96,15 +84,8 @@ pub async fn collect(
     };
     let parts = join_all(parts.into_iter().map(|part| part.all(&charge))).await;
     let mut outcomes = Vec::with_capacity(parts.iter().map(ExactSizeIterator::len).sum());
-    let mut conditional_appends = conditional_appends.into_iter().peekable();
-    let mut tags = BTreeMap::new();
-    for part in parts {
-        for (outcome, tag) in part {
-            tags.extend(conditional_appends.next_if_eq(&outcomes.len()).map(|place| (place, tag)));
-            outcomes.push(outcome);
-        }
-    }
-    (outcomes, tags, std::mem::take(&mut memory.lock()))
+    outcomes.extend(parts.into_iter().flatten().map(|(outcome, _)| outcome));
+    (outcomes, std::mem::take(&mut memory.lock()))
 }
 
 /// Refuses the reads of a batch whose token has ended while they waited, since their records may be

@@ -135,14 +135,14 @@ impl BatchCall {
                 let _for_results = context.reserve_response(count * RESULT_BYTES).await?;
                 let calls = submit(items, terms, access, node, context).await?;
                 drop(memory);
-                let (mut outcomes, tags, _for_records) = collect(calls, encoding, context).await;
+                let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
                 if access.check_unexpired().is_err() {
                     withhold_records(&mut outcomes);
                 }
                 // The token ended before the last items were submitted.
                 outcomes.resize(count, Err(Refusal::Unavailable));
                 let refusal = freshet_metrics::count_batch(&outcomes);
-                let results = encoding.results(&outcomes, &tags).into();
+                let results = encoding.results(&outcomes).into();
                 drop(outcomes);
                 let response = response(encoding.media_type(json::MEDIA_TYPE)).refused_for(refusal);
                 coding.fill(response, results, node.host()).await

@@ -1,8 +1,8 @@
 //! `POST /v1/stream/{name}`: appends records to a stream, or closes it.
 
+use freshet_core::StreamName;
 use freshet_core::batch::Invalid;
 use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Refusal, Terms};
-use freshet_core::{StreamName, StreamTag};
 use freshet_node::Node;
 use http::StatusCode;
 
@@ -96,7 +96,7 @@ impl AppendRequest {
             requester = next;
         };
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
-            Answer::Appended(ack) => Ok(acknowledge(ack, tag, producer_epoch)),
+            Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
             _ => Err(ApiError::unexpected_answer()),
         }
     }
@@ -124,7 +124,7 @@ impl AppendRequest {
 }
 
 /// The response to an append that has succeeded.
-fn acknowledge(ack: Ack, tag: StreamTag, producer_epoch: Option<u64>) -> ResponseBuilder {
+fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
     // An idempotent producer gets 200 for new records and 204 for a duplicate. Every other client
     // gets 204.
     let stored = !ack.duplicate && ack.records.as_ref().is_some_and(|records| !records.is_empty());
@@ -135,7 +135,7 @@ fn acknowledge(ack: Ack, tag: StreamTag, producer_epoch: Option<u64>) -> Respons
         .flag(STREAM_CLOSED, ack.closed_at.is_some());
     if let Some(records) = ack.records {
         response = response
-            .offset(STREAM_NEXT_OFFSET, tag.at(records.end))
+            .offset(STREAM_NEXT_OFFSET, ack.tag.at(records.end))
             .number(FRESHET_FIRST_SEQ, records.start.0)
             .number(FRESHET_RECORD_COUNT, records.end - records.start);
     }

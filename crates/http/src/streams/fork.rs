@@ -63,7 +63,7 @@ pub async fn create(
         let source = match inspect_source(&name, &fork.source, streams).await {
             Ok(Answer::Found(info)) => info.settings,
             Ok(_) => return Err(ApiError::unexpected_answer()),
-            Err(refusal) => return Ok((Err(refusal), StreamTag::ANY)),
+            Err(refusal) => return Ok((Err(refusal), StreamTag::unknown())),
         };
         access.may_create_with(&name, &source)?;
         if needs_type {

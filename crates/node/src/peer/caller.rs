@@ -193,8 +193,14 @@ mod tests {
         let ((channel, queued), (direct, posted)) = (unbounded_channel(), unbounded_channel());
         let relay = OwnRelay::new(channel, Vec::new(), move |answers| drop(direct.send(answers)));
         let caller = Caller::Own(relay.clone());
-        let answers =
-            || vec![(CallKey::default(), Ok(Answer::Deleted), StreamTag::ANY, Default::default())];
+        let answers = || {
+            vec![(
+                CallKey::default(),
+                Ok(Answer::Deleted),
+                StreamTag::unknown(),
+                Default::default(),
+            )]
+        };
 
         caller.send(PeerResponse::NotOwner(CallKey::default()));
         caller.send_answers(answers());

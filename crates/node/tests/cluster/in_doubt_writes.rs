@@ -46,6 +46,27 @@ async fn appends_in_flight_at_a_crash_succeed_once_and_in_order() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_append_that_is_found_in_a_dead_owners_wal_gets_an_offset_of_its_own_stream() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    create(&relay, &name).await;
+
+    let unheard = faults.hold_answers("put log/");
+    let stored = relay.call(name.clone(), plain("stored"));
+    unheard.caught(1).await;
+    drop(owner);
+    let Ok(Answer::Appended(ack)) = stored.await else { panic!("the append has failed") };
+    let read_on = || relay.call(name.clone(), Op::read(ack.offsets().unwrap().end.into()));
+    read_on().await.unwrap();
+
+    for op in [Op::Delete, Op::Create(Create::default()), plain("of a later stream")] {
+        relay.call(name.clone(), op).await.unwrap();
+    }
+    assert_eq!(read_on().await, Err(Refusal::OtherStream));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_change() {
     let rig = Rig::new();
     let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);

@@ -18,7 +18,11 @@ async fn a_stream_goes_from_its_creation_to_its_deletion() {
     );
     let appended = shell.feed("append chats/1 --json", "{\"a\": \" b\"} [1,\n  2]\n3\n4").await;
     let appended: Value = serde_json::from_slice(&succeeded(appended)).unwrap();
-    assert_eq!(appended, json!({ "stream": "chats/1", "records": 4, "first": 0, "next": 4 }));
+    let end = &shell.json("info chats/1").await["next_offset"];
+    assert_eq!(
+        appended,
+        json!({ "stream": "chats/1", "records": 4, "first": 0, "next": 4, "next_offset": end })
+    );
 
     assert_eq!(shell.text("read chats/1").await, "{\"a\": \" b\"}\n[1,2]\n3\n4\n");
     assert_eq!(shell.text("read chats/1 --last 2").await, "3\n4\n");
@@ -29,7 +33,7 @@ async fn a_stream_goes_from_its_creation_to_its_deletion() {
 
     assert_eq!(shell.text("trim chats/1 --keep 2").await, "chats/1 holds 2 records (2 to 3)\n");
     assert_eq!(shell.json("trim chats/1 --before 3").await["first"], 3);
-    shell.text("close chats/1").await;
+    assert_eq!(&shell.json("close chats/1").await["next_offset"], end);
     assert_eq!(shell.json("info chats/1").await["closed"], true);
     assert_eq!(shell.text("tail chats/1").await, "4\n");
     shell.text("rm chats/1").await;

@@ -37,7 +37,10 @@ async fn a_stream_goes_from_its_creation_to_its_deletion() -> Result<()> {
     assert_eq!(stream.create(ContentType::JSON).await?.id, created.id);
     assert_eq!(stream.create(ContentType::TEXT).await, Err(Refusal::Exists.into()));
 
-    assert_eq!(stream.append(ContentType::JSON, &["1", "2", "3"]).await?, Seq(0)..Seq(3));
+    assert_eq!(
+        stream.append(ContentType::JSON, &["1", "2", "3"]).await?,
+        created.offset(Seq(0))..created.offset(Seq(3))
+    );
     assert_eq!(stream.append(ContentType::JSON, &["{"]).await, Err(Invalid::NotJson.into()));
     assert_eq!(stream.trim(Seq(1)).await?.first, Seq(1));
     let chunks: Vec<_> = stream.replay(Start::Oldest).try_collect().await?;
@@ -49,7 +52,7 @@ async fn a_stream_goes_from_its_creation_to_its_deletion() -> Result<()> {
 
     let mut tail = stream.tail(Start::Last(0));
     assert_eq!(tail.try_next().await?.unwrap().end(), Seq(3));
-    assert_eq!(stream.close().await?, Seq(3));
+    assert_eq!(stream.close().await?, created.offset(Seq(3)));
     assert!(tail.try_next().await?.unwrap().is_final());
     assert_eq!(tail.next().await, None);
 
@@ -76,8 +79,8 @@ async fn a_producer_stores_nothing_behind_a_failure() -> Result<()> {
     }
     let other = client.stream("other")?;
     other.create(ContentType::JSON).await?;
-    assert_eq!(producer.append(other.name(), "1").await?.await, Ok(Seq(0)));
-    assert_eq!(client.producer(config).append(stream.name(), "3").await?.await, Ok(Seq(0)));
+    assert_eq!(producer.append(other.name(), "1").await?.await?.seq, Seq(0));
+    assert_eq!(client.producer(config).append(stream.name(), "3").await?.await?.seq, Seq(0));
     cluster.stop().await
 }
 
@@ -109,7 +112,7 @@ async fn a_producer_waits_when_its_buffer_is_full_and_reports_what_failed() -> R
     let lost = producer.append(&names[1], vec![3; 60_000]).await?;
     let not_found = Error::from(Refusal::NotFound);
     assert_eq!(producer.flush().await, Err(not_found.clone()));
-    assert_eq!((stored.await, lost.await), (Ok(Seq(0)), Err(not_found.clone())));
+    assert_eq!((stored.await?.seq, lost.await), (Seq(0), Err(not_found.clone())));
     assert_eq!(producer.flush().await, Err(not_found));
     cluster.stop().await
 }
@@ -161,7 +164,7 @@ async fn through(harm: impl AsyncFnOnce(&mut Cluster, usize) -> Result<()>) -> R
             left -= u64::from(*was_harmed.borrow());
         }
         for (number, receipt) in receipts {
-            assert_eq!(receipt.await?, Seq(number));
+            assert_eq!(receipt.await?.seq, Seq(number));
         }
         futures::future::try_join_all(
             names.iter().map(async |name| client.stream(name.as_str())?.close().await),

@@ -1,7 +1,9 @@
 //! A saved offset reaches only the stream that gave it out, and those that begin with the same records.
 
 use anyhow::Result;
-use freshet_client::{Client, Error, Offset, Refusal, Seq, Start, StreamTag};
+use freshet_client::{
+    Client, ContentType, Error, Offset, ProducerConfig, Refusal, Seq, Start, StreamTag,
+};
 use freshet_harness::Cluster;
 use futures::TryStreamExt;
 use reqwest::{Method, RequestBuilder, Response};
@@ -215,5 +217,29 @@ async fn the_rust_client_goes_on_from_a_saved_offset_only_in_its_own_stream() ->
     assert_eq!(Vec::from_iter(rest.bodies()), [b"4"]);
     fork.fork_at(stream.name(), own).await?;
     assert_eq!(fork.trim(own).await?.first, Seq(4));
+    api.stop_with_later_stream_intact().await
+}
+
+#[tokio::test]
+async fn no_position_that_an_append_has_returned_trims_a_later_stream() -> Result<()> {
+    let api = Api::start().await?;
+    let client = Client::connect(api.cluster.state().urls()).await?;
+    let stream = client.stream("s")?;
+    let tag = stream.create(ContentType::JSON).await?.tag();
+    let results = api.post("batch", json!([{"append": {"stream": "s", "records": ["a"]}}])).await?;
+    let producer = client.producer(ProducerConfig::of(ContentType::JSON));
+    let returned = [
+        results[0]["appended"]["next_offset"].as_str().unwrap_or_default().parse()?,
+        stream.append(ContentType::JSON, &["1"]).await?.end,
+        producer.append(stream.name(), "2").await?.await?,
+        stream.close().await?,
+    ];
+    assert_eq!(returned, [1, 2, 2, 3].map(|seq| tag.at(Seq(seq))));
+
+    stream.delete().await?;
+    expect(204, api.append("s", json!([0, 1, 2, 3, 4]))).await?;
+    for offset in returned {
+        assert_eq!(stream.trim(offset).await.unwrap_err(), Refusal::OtherStream.into());
+    }
     api.stop_with_later_stream_intact().await
 }

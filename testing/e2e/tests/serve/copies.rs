@@ -4,10 +4,12 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
+use freshet_client::{Client, Refusal, Start};
 use freshet_harness::programs;
 use freshet_host::{Host, RealMachine};
 use freshet_storage::markers::{BucketLineage, Roots};
 use freshet_storage::{DirectoryStore, RetryingStore};
+use futures::TryStreamExt;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -88,4 +90,24 @@ async fn a_directorys_markers_tell_it_from_a_copy_from_its_first_start_on() {
     let roots = Roots::read(&RetryingStore::new(store, host)).await;
     let can_tell = bucket.metadata().unwrap().created().is_ok();
     assert_eq!(roots.are_copied_to(Some(BucketLineage(1))), can_tell);
+}
+
+#[tokio::test]
+async fn a_running_tail_does_not_go_on_among_a_restored_clusters_other_records() {
+    let mut node = Solo::start().await;
+    node.stream("s", Http1).put("1").expect(201).await;
+    node.crash().await;
+    assert!(node.run(&["backup", "--backups=backups"]).await.success());
+    node.restart().await;
+    node.stream("s", Http1).post("2").expect(204).await;
+    let client = Client::connect([format!("http://{}", node.address())]).await.unwrap();
+    let mut tail = client.stream("s").unwrap().tail(Start::Oldest);
+    while !tail.try_next().await.unwrap().unwrap().is_up_to_date() {}
+
+    node.crash().await;
+    shell(node.dir.path(), "rm -r freshet-data");
+    assert!(node.run(&["restore", "--backups=backups"]).await.success());
+    node.restart().await;
+    node.stream("s", Http1).post("[3, 4]").expect(204).await;
+    assert_eq!(tail.try_next().await, Err(Refusal::NotFound.into()));
 }

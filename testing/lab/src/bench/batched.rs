@@ -159,7 +159,7 @@ async fn produce(client: Client, schedule: Schedule, index: u64) -> Result<(u64,
         );
         let mut settled = pin!(settled.buffer_unordered(usize::MAX));
         while let Some((number, due, got)) = settled.next().await {
-            let got = got?;
+            let got = got?.seq;
             ensure!(got == Seq(number), "a stream's record {number} was stored as {got}");
             records += 1;
             let now = Instant::now();

@@ -261,6 +261,7 @@ impl Transcript {
             Ok(Answer::Created(info)) => Reply::Created(view(info)),
             Ok(Answer::Found(info)) => Reply::Found(view(info)),
             Ok(Answer::Appended(ack)) => {
+                assert!(ack.tag.names_a_stream(), "{ack:?} fits any stream, or none");
                 let open = View { closed: Some(false), ..nothing };
                 let view = ack.closed_at.as_ref().map_or(open, closed);
                 Reply::Appended {

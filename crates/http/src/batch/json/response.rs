@@ -6,7 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::stream::{
     Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, ProducerId, Refusal,
 };
-use freshet_core::{Headers, Seq, Span, StreamEpoch, StreamName, StreamTag, Timestamp};
+use freshet_core::{Headers, Seq, Span, StreamEpoch, StreamName, Timestamp};
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
@@ -84,7 +84,7 @@ pub struct JsonReceipt {
     /// The first record's number. It and `next` are null for a duplicate that is not among its producer's latest 32.
     first: Option<Seq>,
     next: Option<Seq>,
-    /// Only for an append with `if_next`: the `if_next` of the one that is to follow it.
+    /// `next` in the form to save, since no later stream of the name accepts it. Absent if `next` is null.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     next_offset: Option<JsonPosition>,
@@ -155,12 +155,11 @@ impl<'a> JsonRecordList<'a> {
     }
 }
 
-/// `tags` has those of the appends with `if_next`, by their places.
-pub fn write_results(outcomes: &[Outcome], tags: &BTreeMap<usize, StreamTag>, bytes: &mut Vec<u8>) {
-    let results = outcomes.iter().enumerate().map(|(index, outcome)| match outcome {
+pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
+    let results = outcomes.iter().map(|outcome| match outcome {
         Ok(Answer::Created(info)) => JsonResult::Created(state(info)),
         Ok(Answer::Found(info)) => JsonResult::Found(state(info)),
-        Ok(Answer::Appended(ack)) => JsonResult::Appended(receipt(ack, tags.get(&index).copied())),
+        Ok(Answer::Appended(ack)) => JsonResult::Appended(receipt(ack)),
         Ok(Answer::Read(chunk)) => JsonResult::Read(page(chunk)),
         Ok(Answer::Page(paged)) => JsonResult::Read(JsonPage {
             first_offset: Some(JsonPosition(paged.first_offset())),
@@ -240,12 +239,11 @@ fn state(info: &Info) -> JsonStreamState<'_> {
     }
 }
 
-fn receipt(ack: &Ack, tag: Option<StreamTag>) -> JsonReceipt {
-    let next = ack.records.as_ref().map(|records| records.end);
+fn receipt(ack: &Ack) -> JsonReceipt {
     JsonReceipt {
         first: ack.records.as_ref().map(|records| records.start),
-        next,
-        next_offset: tag.zip(next).map(|(tag, next)| JsonPosition(tag.at(next))),
+        next: ack.records.as_ref().map(|records| records.end),
+        next_offset: ack.offsets().map(|offsets| JsonPosition(offsets.end)),
         duplicate: ack.duplicate,
         closed: ack.closed_at.is_some(),
         stream_epoch: ack.epoch,

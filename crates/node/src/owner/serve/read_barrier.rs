@@ -74,7 +74,7 @@ impl ReadBarrier {
         let responder = Responder {
             caller: Caller::Local(sender),
             key: CallKey::default(),
-            tag: StreamTag::ANY,
+            tag: StreamTag::unknown(),
             class: TrafficClass::default(),
             is_tail: false,
             is_change: false,

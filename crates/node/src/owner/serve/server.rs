@@ -146,7 +146,7 @@ impl StreamServer {
         let responder = Responder {
             caller: caller.clone(),
             key: CallKey { hash, serial: call.id.serial },
-            tag: StreamTag::ANY,
+            tag: StreamTag::unknown(),
             class: call.class,
             is_tail: matches!(call.kind, CallKind::Subscribe(..)),
             is_change: call.kind.is_change(),
@@ -172,7 +172,12 @@ impl StreamServer {
         self.context.host.note(Event::Overloaded);
         let key = CallKey { hash: self.context.hash(name), serial };
         let refusal = Refusal::Overloaded(Shortage::Memory);
-        caller.send(PeerResponse::Answer(key, Err(refusal), StreamTag::ANY, CallWaits::default()));
+        caller.send(PeerResponse::Answer(
+            key,
+            Err(refusal),
+            StreamTag::unknown(),
+            CallWaits::default(),
+        ));
     }
 
     /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first,

@@ -173,7 +173,7 @@ impl Drop for CallFlight {
     fn drop(&mut self) {
         let AwaitedCalls { places, count } = self.awaited.get_mut();
         for place in (0..places.len()).filter(|&place| places[place]).take(*count) {
-            self.board.post(place, (Err(Refusal::Unknown), StreamTag::ANY), None);
+            self.board.post(place, (Err(Refusal::Unknown), StreamTag::unknown()), None);
         }
     }
 }

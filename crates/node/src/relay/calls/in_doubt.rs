@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, FinishedLog};
 use freshet_core::stream::{Ack, Change, Entry, Op, Refusal};
-use freshet_core::{BatchNo, LogicalTime, NodeEpoch, Seq, StreamId, StreamName};
+use freshet_core::{BatchNo, LogicalTime, NodeEpoch, Seq, StreamId, StreamName, StreamTag};
 use freshet_host::{Task, ThreadPool};
 use freshet_storage::wal::{KnownLog, ReadPurpose, WalReader};
 
@@ -75,6 +75,7 @@ struct WalSuffix {
 }
 
 struct LoggedWrite {
+    stream: StreamId,
     records: Range<Seq>,
     closed: bool,
 }
@@ -185,11 +186,11 @@ impl WalSuffix {
     }
 
     fn add(&mut self, batch: BatchNo, entries: Vec<Entry>) {
-        for Entry { name, change, .. } in entries {
+        for Entry { name, stream, change, .. } in entries {
             match change {
                 Change::Write(write) => {
                     let records = write.span.first..write.span.end();
-                    let logged = LoggedWrite { records, closed: write.close };
+                    let logged = LoggedWrite { stream, records, closed: write.close };
                     self.writes.insert((name, write.call), logged);
                 }
                 Change::Trim { .. }
@@ -213,13 +214,14 @@ impl WalSuffix {
         let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
         let is_removal = matches!(&call.kind, CallKind::Do(op) if op.logs_anonymously());
         match self.writes.range(key(call.id)..=key(last_call)).next() {
-            Some(((_, id), LoggedWrite { records, closed })) if *id == call.id => {
+            Some(((_, id), LoggedWrite { stream, records, closed })) if *id == call.id => {
                 WriteResolution::Stored(Ack {
                     records: Some(records.clone()),
                     duplicate: false,
                     highest_counter: None,
                     closed_at: closed.then_some(records.end),
                     epoch: sent.epoch,
+                    tag: StreamTag::in_era(*stream, sent.epoch.era()),
                 })
             }
             _ if self.first_batch > sent.batch || was_removed && is_removal => {

@@ -15,8 +15,7 @@ use smallvec::SmallVec;
 
 use crate::timeline::{StepEnd, TimedStep};
 
-/// An outcome, and the tag that makes offsets of its numbers. An acknowledgement or a refusal does not
-/// name its stream.
+/// An outcome, and the tag that makes offsets of its numbers. A refusal does not name its stream.
 pub type TaggedOutcome = (Outcome, StreamTag);
 
 /// A place for the outcome of each call, in the order of their submission.
@@ -113,7 +112,7 @@ impl OutcomeSender {
 impl Drop for OutcomeSender {
     fn drop(&mut self) {
         if let Some(board) = &self.board {
-            board.post(self.place, (Err(Refusal::Unknown), StreamTag::ANY), None);
+            board.post(self.place, (Err(Refusal::Unknown), StreamTag::unknown()), None);
         }
     }
 }

@@ -100,7 +100,7 @@ impl RelayedCall {
             first_epoch: None,
             deadline: origin.deadline,
             leased_until: Instant::default(),
-            tag: StreamTag::ANY,
+            tag: StreamTag::unknown(),
             waits: CallWaits::starting(origin.submitted),
             last_owner: None,
             outcome,

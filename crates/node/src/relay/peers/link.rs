@@ -59,7 +59,8 @@ impl<'a> ResponseRelay<'a> {
 
     pub fn pass(&mut self, response: PeerResponse) {
         match response {
-            PeerResponse::Answer(key, outcome, tag, waits) => {
+            PeerResponse::Answer(key, mut outcome, tag, waits) => {
+                outcome.iter_mut().for_each(|answer| answer.restore_tag(tag));
                 self.answers.push((key, outcome, tag, waits))
             }
             PeerResponse::Update(name, update) => self.updates.push((name, update)),

@@ -79,7 +79,7 @@ impl Tail {
             buffer,
             from,
             offset,
-            tag: StreamTag::ANY,
+            tag: StreamTag::unknown(),
             since: Timestamp(0),
             records_before: None,
             backlog: Seq(0)..Seq(0),

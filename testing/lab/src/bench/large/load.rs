@@ -114,7 +114,7 @@ impl LargeLoadOptions {
             let mut latencies = <Latencies>::default();
             while let Some((due, receipt)) = unacknowledged.recv().await {
                 let expected = Seq(latencies.count());
-                let got = receipt.await?;
+                let got = receipt.await?.seq;
                 ensure!(got == expected, "record {expected} of {} is at {got}", stream.name);
                 latencies.record(due.elapsed());
             }

@@ -60,7 +60,7 @@ async fn write_long(client: &Client, long: Shelf, size: u64) -> Result<(u64, u64
     let producer = client.producer(ProducerConfig { buffer_bytes: 256 << 20, ..config });
     let (bar, name, content) = (progress("Writing bytes", size), long.name(0), long.content(0));
     let check = async |(number, receipt): (u64, Receipt)| {
-        let got = receipt.await?;
+        let got = receipt.await?.seq;
         ensure!(got == Seq(number), "record {number} of {name} was stored as {got}");
         Ok(())
     };

@@ -79,7 +79,7 @@ impl Shelf {
     /// Appends the record with this number, and checks that it gets it.
     pub async fn produce(self, producer: &Producer, stream: u64, number: u64) -> Result<()> {
         let name = self.name(stream);
-        let got = producer.append(&name, self.content(stream).record(number)).await?.await?;
+        let got = producer.append(&name, self.content(stream).record(number)).await?.await?.seq;
         ensure!(got == Seq(number), "record {number} of {name} was stored as {got}");
         Ok(())
     }

@@ -1,0 +1,31 @@
+//! The binary answer to a batch: its outcomes, and for a client that asks, the tags of the acknowledgements.
+
+use super::decode;
+use crate::StreamTag;
+use crate::codec::{self, DecodeError};
+use crate::stream::{Answer, Outcome};
+
+/// The `Accept` of a client that wants the tags. Release 0.2.0's clients send none, and its nodes ignore it.
+pub const TAGGED_MEDIA_TYPE: &str = "application/vnd.freshet.batch;version=3";
+/// The version of a list of outcomes that is followed by a list with the tag of each acknowledgement.
+const TAGGED_VERSION: u8 = 3;
+
+/// Adds the answer to the end of `bytes`.
+pub fn encode_tagged_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
+    let tags = outcomes.iter().filter_map(|outcome| match outcome {
+        Ok(Answer::Appended(ack)) => Some(ack.tag),
+        _ => None,
+    });
+    codec::encode(&(TAGGED_VERSION, outcomes, Vec::from_iter(tags)), bytes);
+}
+
+/// Decodes the answer. If it has no tags, those of its acknowledgements are [unknown](StreamTag::unknown).
+pub fn decode_results(bytes: &[u8]) -> Result<Vec<Outcome>, DecodeError> {
+    let Some(lists) = bytes.strip_prefix(&[TAGGED_VERSION]) else { return decode(bytes) };
+    let (mut outcomes, tags): (Vec<Outcome>, Vec<StreamTag>) = codec::decode(lists)?;
+    let mut tags = tags.into_iter();
+    for ack in outcomes.iter_mut().flatten().filter(|it| matches!(it, Answer::Appended(_))) {
+        ack.restore_tag(tags.next().ok_or(DecodeError::Malformed)?);
+    }
+    Ok(outcomes)
+}
