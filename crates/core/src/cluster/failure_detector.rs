@@ -313,8 +313,14 @@ fn complaining_pairs(
     let recent = timing::recently_alive_within(map.members.len());
     let is_alive =
         |node| map.is_live(node) && heartbeats.get(&node).is_some_and(|h| h.age < recent);
+    // A new member heartbeats before it listens, and nobody needs it until it asks for shards.
+    let must_answer = |&&node: &&NodeEpoch| {
+        heartbeats.get(&node).is_some_and(|it| it.report.settled)
+            || map.shards_of(node).next().is_some()
+    };
     let complaining_pairs = heartbeats.iter().flat_map(|(&node, heartbeat)| {
-        complaints(&heartbeat.report).iter().map(move |&peer| (node.min(peer), node.max(peer)))
+        let peers = complaints(&heartbeat.report).iter().filter(must_answer);
+        peers.map(move |&peer| (node.min(peer), node.max(peer)))
     });
     complaining_pairs.filter(|&(older, younger)| is_alive(older) && is_alive(younger)).collect()
 }

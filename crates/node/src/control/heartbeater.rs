@@ -78,12 +78,17 @@ impl Heartbeater {
                 let is_needed = shard_free_since
                     .is_some_and(|since| now - since >= FREE_SHARD_ENDS_PROBATION_AFTER);
                 is_settled |= (is_needed || now - begun >= probation)
-                    && peers.link(self.owner.epoch).is_some()
+                    && self.has_joined()
                     && peers.has_tried_neighbours(&map);
                 self.send(&map, &self.report(&map, is_settled, now)).await;
             }
             interval.await;
         }
+    }
+
+    /// Whether the node has passed the checks that follow its `Join`, and so may have clients.
+    fn has_joined(&self) -> bool {
+        self.relay.peers.link(self.owner.epoch).is_some()
     }
 
     fn report(&self, map: &ClusterMap, settled: bool, now: Instant) -> NodeReport {
@@ -93,10 +98,15 @@ impl Heartbeater {
         let durable = self.owner.wal.durable();
         let [earlier_round_trip, round_trip] = *self.round_trips.lock();
         let (busy_percent, waived_parts) = *self.strain.lock();
+        // No node is worth sealing for the sake of a node that serves no client yet.
+        let (unreachable, doubted) = match self.has_joined() {
+            true => (self.relay.peers.unreachable(map), self.relay.peers.suspected()),
+            false => (Vec::new(), Vec::new()),
+        };
         NodeReport {
             settled: settled && !self.owner.refuser.is_refusing(),
-            unreachable: self.relay.peers.unreachable(map),
-            doubted: self.relay.peers.suspected(),
+            unreachable,
+            doubted,
             stalled: self.owner.store_silence(),
             log_lag: self.log_lag(),
             behind: self.last_behind.lock().is_some_and(|at| now - at < REPORT_BEHIND_FOR),

@@ -28,6 +28,7 @@ mod http;
 mod http_reads;
 mod in_doubt_writes;
 mod index_memory;
+mod joining;
 mod lanes;
 mod large_records;
 mod links;
