@@ -327,10 +327,10 @@ async fn take_bucket(bucket: &RetryingStore) -> Result<BucketClaim, RebuildError
     if !bucket.honours_conditions(NodeEpoch(0)).await {
         return Err(RebuildError::Unconditional);
     }
-    let mut last = BucketClaim::default();
     loop {
-        let generation = claim::last(bucket, last).await.generation + 1;
-        last = BucketClaim { generation, incarnation: Incarnation(host.random()), nonce: 0 };
+        // Each attempt follows the whole chain, which would get a gap behind a claim that was not stored.
+        let generation = claim::last(bucket, BucketClaim::default()).await.generation + 1;
+        let last = BucketClaim { generation, incarnation: Incarnation(host.random()), nonce: 0 };
         claim::create(bucket, last).await;
         if !claim::is_in(bucket, last).await {
             continue;

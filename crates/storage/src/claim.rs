@@ -11,7 +11,7 @@ use freshet_host::Backoff;
 use freshet_meta::BucketClaim;
 
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, RetryingStore, StorePriority, frame, keys};
+use crate::{RetryingStore, StorePriority, frame, keys};
 
 /// The newest generation in the chain, and the claim that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ pub async fn create(bucket: &RetryingStore, claim: BucketClaim) {
     let mut body = Vec::new();
     frame::write(&mut body, |payload| payload.extend(claim.to_bytes()));
     let key = keys::claim(claim.generation);
-    bucket.with_priority(StorePriority::Recovery).put(&key, &[body.into()], Put::IfAbsent).await;
+    bucket.with_priority(StorePriority::Recovery).occupy(&key, &[body.into()]).await;
 }
 
 /// Whether the bucket holds exactly this claim at its generation.

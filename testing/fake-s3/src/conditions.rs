@@ -53,6 +53,8 @@ pub struct Faults {
     pub no_route: bool,
     /// Requests that get 400 ThrottlingException, as from S3 when its key service is overloaded.
     pub key_service_throttle_rate: f64,
+    /// Conditional PUTs that get S3's 409 ConditionalRequestConflict, and store nothing.
+    pub conflict_rate: f64,
     /// Keys of a bulk delete that get InternalError within an answer of 200, and are not deleted.
     pub delete_failure_rate: f64,
     /// A listing of versions shows an old one in each folder, through S3's API and Google's.

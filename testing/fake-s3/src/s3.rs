@@ -41,9 +41,7 @@ impl Api {
         } else if happens(faults.throttle_rate) {
             Err(s3_error!(SlowDown, "the store is throttling requests"))
         } else if happens(faults.key_service_throttle_rate) {
-            let mut refusal = S3Error::new(S3ErrorCode::Custom("ThrottlingException".into()));
-            refusal.set_status_code(StatusCode::BAD_REQUEST);
-            Err(refusal)
+            Err(custom_error(StatusCode::BAD_REQUEST, "ThrottlingException"))
         } else {
             // A task of its own, because a client that hangs up takes nothing back.
             let store = self.0.clone();
@@ -106,6 +104,12 @@ async fn reach(moment: Instant) {
     }
 }
 
+fn custom_error(status: StatusCode, code: &'static str) -> S3Error {
+    let mut error = S3Error::new(S3ErrorCode::Custom(code.into()));
+    error.set_status_code(status);
+    error
+}
+
 fn part_failed(error: anyhow::Error) -> S3Error {
     s3_error!(InternalError, "a part of the store failed: {error:#}")
 }
@@ -117,6 +121,10 @@ fn put_if(
     body: Body,
     faults: Faults,
 ) -> S3Result<String> {
+    let is_conditional = request.if_match.is_some() || request.if_none_match.is_some();
+    if is_conditional && happens(faults.conflict_rate) {
+        return Err(custom_error(StatusCode::CONFLICT, "ConditionalRequestConflict"));
+    }
     let current = bucket.get(&request.key);
     let matches = |condition: &ETagCondition| match condition {
         ETagCondition::Any => current.is_some(),

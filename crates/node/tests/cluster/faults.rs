@@ -37,6 +37,8 @@ struct State {
     passages: Vec<(Stage, String)>,
     holds: Vec<(Stage, &'static str)>,
     unconditional: bool,
+    /// What the key begins with whose next PUT is refused.
+    conflict: Option<&'static str>,
     wal_puts: Option<Vec<(String, Vec<Bytes>, Put)>>,
     failing_reads: Option<(String, StoreError)>,
     write_latency: Option<Duration>,
@@ -148,6 +150,11 @@ impl Faults {
         self.state.send_modify(|state| state.unconditional = true);
     }
 
+    /// Refuses the next PUT to a key with this prefix, whatever the key holds.
+    pub fn conflict_once(&self, prefix: &'static str) {
+        self.state.send_modify(|state| state.conflict = Some(prefix));
+    }
+
     /// Keeps the PUTs to WALs from now on, so that a test can deliver them again.
     pub fn record_wal_puts(&self) {
         self.state.send_modify(|state| state.wal_puts = Some(Vec::new()));
@@ -215,6 +222,11 @@ impl Store for Faults {
             Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
         }
         let put = async {
+            let conflicts =
+                |state: &mut State| state.conflict.take_if(|it| key.starts_with(*it)).is_some();
+            if self.state.send_if_modified(conflicts) {
+                return Err(StoreError::Exists);
+            }
             let tag = self.store_of(key).put(key, body.clone(), mode.clone()).await?;
             if key.starts_with("log/") && self.state.borrow().wal_puts.is_some() {
                 let put = (key.to_owned(), body, mode);

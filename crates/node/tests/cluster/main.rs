@@ -7,6 +7,7 @@ mod claims_and_settings;
 mod clocked_store;
 mod clocks;
 mod cold;
+mod conflicts;
 mod congestion;
 mod copies;
 mod costly_calls;

@@ -5,7 +5,7 @@
 
 use freshet_core::NodeEpoch;
 
-use crate::{Put, RetryingStore, StorePriority, keys, timing};
+use crate::{RetryingStore, StorePriority, keys, timing};
 
 /// Writes the notice in the background. The seal must have been committed.
 pub fn post_seal_notice(bucket: &RetryingStore, node: NodeEpoch) {
@@ -13,7 +13,7 @@ pub fn post_seal_notice(bucket: &RetryingStore, node: NodeEpoch) {
     let bucket = bucket.with_priority(StorePriority::Recovery);
     host.detach(async move {
         let key = keys::seal_notice(node);
-        let put = bucket.put(&key, &[], Put::IfAbsent);
+        let put = bucket.occupy(&key, &[]);
         bucket.host().timeout(timing::RARE_REQUEST_LINGER, put).await;
     });
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use freshet_core::{LogPosition, NodeEpoch};
 
 use super::{WalBucket, WalBuckets};
-use crate::{Put, StorePriority, keys};
+use crate::{StorePriority, keys};
 
 /// Notes in a majority of the log buckets, if there are any, that `node` is about to write its WAL.
 pub async fn note_epoch(buckets: &WalBuckets, node: NodeEpoch) {
@@ -17,7 +17,7 @@ pub async fn note_epoch(buckets: &WalBuckets, node: NodeEpoch) {
     }
     let note = |bucket: WalBucket| async move {
         let store = bucket.store.with_priority(StorePriority::Recovery);
-        store.put(&keys::used_epoch(node), &[], Put::IfAbsent).await;
+        store.occupy(&keys::used_epoch(node), &[]).await;
     };
     buckets.ask(buckets.majority(), Duration::ZERO, note).await;
 }

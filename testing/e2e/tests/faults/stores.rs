@@ -88,6 +88,8 @@ async fn a_node_refuses_a_store_whose_if_match_is_unsound() -> Result<()> {
     let defects = [
         Faults { ignores_tags: true, ..Faults::default() },
         Faults { replaces_missing_keys: true, ..Faults::default() },
+        // A conflict is no refusal of the condition.
+        Faults { replaces_missing_keys: true, conflict_rate: 0.5, ..Faults::default() },
     ];
     for (earlier, faults) in defects.into_iter().enumerate() {
         control.set_faults(faults).await?;

@@ -2,7 +2,8 @@
 //!
 //! | | S3 | Google Cloud Storage | Azure |
 //! |---|---|---|---|
-//! | The condition of a PUT fails | 412, 404, or 409 in a race | 412 | 409, 412 or 404 |
+//! | The condition of a PUT fails | 412 or 404 | 412 | 409 `BlobAlreadyExists`, 412 or 404 |
+//! | A PUT has met another request, and must be repeated | 409 | | |
 //! | The object is absent | 404 `NoSuchKey` | 404 `NoSuchKey` | 404 `BlobNotFound` |
 //! | Slow down | 503, or 400 if its key service throttles | 429 or 503 | 503 |
 //! | An upload was too slow, or broke off | 400 | 408 | 500 |
@@ -24,9 +25,13 @@ const THROTTLING: [&str; 5] =
     ["SlowDown", "ThrottlingException", "429 Too Many", "503 Service", "(code: 503)"];
 const BROKEN_UPLOAD: [&str; 2] = ["RequestTimeout", "IncompleteBody"];
 
-/// Classifies the error of a PUT, for which a conflict means that its condition may have failed.
+/// Classifies the error of a PUT.
 pub fn of_put(error: object_store::Error) -> StoreError {
     match error {
+        // `object_store` calls every 409 `AlreadyExists`.
+        _ if has_status(&error, &[409]) && !has_code(&error, &["AlreadyExists"]) => {
+            StoreError::Failed(error.to_string())
+        }
         AlreadyExists { .. } | Precondition { .. } if !is_unexplained_404(&error) => {
             StoreError::Exists
         }

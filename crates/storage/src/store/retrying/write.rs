@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::{NodeEpoch, ObjectId, Timestamp};
-use freshet_host::ThreadPool;
+use freshet_host::{Backoff, ThreadPool};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, future, stream};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use crate::{ObjectIdLease, Put, Store, StoreError, Tag, keys, timing};
 
 impl RetryingStore {
     /// Writes an object, and returns whether this call is known to have stored it. If not, the key
-    /// may hold another writer's object, or one from an earlier attempt of this call.
+    /// may hold another writer's object, one from an earlier attempt of this call, or none.
     pub(crate) async fn put(&self, key: &str, body: &[Bytes], mode: Put) -> bool {
         loop {
             let is_stored =
@@ -25,6 +25,15 @@ impl RetryingStore {
             if self.confirm_write(key, is_stored.then_some(body)).await {
                 return is_stored;
             }
+        }
+    }
+
+    /// Writes a small object if its key is free. Returns once the key is known to hold an object, whoever
+    /// wrote that. A refusal alone does not show so.
+    pub(crate) async fn occupy(&self, key: &str, body: &[Bytes]) {
+        let mut backoff = Backoff::new(&self.host, "a conditional write");
+        while !self.put(key, body, Put::IfAbsent).await && self.get(key, 0).await.is_none() {
+            backoff.wait("the store has refused it, though the key is free").await;
         }
     }
 
