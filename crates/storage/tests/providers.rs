@@ -129,7 +129,7 @@ async fn each_status_has_its_meaning() {
             (404, StoreError::NotFound, StoreError::NotFound),
             (408, failed(), failed()),
             // Azure's answer to a GET of an archived object.
-            (409, StoreError::Exists, denied()),
+            (409, failed(), denied()),
             (412, StoreError::Exists, failed()),
             (429, throttled(), throttled()),
             (500, failed(), failed()),
@@ -140,6 +140,20 @@ async fn each_status_has_its_meaning() {
             let get = provider.get(status).await;
             assert_eq!(discriminant(&get), discriminant(&of_get), "GET {status}: {get}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_409_means_that_the_object_exists_only_if_its_code_says_so() {
+    for (provider, code, kind) in [
+        (Provider::azure().await, "BlobAlreadyExists", StoreError::Exists),
+        (Provider::s3().await, "ConditionalRequestConflict", StoreError::Failed(String::new())),
+        (Provider::s3().await, "OperationAborted", StoreError::Failed(String::new())),
+    ] {
+        let body = format!("<Error><Code>{code}</Code></Error>");
+        let put = provider.store.put("key", BODY.into(), Put::IfAbsent);
+        let error = tokio::join!(provider.answer_with(409, "", &body), put).1.unwrap_err();
+        assert_eq!(discriminant(&error), discriminant(&kind), "{error}");
     }
 }
 
