@@ -1,6 +1,9 @@
 //! What is sent to Google Cloud Storage and to Azure, and what is made of answers that their
 //! emulators never give.
 
+#[path = "providers/tags.rs"]
+mod tags;
+
 use std::mem::discriminant;
 
 use bytes::Bytes;

@@ -59,6 +59,10 @@ pub struct Faults {
     pub delete_failure_rate: f64,
     /// A listing of versions shows an old one in each folder, through S3's API and Google's.
     pub keeps_old_versions: bool,
+    /// `If-Match` without quotes gets 400, as on R2.
+    pub demands_quotes: bool,
+    /// `If-Match` in quotes matches no object, as on some releases of Ceph.
+    pub refuses_quotes: bool,
     /// `If-Match` passes with any tag, if the key exists.
     pub ignores_tags: bool,
     /// `If-Match` passes if the key is missing.

@@ -154,8 +154,18 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 }
 
 async fn call_s3((store, service): &(Arc<Store>, S3Service), mut request: Request) -> Response {
-    if store.conditions.lock().faults.no_route {
+    let faults = store.conditions.lock().faults;
+    if faults.no_route {
         return (StatusCode::NOT_FOUND, "404 page not found\n").into_response();
+    }
+    if let Some(tag) = request.headers_mut().get_mut(http::header::IF_MATCH) {
+        let is_quoted = tag.as_bytes().starts_with(b"\"");
+        if faults.demands_quotes && !is_quoted {
+            return (StatusCode::BAD_REQUEST, "<Error><Code>InvalidArgument</Code></Error>")
+                .into_response();
+        } else if faults.refuses_quotes && is_quoted {
+            *tag = http::HeaderValue::from_static("\"0\"");
+        }
     }
     // `s3s` turns a signed request away unless it knows the secret.
     request.headers_mut().remove(http::header::AUTHORIZATION);

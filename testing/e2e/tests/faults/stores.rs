@@ -105,6 +105,22 @@ async fn a_node_refuses_a_store_whose_if_match_is_unsound() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_appends_and_recovers_whichever_form_of_a_tag_its_store_wants() -> Result<()> {
+    let run = async |faults| {
+        let mut cluster =
+            start(StoreChoice::Lab(Conditions { faults, ..Conditions::perfect() }), 1).await?;
+        let stream = format!("{}/v1/stream/kept", cluster.state().nodes[0].url);
+        reqwest::Client::new().put(&stream).body("a record").send().await?.error_for_status()?;
+        cluster.restart(0).await?;
+        assert_eq!(reqwest::get(&stream).await?.text().await?, "a record");
+        cluster.stop().await
+    };
+    let r2 = Faults { demands_quotes: true, ..Faults::default() };
+    let ceph = Faults { refuses_quotes: true, ..Faults::default() };
+    tokio::try_join!(run(r2), run(ceph)).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_that_fails_some_keys_of_each_bulk_delete_passes() -> Result<()> {
     let faults = Faults {
         delete_failure_rate: 0.01,

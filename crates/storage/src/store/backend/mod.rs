@@ -11,7 +11,7 @@ mod uploads;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -29,7 +29,7 @@ use object_store::{
 use tokio::runtime::Handle;
 
 use self::old_versions::{VersionListing, VersionSearch};
-use self::tags::TagKind;
+use self::tags::{ETagForm, TagKind};
 use self::uploads::{AnswerDate, ObjectUpload};
 use crate::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
 
@@ -59,7 +59,7 @@ impl ObjectStoreBackend {
         let versions = (!is_express).then(|| versions.into());
         Ok(Self {
             lists_in_order: !is_express,
-            tags: TagKind::BareETag,
+            tags: TagKind::S3ETag(Arc::default()),
             versions,
             ..Self::new(objects)
         })
@@ -98,6 +98,51 @@ impl ObjectStoreBackend {
         Self { corrupts_uploads: true, ..self.clone() }
     }
 
+    async fn upload(&self, key: &str, body: PutPayload, mode: PutMode) -> Result<Tag, StoreError> {
+        let objects = self.objects.clone();
+        let path = Path::from(key);
+        let is_replacement = matches!(mode, PutMode::Update(_));
+        let mut options = PutOptions::from(mode);
+        let upload = ObjectUpload { body: body.clone(), is_corrupted: self.corrupts_uploads };
+        options.extensions.insert(upload);
+        let put = async move { objects.put_opts(&path, body, options).await };
+        match self.run(put.map_err(errors::of_put)).await {
+            Ok(stored) => self.tags.of_answer(stored.e_tag, stored.version),
+            Err(StoreError::NotFound) if is_replacement => Err(StoreError::Exists),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Replaces an object in a store that has accepted no ETag yet, and notes the form that has `worked`. A bare
+    /// tag is sent only once the store has refused the object's own tag in quotes.
+    async fn replace_in_either_form(
+        &self,
+        key: &str,
+        body: PutPayload,
+        tag: &Tag,
+        worked: &OnceLock<ETagForm>,
+    ) -> Result<Tag, StoreError> {
+        let replace = |form: ETagForm| {
+            let upload = self.upload(key, body.clone(), PutMode::Update(form.condition(tag)));
+            upload.inspect_ok(move |_| _ = worked.set(form))
+        };
+        match replace(ETagForm::Quoted).await {
+            Err(StoreError::Exists) if self.has_tag(key, tag).await? => {
+                replace(ETagForm::Bare).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn has_tag(&self, key: &str, tag: &Tag) -> Result<bool, StoreError> {
+        let (objects, path) = (self.objects.clone(), Path::from(key));
+        match self.run(async move { Ok(objects.head(&path).await) }).await? {
+            Ok(object) => Ok(self.tags.of_answer(object.e_tag, object.version)? == *tag),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(errors::of_request(error)),
+        }
+    }
+
     async fn run<T: Send + 'static>(
         &self,
         request: impl Future<Output = Result<T, StoreError>> + Send + 'static,
@@ -123,24 +168,18 @@ fn time_of(object: &ObjectMeta) -> Option<Timestamp> {
 #[async_trait]
 impl Store for ObjectStoreBackend {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
-        let objects = self.objects.clone();
-        let path = Path::from(key);
-        let is_replacement = matches!(mode, Put::IfMatch(_));
-        let mode = match mode {
-            Put::IfAbsent => PutMode::Create,
-            Put::Overwrite => PutMode::Overwrite,
-            Put::IfMatch(tag) => PutMode::Update(self.tags.condition(&tag)),
-        };
         let body = PutPayload::from_iter(body);
-        let mut options = PutOptions::from(mode);
-        let upload = ObjectUpload { body: body.clone(), is_corrupted: self.corrupts_uploads };
-        options.extensions.insert(upload);
-        let put = async move { objects.put_opts(&path, body, options).await };
-        match self.run(put.map_err(errors::of_put)).await {
-            Ok(stored) => self.tags.of_answer(stored.e_tag, stored.version),
-            Err(StoreError::NotFound) if is_replacement => Err(StoreError::Exists),
-            Err(error) => Err(error),
-        }
+        let mode = match (mode, &self.tags) {
+            (Put::IfAbsent, _) => PutMode::Create,
+            (Put::Overwrite, _) => PutMode::Overwrite,
+            (Put::IfMatch(tag), TagKind::S3ETag(form))
+                if form.get().is_none() && tag != Tag::of_no_object() =>
+            {
+                return self.replace_in_either_form(key, body, &tag, form).await;
+            }
+            (Put::IfMatch(tag), tags) => PutMode::Update(tags.condition(&tag)),
+        };
+        self.upload(key, body, mode).await
     }
 
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
