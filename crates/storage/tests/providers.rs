@@ -342,3 +342,12 @@ async fn without_the_right_to_list_versions_only_a_bucket_without_versioning_pas
         assert_eq!(found.ok(), passes.then_some(None));
     }
 }
+
+/// A store that infers a type would call an export's JSON lines text, which passes for a proxy's notice.
+#[tokio::test]
+async fn every_upload_names_its_type() {
+    for provider in Provider::all().await {
+        let (head, _) = provider.conditional_put(412).await;
+        assert!(head.contains("content-type: application/octet-stream\r\n"), "{head}");
+    }
+}

@@ -123,7 +123,12 @@ fn no_retries() -> RetryConfig {
     RetryConfig { max_retries: 0, ..RetryConfig::default() }
 }
 
-fn http_settings() -> [(ClientConfigKey, String); 2] {
+fn http_settings() -> [(ClientConfigKey, String); 3] {
     let timeout = format!("{}s", timing::LONGEST_STORE_REQUEST.as_secs());
-    [(ClientConfigKey::AllowHttp, "true".to_owned()), (ClientConfigKey::Timeout, timeout)]
+    [
+        (ClientConfigKey::AllowHttp, "true".to_owned()),
+        (ClientConfigKey::Timeout, timeout),
+        // A store may otherwise infer a type, and text that says so is refused as a proxy's notice.
+        (ClientConfigKey::DefaultContentType, "application/octet-stream".to_owned()),
+    ]
 }
