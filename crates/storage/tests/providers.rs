@@ -351,3 +351,29 @@ async fn every_upload_names_its_type() {
         assert!(head.contains("content-type: application/octet-stream\r\n"), "{head}");
     }
 }
+
+#[tokio::test]
+async fn an_error_keeps_its_code_and_message_and_no_secret_that_the_answer_quotes() {
+    let xml = "<Error><Code>ExpiredToken</Code><Message>Too old.</Message><Token-0>secret</Token-0></Error>";
+    let json = r#"{"error": {"message": "Too old.", "errors": [{"token": "secret"}]}}"#;
+    let page = "<html><body>Authorization: Bearer secret</body></html>";
+    for provider in Provider::all().await {
+        let (store, keys) = (&provider.store, ["key".to_owned()]);
+        for (body, kept) in [(xml, "ExpiredToken: Too old."), (json, "Too old."), (page, "")] {
+            for status in [400, 404, 409, 503] {
+                for request in [
+                    store.get("key", None).map_ok(drop).boxed(),
+                    store.put("key", BODY.into(), Put::IfAbsent).map_ok(drop).boxed(),
+                    store.list("log/", "log/".."~").map_ok(drop).boxed(),
+                    store.find_old_version("log/").map_ok(drop).boxed(),
+                    store.delete(&keys),
+                ] {
+                    let outcome = tokio::join!(provider.answer_with(status, "", body), request).1;
+                    let error = outcome.unwrap_err().to_string();
+                    assert!(error.contains(&status.to_string()) && error.contains(kept), "{error}");
+                    assert!(!error.contains("secret"), "{error}");
+                }
+            }
+        }
+    }
+}

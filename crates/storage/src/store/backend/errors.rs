@@ -15,6 +15,7 @@ use std::error::Error;
 
 use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Precondition};
 use object_store::RetryError;
+use serde::Deserialize;
 
 use crate::StoreError;
 
@@ -30,7 +31,7 @@ pub fn of_put(error: object_store::Error) -> StoreError {
     match error {
         // `object_store` calls every 409 `AlreadyExists`.
         _ if has_status(&error, &[409]) && !has_code(&error, &["AlreadyExists"]) => {
-            StoreError::Failed(error.to_string())
+            StoreError::Failed(describe(&error))
         }
         AlreadyExists { .. } | Precondition { .. } if !is_unexplained_404(&error) => {
             StoreError::Exists
@@ -42,7 +43,7 @@ pub fn of_put(error: object_store::Error) -> StoreError {
 /// Classifies the error of a listing.
 pub fn of_list(error: object_store::Error) -> StoreError {
     if has_status(&error, &[404]) && has_code(&error, &NO_BUCKET) {
-        StoreError::NoBucket(error.to_string())
+        StoreError::NoBucket(describe(&error))
     } else {
         of_request(error)
     }
@@ -52,7 +53,8 @@ pub fn of_list(error: object_store::Error) -> StoreError {
 pub fn of_request(error: object_store::Error) -> StoreError {
     if is_unexplained_404(&error) {
         return StoreError::Failed(format!(
-            "a 404 lacks the store's own error code, so it may be a proxy's: {error}"
+            "a 404 lacks the store's own error code, so it may be a proxy's: {}",
+            describe(&error)
         ));
     }
     let kind = match error {
@@ -65,7 +67,34 @@ pub fn of_request(error: object_store::Error) -> StoreError {
         _ if has_status(&error, &[400, 401, 403, 409]) => StoreError::Denied,
         _ => StoreError::Failed,
     };
-    kind(error.to_string())
+    kind(describe(&error))
+}
+
+/// The error's text, with only the [gist] of the answer's body.
+fn describe(error: &object_store::Error) -> String {
+    let text = error.to_string();
+    let body = answer_of(error).and_then(RetryError::body).unwrap_or_default();
+    text.rsplit_once(body)
+        .map(|(before, after)| format!("{before}{}{after}", gist(body)))
+        .unwrap_or(text)
+}
+
+/// The code and the message in the body of an error. The rest must reach no log: S3 quotes an expired token
+/// and the headers of a bad signature, and a proxy's page may quote the whole request.
+pub fn gist(body: &str) -> String {
+    #[derive(Default, Deserialize)]
+    #[serde(rename_all = "PascalCase")]
+    struct XmlError {
+        code: Option<String>,
+        message: Option<String>,
+    }
+    let xml: XmlError = quick_xml::de::from_str(body).unwrap_or_default();
+    // Google's JSON API, and then OAuth.
+    let json: serde_json::Value = serde_json::from_str(body).unwrap_or_default();
+    let of_json =
+        ["/error/message", "/error", "/error_description"].map(|it| json.pointer(it)?.as_str());
+    let parts = [xml.code.as_deref(), xml.message.as_deref()].into_iter().chain(of_json);
+    Vec::from_iter(parts.flatten()).join(": ")
 }
 
 pub fn is_throttling(error: &object_store::Error) -> bool {

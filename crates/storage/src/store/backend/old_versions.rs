@@ -9,7 +9,7 @@ use object_store::gcp::GcpCredentialProvider;
 use serde::Deserialize;
 use url::Url;
 
-use super::errors::NO_BUCKET;
+use super::errors::{NO_BUCKET, gist};
 use super::uploads::BoxError;
 use crate::timing;
 
@@ -76,7 +76,7 @@ impl VersionListing {
                     (VersionApi::S3 { .. }, 403) if text.contains("AccessDenied") => {
                         return Ok(VersionSearch::Refused);
                     }
-                    _ => return Err(format!("{status}: {text}").into()),
+                    _ => return Err(format!("{status}: {}", gist(&text)).into()),
                 }
                 let found;
                 (found, next) = self.parse(&body)?;
