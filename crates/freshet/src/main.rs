@@ -9,6 +9,7 @@ mod check_store;
 mod cli;
 mod flags;
 mod listen;
+mod log_queue;
 mod log_store;
 mod logging;
 mod rebuild;
@@ -28,6 +29,8 @@ use std::process::ExitCode;
 
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+
+use crate::logging::ProcessLog;
 
 /// The release and its commit, such as `0.1.0 (67822936)`.
 const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("BUILT_FROM_COMMIT"), ")");
@@ -73,11 +76,10 @@ enum TopLevelCommand {
 fn main() -> ExitCode {
     let cli = parse().unwrap_or_else(|error| with_better_tip(error).exit());
     let log = match &cli.command {
-        None => cli.serve.log_format,
-        Some(TopLevelCommand::Serve(flags)) => flags.log_format,
-        Some(_) => logging::LogFormat::Text,
+        None => ProcessLog::start_for_node(cli.serve.log_format),
+        Some(TopLevelCommand::Serve(flags)) => ProcessLog::start_for_node(flags.log_format),
+        Some(_) => ProcessLog::start_for_command(),
     };
-    log.start();
     let outcome = match cli.command {
         None => serve::run(cli.serve, VERSION),
         Some(TopLevelCommand::Serve(flags)) => serve::run(*flags, VERSION),
@@ -95,13 +97,9 @@ fn main() -> ExitCode {
             return cli::print_completions(shell, Cli::command());
         }
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            log.log_fatal_error(&error);
-            ExitCode::FAILURE
-        }
-    }
+    let outcome = outcome.inspect_err(|error| log.log_fatal_error(error));
+    log.finish();
+    if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn parse() -> Result<Cli, clap::Error> {

@@ -49,3 +49,5 @@ pub const COUNT_CHANGED_STREAMS_FOR: Duration = Duration::from_secs(3);
 pub const EXPORT_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a node that has stopped waits for the collector to take its last traces.
 pub const TRACE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long it waits for the reader of its log to take the last lines.
+pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);

@@ -14,5 +14,6 @@ mod large_bodies;
 mod observation;
 mod process;
 mod solo;
+mod stalled_log;
 mod stream;
 mod unreadable;

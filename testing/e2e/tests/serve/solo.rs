@@ -1,7 +1,7 @@
 //! A node that was started with no set-up, in a directory and on an address of its own.
 
 use std::net::Ipv4Addr;
-use std::process::ExitStatus;
+use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use freshet_harness::programs;
@@ -38,9 +38,21 @@ impl Solo {
     }
 
     pub fn spawn_with(flags: &[&str], env: &[(&str, &str)]) -> Self {
+        Self::spawn_logging_to(Stdio::inherit(), flags, env)
+    }
+
+    pub fn spawn_logging_to(log: Stdio, flags: &[&str], env: &[(&str, &str)]) -> Self {
         let host = rand::random_range(0x7f01_0000..0x7fff_0000u32).into();
         let dir = TempDir::new().unwrap();
-        Self { child: launch(&dir, host, flags, env), dir, host }
+        Self {
+            child: command(&dir, host, flags)
+                .envs(env.iter().copied())
+                .stderr(log)
+                .spawn()
+                .unwrap(),
+            dir,
+            host,
+        }
     }
 
     /// kill -9, and a new process in the same directory and on the same ports.
@@ -54,13 +66,13 @@ impl Solo {
     }
 
     pub async fn restart(&mut self) {
-        self.child = launch(&self.dir, self.host, &[], &[]);
+        self.child = command(&self.dir, self.host, &[]).spawn().unwrap();
         self.wait_for("/ready").await;
     }
 
     /// Runs another command in the same directory, to its end.
     pub async fn run(&mut self, flags: &[&str]) -> ExitStatus {
-        self.child = launch(&self.dir, self.host, flags, &[]);
+        self.child = command(&self.dir, self.host, flags).spawn().unwrap();
         self.exit().await
     }
 
@@ -88,6 +100,10 @@ impl Solo {
         format!("{}:4437", self.host)
     }
 
+    pub fn peer_address(&self) -> String {
+        format!("{}:4439", self.host)
+    }
+
     pub fn stream(&self, name: &str, version: Version) -> Stream {
         Stream::new(&format!("http://{}", self.address()), name, version)
     }
@@ -111,17 +127,16 @@ impl Solo {
     }
 }
 
-fn launch(dir: &TempDir, host: Ipv4Addr, flags: &[&str], env: &[(&str, &str)]) -> Child {
-    Command::new(programs::freshet().unwrap())
+fn command(dir: &TempDir, host: Ipv4Addr, flags: &[&str]) -> Command {
+    let mut command = Command::new(programs::freshet().unwrap());
+    command
         .args(flags)
         .env_clear()
-        .envs(env.iter().copied())
         .env("FRESHET_LISTEN", format!("{host}:4437"))
         .env("FRESHET_ADMIN_LISTEN", format!("{host}:4438"))
         .env("FRESHET_PEER_LISTEN", format!("{host}:4439"))
         .env("FRESHET_THREADS", "2")
         .current_dir(dir)
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap()
+        .kill_on_drop(true);
+    command
 }
