@@ -133,8 +133,15 @@ impl TracedCluster {
         let attributes = format!("{:?}", whole.attributes);
         assert!(attributes.contains(&id) && !attributes.contains("private"), "{attributes}");
 
-        let log = self.cluster.log_of(1 - self.owner).unwrap();
-        let line = log.lines().find(|line| line.contains(&id)).expect("a slow request is logged");
+        let read_log = || self.cluster.log_of(1 - self.owner).unwrap();
+        let logged = async {
+            while !read_log().contains(&id) {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(PATIENCE, logged).await.expect("a slow request is logged");
+        let log = read_log();
+        let line = log.lines().find(|line| line.contains(&id)).unwrap();
         assert!(line.contains(header(&response, "server-timing").unwrap()), "{line}");
         assert!(line.contains(&format!("{trace:032x}")) && !log.contains("private"), "{line}");
         phases
