@@ -12,7 +12,8 @@ use crate::expect::Expect;
 use crate::solo::{PATIENCE, Solo};
 use crate::stream::Version::Http1;
 
-const FORBIDDEN: &[u8] = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 18\r\n\r\nInvalidObjectState";
+const FORBIDDEN: &[u8] = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 46\r\n\r\n\
+    <Error><Code>InvalidObjectState</Code></Error>";
 
 /// Starts the stand-in store behind a proxy that refuses every GET of a run, and returns its URL.
 async fn start_store() -> String {
