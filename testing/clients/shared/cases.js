@@ -222,7 +222,8 @@ export const cases = {
     await assert.rejects(direct.info(`forks/${stream}`), { code: "not_found" });
 
     const reused = `${prefix}reused`;
-    network.plan("/v1/erase", loseAnswerWhile(() => direct.create(reused)));
+    const { id } = await direct.create(reused);
+    network.plan(`"${id}"`, loseAnswerWhile(() => direct.create(reused)));
     await assert.rejects(call("erase", { stream: reused }), { code: "unknown" });
     await direct.info(reused);
   },
