@@ -1,6 +1,6 @@
 // Erasure: the deletion of streams together with every fork that could still read their records.
 
-import type { Cluster } from "./cluster.js";
+import type { Cluster, Effect } from "./cluster.js";
 import { foreignAnswer } from "./error.js";
 import { checkName } from "./records.js";
 
@@ -17,11 +17,23 @@ interface ErasurePlan {
   next_after: string | null;
 }
 
-/** An erasure that may have been done is not sent again, since the name may be a later stream's by then. */
+/**
+ * Logs and fences the name, and then erases its stream by its ID, so that a late copy of any request harms
+ * no later stream.
+ *
+ * A restore may replace the stream just before its deletion, which then deletes nothing, and the name is
+ * looked up again. That is right only if no earlier attempt has deleted it, so none in doubt is repeated.
+ */
 export async function erase(cluster: Cluster, stream: string): Promise<Erased> {
   checkName(stream);
-  const path = `/v1/erase?${new URLSearchParams({ stream })}`;
-  return toErased(await cluster.callWithRetries({ method: "POST", path, effect: "destructive" }));
+  let erased = await fence(cluster, await getPlan(cluster, { stream }));
+  for (let missed = ""; erased.deleted === 0;) {
+    const plan = await getPlan(cluster, { stream });
+    if (plan.streams.length === 0 || JSON.stringify(plan.streams) === missed) break;
+    missed = JSON.stringify(plan.streams);
+    erased = await erasePlanned(cluster, plan, "destructive");
+  }
+  return erased;
 }
 
 /**
@@ -32,16 +44,12 @@ export async function erasePrefix(cluster: Cluster, prefix: string): Promise<Era
   if (typeof prefix !== "string") throw new TypeError("give a prefix, such as users/42/");
   const all: Erased = { deleted: 0, kept: [] };
   for (let after: string | null = ""; after !== null;) {
-    const path: string = `/v1/erase?${new URLSearchParams({ prefix, after })}`;
-    const getPlan = () => cluster.callWithRetries<ErasurePlan>({ method: "GET", path });
-    let plan = await getPlan();
-    if (plan?.planned) {
-      // The prefix is logged before the page is found. So a running restore either sees that record, or
-      // has written its stream in time for the page.
-      await erasePlanned(cluster, { ...plan, streams: [] });
-      plan = await getPlan();
+    let plan = await getPlan(cluster, { prefix, after });
+    if (plan.planned) {
+      await fence(cluster, plan);
+      plan = await getPlan(cluster, { prefix, after });
     }
-    const { deleted, kept } = await erasePlanned(cluster, plan);
+    const { deleted, kept } = await erasePlanned(cluster, plan, "idempotent");
     all.deleted += deleted;
     all.kept.push(...kept);
     after = plan.next_after;
@@ -49,16 +57,25 @@ export async function erasePrefix(cluster: Cluster, prefix: string): Promise<Era
   return all;
 }
 
-async function erasePlanned(cluster: Cluster, plan: ErasurePlan): Promise<Erased> {
+async function getPlan(cluster: Cluster, query: Record<string, string>): Promise<ErasurePlan> {
+  const path = `/v1/erase?${new URLSearchParams(query)}`;
+  const plan = await cluster.callWithRetries<ErasurePlan>({ method: "GET", path });
   if (!Array.isArray(plan?.streams)) throw foreignAnswer();
-  const path = `/v1/erase?${new URLSearchParams({ planned: plan.planned ?? "" })}`;
-  const body = JSON.stringify(plan.streams);
-  return toErased(
-    await cluster.callWithRetries({ method: "POST", path, body, effect: "idempotent" }),
-  );
+  return plan;
 }
 
-function toErased(reply: Erased): Erased {
+/**
+ * Logs and fences the plan's name or prefix, before its streams are found. So a late first record or a
+ * restore's import is either refused, or has created its stream in time for the next plan.
+ */
+function fence(cluster: Cluster, plan: ErasurePlan): Promise<Erased> {
+  return erasePlanned(cluster, { ...plan, streams: [] }, "idempotent");
+}
+
+async function erasePlanned(cluster: Cluster, plan: ErasurePlan, effect: Effect): Promise<Erased> {
+  const path = `/v1/erase?${new URLSearchParams({ planned: plan.planned ?? "" })}`;
+  const body = JSON.stringify(plan.streams);
+  const reply = await cluster.callWithRetries<Erased>({ method: "POST", path, body, effect });
   if (!Array.isArray(reply?.kept)) throw foreignAnswer();
   return { deleted: reply.deleted, kept: reply.kept };
 }

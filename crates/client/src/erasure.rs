@@ -17,8 +17,7 @@ pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPa
     let mut all = ForksPage::default();
     loop {
         let query = [("stream", name.as_str()), ("after", all.next_after.as_deref().unwrap_or(""))];
-        let mut page: ForksPage =
-            call(cluster, Resend::Always, Method::GET, "/v1/forks", &query).await?;
+        let mut page: ForksPage = get(cluster, "/v1/forks", &query).await?;
         page.forks.splice(..0, all.forks);
         all = page;
         if all.next_after.is_none() {
@@ -27,11 +26,25 @@ pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPa
     }
 }
 
-/// An erasure that may have been done is not sent again, since the name may belong to a later stream
-/// by then.
+/// Logs and fences the name, and then erases its stream by its ID, so that a late copy of any request harms
+/// no later stream.
+///
+/// A restore may replace the stream just before its deletion, which then deletes nothing, and the name is
+/// looked up again. That is right only if no earlier attempt has deleted it, so none in doubt is repeated.
 pub async fn erase_stream(cluster: &ClusterHandle, name: &StreamName) -> Result<ErasedPage, Error> {
     let query = [("stream", name.as_str())];
-    call(cluster, Resend::UnlessInDoubt, Method::POST, "/v1/erase", &query).await
+    let get_plan = || get::<ErasurePlan>(cluster, "/v1/erase", &query);
+    let mut erased = fence(cluster, get_plan().await?).await?;
+    let mut missed = Vec::new();
+    while erased.deleted == 0 {
+        let plan = get_plan().await?;
+        if plan.streams.is_empty() || plan.streams == missed {
+            break;
+        }
+        missed.clone_from(&plan.streams);
+        erased = erase_planned(cluster, Resend::UnlessInDoubt, plan).await?;
+    }
+    Ok(erased)
 }
 
 /// Finds the page's streams, and then erases them by their IDs. So the erasure can be sent again until it
@@ -42,27 +55,31 @@ pub async fn erase_page(
     after: Option<StreamName>,
 ) -> Result<ErasedPage, Error> {
     let query = [("prefix", prefix), ("after", after.as_ref().map_or("", StreamName::as_str))];
-    let get_plan =
-        || call::<ErasurePlan>(cluster, Resend::Always, Method::GET, "/v1/erase", &query);
+    let get_plan = || get::<ErasurePlan>(cluster, "/v1/erase", &query);
     let mut plan = get_plan().await?;
     if plan.planned.is_some() {
-        // The prefix is logged and fenced before the page is found. So a late first record or a restore's import
-        // is either refused, or has created its stream in time for the page.
-        erase_planned(cluster, ErasurePlan { streams: Vec::new(), ..plan }).await?;
+        fence(cluster, plan).await?;
         plan = get_plan().await?;
         plan.planned.take_if(|_| plan.streams.is_empty());
     }
-    erase_planned(cluster, plan).await
+    erase_planned(cluster, Resend::Always, plan).await
+}
+
+/// Logs and fences the plan's name or prefix, before its streams are found. So a late first record or a
+/// restore's import is either refused, or has created its stream in time for the next plan.
+async fn fence(cluster: &ClusterHandle, plan: ErasurePlan) -> Result<ErasedPage, Error> {
+    erase_planned(cluster, Resend::Always, ErasurePlan { streams: Vec::new(), ..plan }).await
 }
 
 async fn erase_planned(
     cluster: &ClusterHandle,
+    resend: Resend,
     ErasurePlan { streams, planned, next_after }: ErasurePlan,
 ) -> Result<ErasedPage, Error> {
     let roots = serde_json::to_vec(&streams).expect("they are plain data");
     let planned = planned.map(String::from).unwrap_or_default();
     let path = format!("/v1/erase?planned={}", utf8_percent_encode(&planned, NON_ALPHANUMERIC));
-    match cluster.call_any(Resend::Always, Method::POST, &path, roots.into()).await {
+    match cluster.call_any(resend, Method::POST, &path, roots.into()).await {
         Ok(erased) => Ok(ErasedPage { next_after, ..erased }),
         Err(failure) => Err(if failure.in_doubt { Error::UNKNOWN } else { failure.error }),
     }
@@ -86,10 +103,8 @@ pub async fn hash_seed(cluster: &ClusterHandle) -> Result<HashSeed, Error> {
     Ok(HashSeed(routes.await.map_err(|failure| failure.error)?.seed))
 }
 
-async fn call<T: DeserializeOwned>(
+async fn get<T: DeserializeOwned>(
     cluster: &ClusterHandle,
-    resend: Resend,
-    method: Method,
     path: &str,
     query: &[(&str, &str)],
 ) -> Result<T, Error> {
@@ -97,9 +112,7 @@ async fn call<T: DeserializeOwned>(
         format!("{key}={}", utf8_percent_encode(value, NON_ALPHANUMERIC))
     };
     let query = Vec::from_iter(query.iter().map(encode)).join("&");
-    let is_change = !method.is_safe();
-    let answer = cluster.call_any(resend, method, &format!("{path}?{query}"), Bytes::new()).await;
-    answer.map_err(
-        |failure| if is_change && failure.in_doubt { Error::UNKNOWN } else { failure.error },
-    )
+    let path = format!("{path}?{query}");
+    let answer = cluster.call_any(Resend::Always, Method::GET, &path, Bytes::new()).await;
+    answer.map_err(|failure| failure.error)
 }

@@ -30,40 +30,54 @@ pub struct Relative {
     pub before: Seq,
 }
 
-/// One page of the streams that the erasure of a prefix would delete, not counting their forks.
+/// One page of the streams that an erasure would delete, not counting their forks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct ErasurePlan {
     pub streams: Vec<ErasureRoot>,
     /// To be sent with the streams' erasure. Only the first page has it.
     #[cfg_attr(feature = "schema", schemars(with = "Option<String>"))]
-    pub planned: Option<PlannedPrefix>,
+    pub planned: Option<PlannedErasure>,
     /// The page is complete up to this name. `None` at the end.
     pub next_after: Option<StreamName>,
 }
 
-/// The prefix of a plan, with the end that the [erasure log](crate::erasure_log) had once the plan was made.
+/// The names that a client has asked to erase.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ErasureScope {
+    Name(StreamName),
+    Prefix(String),
+}
+
+/// The scope of a plan, with the end that the [erasure log](crate::erasure_log) had once the plan was made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
-pub struct PlannedPrefix {
-    pub prefix: String,
+pub struct PlannedErasure {
+    pub scope: ErasureScope,
     pub log_end: Seq,
 }
 
-impl From<PlannedPrefix> for String {
-    fn from(PlannedPrefix { prefix, log_end: Seq(log_end) }: PlannedPrefix) -> Self {
-        format!("{log_end}:{prefix}")
+impl From<PlannedErasure> for String {
+    fn from(PlannedErasure { scope, log_end: Seq(log_end) }: PlannedErasure) -> Self {
+        match scope {
+            ErasureScope::Name(name) => format!("{log_end}={name}"),
+            ErasureScope::Prefix(prefix) => format!("{log_end}:{prefix}"),
+        }
     }
 }
 
-impl TryFrom<String> for PlannedPrefix {
+impl TryFrom<String> for PlannedErasure {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let advice = "give planned as the plan has it";
-        let (log_end, prefix) =
-            text.split_once(':').filter(|(_, it)| !it.is_empty()).ok_or(advice)?;
-        Ok(Self { prefix: prefix.into(), log_end: Seq(log_end.parse().or(Err(advice))?) })
+        let (log_end, rest) = text.split_at(text.find([':', '=']).ok_or(advice)?);
+        let scope = match rest.split_at(1) {
+            (_, "") => return Err(advice),
+            ("=", name) => ErasureScope::Name(StreamName::new(name).or(Err(advice))?),
+            (_, prefix) => ErasureScope::Prefix(prefix.into()),
+        };
+        Ok(Self { scope, log_end: Seq(log_end.parse().or(Err(advice))?) })
     }
 }
 

@@ -1,7 +1,7 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
 use freshet_core::erasure::{
-    ErasedPage, ErasurePlan, ErasureRoot, PlannedPrefix, PrefixError, RestoredFork,
+    ErasedPage, ErasurePlan, ErasureRoot, PlannedErasure, PrefixError, RestoredFork,
 };
 use freshet_core::erasure_log;
 use freshet_core::feed::{
@@ -119,7 +119,7 @@ impl<'a> Streams<'a> {
     pub async fn erase_roots(
         self,
         roots: Vec<ErasureRoot>,
-        planned: Option<&PlannedPrefix>,
+        planned: Option<&PlannedErasure>,
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
@@ -143,9 +143,20 @@ impl<'a> Streams<'a> {
         let may_delete = &|_: &StreamName| false;
         let erasure = self.erasure(may_delete);
         let names = NameRange { prefix: prefix.to_owned(), after };
+        self.plan_in_time(erasure.plan(&self.relay.lists, names)).await
+    }
+
+    /// Like [`Self::plan_erasure`], for one name.
+    pub async fn plan_erasure_of_name(self, name: StreamName) -> Result<ErasurePlan, Refusal> {
+        self.plan_in_time(self.erasure(&|_| false).plan_name(name)).await
+    }
+
+    async fn plan_in_time(
+        self,
+        plan: impl Future<Output = Result<ErasurePlan, Refusal>>,
+    ) -> Result<ErasurePlan, Refusal> {
         let host = &self.relay.context.host;
         let now = host.now();
-        let plan = erasure.plan(&self.relay.lists, names);
         host.timeout(self.requester.deadline(now) - now, plan)
             .await
             .unwrap_or(Err(Refusal::Unavailable))

@@ -228,6 +228,27 @@ export const cases = {
     await direct.info(reused);
   },
 
+  async "no late copy of a name's erasure harms a later stream, or one under that name"({ connect, network, direct, stream }) {
+    const call = await connect();
+    await direct.create(`${stream}/below`);
+    for (const deleted of [0, 1]) {
+      assert.equal(await call("erase", { stream }), deleted);
+      await direct.append(stream, ["later"], { create: true });
+      for (const request of network.calls()) assert.equal((await request.send()).status, 200);
+      assert.deepEqual(await values(direct.read(stream)), ["later"]);
+    }
+    await direct.info(`${stream}/below`);
+  },
+
+  async "the erasure of a free name refuses a first record that is on its way"({ connect, network, direct, stream }) {
+    const call = await connect({ patienceMs: 0 });
+    network.plan("secret", loseRequest);
+    await assert.rejects(call("produce", { stream, value: "secret", create: true }), { code: "unknown" });
+    assert.equal(await (await connect())("erase", { stream }), 0);
+    await network.calls("secret")[0].send();
+    await assert.rejects(direct.info(stream), { code: "not_found" });
+  },
+
   async "the erasure of a prefix goes through faults, and no copy harms a later stream"({ connect, network, direct, stream, prefix }) {
     const call = await connect();
     const neighbour = `${prefix.slice(0, -1)}-neighbour/s`;

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlencode
 
-from ._cluster import Cluster, Request
+from ._cluster import Cluster, Effect, Request
 from ._error import foreign_answer
 from ._records import check_name
 
@@ -19,10 +19,22 @@ class Erased:
 
 
 async def erase(cluster: Cluster, stream: str) -> Erased:
-    """An erasure that may have been done is not sent again: the name may be a later stream's by then."""
+    """Logs and fences the name, and then erases its stream by its ID.
+
+    So a late copy of any request harms no later stream. A restore may replace the stream just before
+    its deletion, which then deletes nothing, and the name is looked up again. That is right only if
+    no earlier attempt has deleted it, so none in doubt is repeated.
+    """
     check_name(stream)
-    request = Request("POST", f"/v1/erase?{urlencode({'stream': stream})}", effect="destructive")
-    reply = await _call(cluster, request, "kept")
+    get_plan = Request("GET", f"/v1/erase?{urlencode({'stream': stream})}")
+    reply = await _fence(cluster, await _call(cluster, get_plan, "streams"))
+    missed = None
+    while not reply["deleted"]:
+        plan = await _call(cluster, get_plan, "streams")
+        if not plan["streams"] or plan["streams"] == missed:
+            break
+        missed = plan["streams"]
+        reply = await _erase_planned(cluster, plan, "destructive")
     return Erased(reply["deleted"], reply["kept"])
 
 
@@ -40,20 +52,26 @@ async def erase_prefix(cluster: Cluster, prefix: str) -> Erased:
         get_plan = Request("GET", f"/v1/erase?{urlencode({'prefix': prefix, 'after': after})}")
         plan = await _call(cluster, get_plan, "streams")
         if plan["planned"]:
-            # The prefix is logged before the page is found. So a running restore either sees that
-            # record, or has written its stream in time for the page.
-            await _erase_planned(cluster, plan | {"streams": []})
+            await _fence(cluster, plan)
             plan = await _call(cluster, get_plan, "streams")
-        reply = await _erase_planned(cluster, plan)
+        reply = await _erase_planned(cluster, plan, "idempotent")
         deleted += reply["deleted"]
         kept += reply["kept"]
         after = plan["next_after"]
     return Erased(deleted, kept)
 
 
-async def _erase_planned(cluster: Cluster, plan: dict[str, Any]) -> dict[str, Any]:
+async def _fence(cluster: Cluster, plan: dict[str, Any]) -> dict[str, Any]:
+    """Logs and fences the plan's name or prefix, before its streams are found.
+
+    So a late first record or a restore's import is either refused, or is in time for the next plan.
+    """
+    return await _erase_planned(cluster, plan | {"streams": []}, "idempotent")
+
+
+async def _erase_planned(cluster: Cluster, plan: dict[str, Any], effect: Effect) -> dict[str, Any]:
     path = f"/v1/erase?{urlencode({'planned': plan['planned'] or ''})}"
-    request = Request("POST", path, json.dumps(plan["streams"]), effect="idempotent")
+    request = Request("POST", path, json.dumps(plan["streams"]), effect=effect)
     return await _call(cluster, request, "kept")
 
 

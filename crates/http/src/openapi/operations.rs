@@ -165,7 +165,8 @@ fn link_forks(schemas: &mut Schemas) -> Operation {
 }
 
 fn plan_erasure(schemas: &mut Schemas) -> Operation {
-    Operation::new("planErasure", "Show the streams to erase under a prefix", &["prefix after"])
+    let summary = "Show the streams to erase for a name, or under a prefix";
+    Operation::new("planErasure", summary, &["stream prefix after"])
         .answers(200, "A page. Only a null `next_after` is the end.", &[])
         .with(json!({json::MEDIA_TYPE: schemas.response::<ErasurePlan>()}))
         .fails(&[409])

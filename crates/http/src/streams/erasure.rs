@@ -4,7 +4,7 @@
 use freshet_admission::cost;
 use freshet_core::batch::Bounded;
 use freshet_core::erasure::{
-    ErasureRoot, ForksPage, PlannedPrefix, PrefixError, Relative, RestoredFork,
+    ErasureRoot, ErasureScope, ForksPage, PlannedErasure, PrefixError, Relative, RestoredFork,
 };
 use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
@@ -35,14 +35,15 @@ pub enum ErasureRequest {
         prefix: String,
         after: Option<StreamName>,
     },
+    PlanErasureOfName(StreamName),
     PlanErasure {
         prefix: String,
         after: Option<StreamName>,
     },
     /// The body lists the streams, each with its ID.
     EraseRoots {
-        /// The prefix in whose plan they were.
-        planned: Option<PlannedPrefix>,
+        /// The name or the prefix in whose plan they were.
+        planned: Option<PlannedErasure>,
     },
     /// The body lists restored forks.
     LinkForks,
@@ -65,16 +66,23 @@ impl ErasureRequest {
     pub fn parse_plan(head: &Parts, access: &Access) -> Result<Self, ApiError> {
         match Self::parse_erase(head, access)? {
             Self::ErasePrefix { prefix, after } => Ok(Self::PlanErasure { prefix, after }),
-            _ => Err(ApiError::bad_request("give a prefix that is not empty, or use POST")),
+            Self::EraseStream(name) => Ok(Self::PlanErasureOfName(name)),
+            _ => Err(ApiError::bad_request(
+                "give a stream or a prefix that is not empty, or use POST",
+            )),
         }
     }
 
     pub fn parse_erase(head: &Parts, access: &Access) -> Result<Self, ApiError> {
         match parameters(head, ["stream", "prefix", "after", "planned"])? {
             [None, None, None, planned] => {
-                let planned = planned.map(PlannedPrefix::try_from).transpose();
+                let planned = planned.map(PlannedErasure::try_from).transpose();
                 let planned = planned.map_err(ApiError::bad_request)?;
-                planned.iter().try_for_each(|it| access.may_erase(&it.prefix))?;
+                match planned.as_ref().map(|it| &it.scope) {
+                    Some(ErasureScope::Name(name)) => access.may(Right::Delete, name)?,
+                    Some(ErasureScope::Prefix(prefix)) => access.may_erase(prefix)?,
+                    None => {}
+                }
                 Ok(Self::EraseRoots { planned })
             }
             [Some(stream), None, None, None] => {
@@ -144,6 +152,9 @@ impl ErasureRequest {
             Self::ErasePrefix { prefix, after } => {
                 let erased = streams.erase_prefix(&prefix, after, &may_delete).await;
                 respond_with(&erased.map_err(prefix_error)?, context)
+            }
+            Self::PlanErasureOfName(name) => {
+                respond_with(&streams.plan_erasure_of_name(name).await?, context)
             }
             Self::PlanErasure { prefix, after } => {
                 let plan = streams.plan_erasure_of_segments(&prefix, after).await;

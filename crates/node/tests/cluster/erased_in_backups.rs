@@ -7,7 +7,7 @@ use freshet_admission::Tenant;
 use freshet_core::batch::ConditionalItem;
 use freshet_core::cluster::{ClusterVersion, SupportedVersions};
 use freshet_core::codec::Versioned;
-use freshet_core::erasure::{ErasurePlan, PlannedPrefix};
+use freshet_core::erasure::{ErasurePlan, ErasureScope, PlannedErasure};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Expiry, Op, Outcome, Refusal};
 use freshet_core::{Bodies, LogicalTime, Seq, StreamName, erasure_log};
@@ -157,7 +157,8 @@ async fn a_backup_that_has_both_a_stream_and_its_erasure_does_not_bring_it_back(
     rig.host.sleep(Duration::from_secs(1)).await;
     let streams = node.streams(Tenant::DEFAULT);
     for prefix in ["users/4/", "a/", "b/", "c/"] {
-        let planned = PlannedPrefix { prefix: prefix.into(), log_end: Seq(0) };
+        let planned =
+            PlannedErasure { scope: ErasureScope::Prefix(prefix.into()), log_end: Seq(0) };
         streams.erase_roots(Vec::new(), Some(&planned), &|_| true).await.unwrap();
     }
     let vault = Vault::of(&rig);

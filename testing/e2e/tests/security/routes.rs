@@ -42,6 +42,8 @@ const CLIENT_ROUTES: &[Route] = &[
     ("GET /v1/streams?prefix=a/", READ, 200),
     ("GET /v1/forks?stream=a/s", READ, 200),
     ("POST /v1/erase?stream=a/t", WRITE, 200),
+    ("GET /v1/erase?stream=a/t", WRITE, 200),
+    ("POST /v1/erase?planned=0=a/t []", WRITE, 200),
     ("POST /v1/erase?prefix=a/none/", READ_AND_WRITE, 200),
     ("GET /v1/erase?prefix=a/", READ_AND_WRITE, 200),
     (r#"POST /v1/erase [{"name":"a/t","id":"1.1"}]"#, WRITE, 200),

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, PlannedPrefix};
+use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ErasureScope, PlannedErasure};
 use freshet_core::erasure_log::{self, ErasureMark};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::fork::{ForkRefCheck, ForkStep, Relatives};
@@ -105,10 +105,21 @@ impl Erasure<'_> {
         let streams = roots.await?.into_iter().flatten().collect();
         // A later page must not log the prefix, which would cover the streams that are created behind that page.
         let planned = match names.after {
-            None => Some(PlannedPrefix { prefix: names.prefix, log_end: self.log_end().await? }),
+            None => Some(self.planned(ErasureScope::Prefix(names.prefix)).await?),
             Some(_) => None,
         };
         Ok(ErasurePlan { streams, planned, next_after })
+    }
+
+    /// The plan for one name, which has a single page.
+    pub async fn plan_name(&self, name: StreamName) -> Result<ErasurePlan, Refusal> {
+        let streams = self.find_roots(&name).await?;
+        let planned = Some(self.planned(ErasureScope::Name(name)).await?);
+        Ok(ErasurePlan { streams, planned, next_after: None })
+    }
+
+    async fn planned(&self, scope: ErasureScope) -> Result<PlannedErasure, Refusal> {
+        Ok(PlannedErasure { scope, log_end: self.log_end().await? })
     }
 
     async fn log_end(&self) -> Result<Seq, Refusal> {
@@ -156,16 +167,16 @@ impl Erasure<'_> {
         stand_in::name_for(name, self.calls.context.identity.seed)
     }
 
-    /// Erases the `roots`, and logs the prefix for which they were `planned`, or else each of them.
+    /// Erases the `roots`, and logs the scope for which they were `planned`, or else each of them.
     ///
     /// That is logged twice. The first record covers an erasure that is cut short. The second is later than
     /// every change of the streams, which shows them to be erased even in a backup that has both.
     ///
-    /// Without roots this is the first step of a prefix's erasure, which logs the prefix and then fences it.
+    /// Without roots this is the first step of an erasure, which logs the scope and then fences it.
     pub async fn erase(
         &self,
         roots: Vec<ErasureRoot>,
-        planned: Option<&PlannedPrefix>,
+        planned: Option<&PlannedErasure>,
     ) -> Result<ErasedPage, Refusal> {
         let seed = self.calls.context.identity.seed;
         let mut marks = match planned {
@@ -177,8 +188,12 @@ impl Erasure<'_> {
         marks.extend(try_join_all(others.into_iter().map(|root| self.mark_of(root))).await?);
         self.log(&marks).await?;
         if roots.is_empty() {
-            if let Some(planned) = planned {
-                fence_prefix(self.calls, self.requester, &planned.prefix).await?;
+            match planned.map(|it| &it.scope) {
+                Some(ErasureScope::Name(name)) => self.fence_name(name).await?,
+                Some(ErasureScope::Prefix(prefix)) => {
+                    fence_prefix(self.calls, self.requester, prefix).await?
+                }
+                None => {}
             }
             return Ok(ErasedPage::default());
         }
@@ -187,11 +202,14 @@ impl Erasure<'_> {
         Ok(page)
     }
 
-    /// The prefix's marks that have not been logged since the plan. A record since then covers every backup from
+    /// The scope's marks that have not been logged since the plan. A record since then covers every backup from
     /// before the plan already, and a further record would cover newer streams too.
-    async fn unlogged_marks(&self, planned: &PlannedPrefix) -> Result<Vec<ErasureMark>, Refusal> {
+    async fn unlogged_marks(&self, planned: &PlannedErasure) -> Result<Vec<ErasureMark>, Refusal> {
         let seed = self.calls.context.identity.seed;
-        let mut marks = Vec::from_iter(ErasureMark::of_prefix(seed, &planned.prefix));
+        let mut marks = match &planned.scope {
+            ErasureScope::Name(name) => vec![ErasureMark::of_name(seed, name)],
+            ErasureScope::Prefix(prefix) => Vec::from_iter(ErasureMark::of_prefix(seed, prefix)),
+        };
         let mut from = planned.log_end;
         while !marks.is_empty() {
             let chunk = match self.call_log(Op::read(Start::At(from))).await {
@@ -200,7 +218,7 @@ impl Erasure<'_> {
                     from = next;
                     continue;
                 }
-                // In doubt, the prefix is logged again.
+                // In doubt, the scope is logged again.
                 _ => break,
             };
             for span in &chunk.spans {
@@ -230,14 +248,7 @@ impl Erasure<'_> {
     pub async fn erase_name(&self, name: &StreamName) -> Result<ErasedPage, Refusal> {
         let mark = ErasureMark::of_name(self.calls.context.identity.seed, name);
         self.log(&[mark]).await?;
-        while let Err(refusal) =
-            fork_step(self.calls, self.requester, name, ForkStep::FenceName).await
-        {
-            if !matches!(refusal, Refusal::Unknown | Refusal::Unavailable) {
-                return Err(refusal);
-            }
-            self.calls.context.host.sleep(ERASURE_RETRY_PAUSE).await;
-        }
+        self.fence_name(name).await?;
         let mut page = ErasedPage::default();
         for stored in [name.clone(), self.stand_in_for(name)] {
             // A restore may replace the stream just before its deletion, which then deletes nothing.
@@ -256,6 +267,18 @@ impl Erasure<'_> {
         page.kept.dedup();
         self.log(&[mark]).await?;
         Ok(page)
+    }
+
+    async fn fence_name(&self, name: &StreamName) -> Result<(), Refusal> {
+        while let Err(refusal) =
+            fork_step(self.calls, self.requester, name, ForkStep::FenceName).await
+        {
+            if !matches!(refusal, Refusal::Unknown | Refusal::Unavailable) {
+                return Err(refusal);
+            }
+            self.calls.context.host.sleep(ERASURE_RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     async fn log(&self, marks: &[ErasureMark]) -> Result<(), Refusal> {
