@@ -9,6 +9,7 @@ import {
   isTransient,
 } from "./error.js";
 import { parseExactly } from "./json.js";
+import { Recognitions } from "./recognition.js";
 import { Backoff, RetryBudget } from "./retry.js";
 import { type Route, Router } from "./router.js";
 import { endsWorkWithItsRequest } from "./runtime.js";
@@ -108,6 +109,7 @@ export class Cluster {
   readonly #options: ClientOptions;
   readonly router: Router;
   readonly #budget = new RetryBudget();
+  readonly #recognitions = new Recognitions((url, id) => this.#askForCluster(url, id));
   readonly #waitingCalls = new Set<() => void>();
   #calls = 0;
   #token: Promise<string | undefined> | undefined;
@@ -117,7 +119,10 @@ export class Cluster {
     this.router = new Router([options.url].flat(), options.direct ?? true, {
       getMap: (route) =>
         this.call({ method: "GET", path: "/v1/map", route, urgentMs: MAP_TIMEOUT_MS }),
-      askForCluster: (url, id) => this.#askForCluster(url, id),
+      isNodeOf: async (url, id) => {
+        const isWorthAsking = options.fetch || (await acceptsConnections(url, MAP_TIMEOUT_MS));
+        return isWorthAsking && this.#recognitions.check(url, id);
+      },
     });
     if (typeof options.token === "string") checkToken(options.token);
   }
@@ -235,10 +240,11 @@ export class Cluster {
 
   /** The status with which an address answers a request for a cluster. It is not given the token. */
   async #askForCluster(url: string, id: string): Promise<number> {
-    if (!this.#options.fetch && !(await acceptsConnections(url, MAP_TIMEOUT_MS)))
-      throw noAnswer(url, "no connection");
     const headers = { "freshet-cluster": id };
-    const { response, cancel } = this.#send({ url: `${url}/v1/map`, method: "OPTIONS", headers });
+    const { response, cancel } = this.#send(
+      { url: `${url}/v1/map`, method: "OPTIONS", headers },
+      true,
+    );
     const stopTimer = startTimer(cancel, MAP_TIMEOUT_MS);
     return (await response.finally(stopTimer).finally(cancel)).status;
   }
@@ -252,10 +258,17 @@ export class Cluster {
   async *#exchange(request: NodeRequest, token: string | undefined): AsyncGenerator<string> {
     const { method, path, body, signal, hasSmallAnswer } = request;
     const route = request.route ?? this.router.route();
-    const { url } = route;
+    const { url, cluster } = route;
+    const recognitions = this.#recognitions;
+    if (cluster && !recognitions.isCurrent(url) && !(await recognitions.check(url, cluster))) {
+      const message = `no node of this cluster answers at ${url}`;
+      const error = new FreshetError({ code: "unavailable", message });
+      this.router.moveOnAfter(error, route);
+      throw error;
+    }
     const headers: Record<string, string> = { ...request.headers };
     headers.prefer = `wait=${RESPONSE_TIMEOUT_MS / 1000}`;
-    if (route.cluster) headers["freshet-cluster"] = route.cluster;
+    if (cluster) headers["freshet-cluster"] = cluster;
     if (token) headers.authorization = `Bearer ${token}`;
     if (body) headers["content-type"] = "application/json";
     if (hasSmallAnswer) headers["accept-encoding"] = "identity";
@@ -272,6 +285,7 @@ export class Cluster {
       step.finally(startTimer(cancel, request.urgentMs ?? RESPONSE_TIMEOUT_MS));
     try {
       const response = await inTime(head);
+      if (cluster) recognitions.noteAnswer(url);
       if (response.status < 200 || response.status > 299) {
         throw rejection(response, await inTime(readToEnd(response)));
       }

@@ -21,14 +21,12 @@ const NODE_URL = /^https?:\/\/[\w.:[\]-]+$/;
 const LOOPBACK = /^(127\.[\d.]+|0\.0\.0\.0|\[::1?\]|\[::ffff:(7f..:.+|0:0)\]|(.+\.)?localhost\.?)$/;
 /** The `turn` of a request for the map. */
 const FOR_THE_MAP = -1;
-/** The status of a node that is asked for another cluster than its own. */
-const MISDIRECTED = 421;
 
 /** The requests that the router makes for itself. */
 export interface MapRequests {
   getMap(route: Route): Promise<unknown>;
-  /** The status with which an address answers a request, without the token, for the cluster `id`. */
-  askForCluster(url: string, id: string): Promise<number>;
+  /** Whether an address, which may be out of reach, leads to a node of `cluster`. It is not given the token. */
+  isNodeOf(url: string, cluster: string): Promise<boolean>;
 }
 
 /** Where one request goes. */
@@ -170,7 +168,8 @@ export class Router {
     };
     const isAway = !this.#given.includes(this.route().url);
     const probe = async (owner: string) => {
-      if (!this.#given.includes(owner) && !(await this.#isOfThisCluster(owner))) return;
+      const { cluster } = this.#routeTo(owner, FOR_THE_MAP);
+      if (cluster && !(await this.#requests.isNodeOf(owner, cluster))) return;
       await this.#fetchMap(owner);
       if (this.#table!.trusted.has(owner)) this.#reached.add(owner);
     };
@@ -178,15 +177,6 @@ export class Router {
       (it) => !this.#reached.has(it) && it !== suspect,
     );
     await Promise.allSettled([...untried.map(probe), isAway && goHome(this.#given[0]!)]);
-  }
-
-  /**
-   * A URL in the map is what a node calls itself, and from here it may lead to a stranger. So an address gets
-   * the token only once it has accepted this cluster's ID, and refused another.
-   */
-  async #isOfThisCluster(url: string): Promise<boolean> {
-    if ((await this.#requests.askForCluster(url, "none")) !== MISDIRECTED) return false;
-    return (await this.#requests.askForCluster(url, this.#table!.map.cluster)) < 300;
   }
 
   /** Takes a node's map unless that is out of date, which it returns false for. It throws if there is none. */

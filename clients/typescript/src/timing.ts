@@ -16,6 +16,8 @@ export const REFRESH_MAP_EVERY_MS = 5000;
 export const FORBIDDEN_MAP_PAUSE_MS = 600_000;
 /** The timeout for the map. A slow call checks twice as often that its node still is an owner. */
 export const MAP_TIMEOUT_MS = 1000;
+/** The silence after which an address from the map is checked again, since a stranger may have it by then. */
+export const RECOGNITION_LASTS_MS = 1000;
 /** The latency beyond which a call shows a backlog. It is well above an append's usual latency. */
 export const DEFAULT_SLOW_CALL_MS = 500;
 /**

@@ -23,9 +23,32 @@ export interface Exchange {
 /** Node.js's `fetch` hands its requests to this, which has the connections, proxies and authorities. */
 interface UndiciDispatcher {
   dispatch(options: object, handler: object): unknown;
+  on?(event: "disconnect", listener: (origin: URL | string) => void): unknown;
 }
 
 const UNDICI_DISPATCHER = Symbol.for("undici.globalDispatcher.1");
+
+const undiciDispatcher = (): UndiciDispatcher | undefined =>
+  (globalThis as { [UNDICI_DISPATCHER]?: UndiciDispatcher })[UNDICI_DISPATCHER];
+
+/** For each origin that `endedConnections` was asked about, its answer. */
+const endsByOrigin = new Map<string, number>();
+const watchedDispatchers = new WeakSet<UndiciDispatcher>();
+
+/** A count that rises whenever one of Node.js's connections to the address ends. Elsewhere it stays at 0. */
+export function endedConnections(url: string): number {
+  const dispatcher = undiciDispatcher();
+  if (dispatcher && !watchedDispatchers.has(dispatcher)) {
+    watchedDispatchers.add(dispatcher);
+    dispatcher.on?.("disconnect", (address) => {
+      const { origin } = new URL(address);
+      if (endsByOrigin.has(origin)) endsByOrigin.set(origin, endsByOrigin.get(origin)! + 1);
+    });
+  }
+  const { origin } = new URL(url);
+  if (!endsByOrigin.has(origin)) endsByOrigin.set(origin, 0);
+  return endsByOrigin.get(origin)!;
+}
 
 export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest): Exchange {
   const controller = new AbortController();
@@ -54,7 +77,7 @@ export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest
  * It returns nothing if this is not Node.js, or if something has replaced `fetch` to see the requests.
  */
 export function sendByUndici({ url, ...request }: HttpRequest): Exchange | undefined {
-  const dispatcher = (globalThis as { [UNDICI_DISPATCHER]?: UndiciDispatcher })[UNDICI_DISPATCHER];
+  const dispatcher = undiciDispatcher();
   if (!dispatcher || !/undici/i.test(`${fetch}`)) return;
   const { origin, pathname: path } = new URL(url);
   const decoder = new TextDecoder();

@@ -14,8 +14,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::uri::Authority;
-use http::{Request, Response};
+use http::uri::{Authority, Scheme};
+use http::{HeaderValue, Request, Response};
 use http_body_util::Full;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::client::conn::http2::{Builder, SendRequest};
@@ -49,9 +49,16 @@ pub struct NodeEndpoint {
     pub address: Authority,
     /// Present if the node speaks TLS.
     pub tls: Option<Trust>,
+    /// The cluster whose map gave this address. The node is asked to refuse if it is of another.
+    pub cluster: Option<HeaderValue>,
 }
 
 impl NodeEndpoint {
+    pub fn url_of(&self, path: &str) -> String {
+        let scheme = if self.tls.is_some() { Scheme::HTTPS } else { Scheme::HTTP };
+        format!("{scheme}://{}{path}", self.address)
+    }
+
     /// Opens a socket. With TLS, it offers these `protocols`.
     pub async fn connect(
         &self,

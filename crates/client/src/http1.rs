@@ -4,8 +4,8 @@ use std::io;
 
 use bytes::Bytes;
 use http::header::HOST;
-use http::{HeaderValue, Request, Response};
-use http_body_util::Full;
+use http::{HeaderValue, Request, Response, StatusCode};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::connection::NodeEndpoint;
+use crate::recognition;
 
 /// How a client begins HTTP/2. To a server of HTTP/1.1 it is a malformed request.
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -37,9 +38,12 @@ impl Http1Pool {
         if let Some(sender) = self.take_idle() {
             return Ok(sender);
         }
-        let socket = TokioIo::new(endpoint.connect(&["http/1.1"]).await?);
-        let (sender, connection) = handshake(socket).await.map_err(io::Error::other)?;
-        tokio::spawn(connection);
+        let mut sender = open(endpoint).await?;
+        if let Some([first, second]) = recognition::questions(endpoint) {
+            let first = status_of(&mut sender, first).await.map_err(io::Error::other)?;
+            let second = status_of(&mut sender, second).await.map_err(io::Error::other)?;
+            recognition::check([first, second])?;
+        }
         Ok(sender)
     }
 
@@ -54,14 +58,37 @@ impl Http1Pool {
     pub async fn send(
         &self,
         mut sender: Http1Sender,
-        mut request: Request<Full<Bytes>>,
+        request: Request<Full<Bytes>>,
     ) -> hyper::Result<Response<Incoming>> {
-        let url = std::mem::take(request.uri_mut()).into_parts();
-        let host = url.authority.and_then(|host| HeaderValue::from_str(host.as_str()).ok());
-        request.headers_mut().extend(host.map(|host| (HOST, host)));
-        *request.uri_mut() = url.path_and_query.map(Into::into).unwrap_or_default();
-        let response = sender.send_request(request).await?;
+        let response = sender.send_request(with_host_apart(request)).await?;
         self.0.lock().push(sender);
         Ok(response)
     }
+}
+
+async fn open(endpoint: &NodeEndpoint) -> io::Result<Http1Sender> {
+    let socket = TokioIo::new(endpoint.connect(&["http/1.1"]).await?);
+    let (sender, connection) = handshake(socket).await.map_err(io::Error::other)?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+/// Sends a request, and waits until the connection can take the next.
+async fn status_of(
+    sender: &mut Http1Sender,
+    request: Request<Full<Bytes>>,
+) -> hyper::Result<StatusCode> {
+    let mut response = sender.send_request(with_host_apart(request)).await?;
+    while response.frame().await.transpose()?.is_some() {}
+    sender.ready().await?;
+    Ok(response.status())
+}
+
+/// Moves the host from the URL to a header, where HTTP/1.1 has it.
+fn with_host_apart(mut request: Request<Full<Bytes>>) -> Request<Full<Bytes>> {
+    let url = std::mem::take(request.uri_mut()).into_parts();
+    let host = url.authority.and_then(|host| HeaderValue::from_str(host.as_str()).ok());
+    request.headers_mut().extend(host.map(|host| (HOST, host)));
+    *request.uri_mut() = url.path_and_query.map(Into::into).unwrap_or_default();
+    request
 }

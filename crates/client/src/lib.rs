@@ -44,6 +44,7 @@ mod last_refusal;
 mod listing;
 mod node_client;
 mod producer;
+mod recognition;
 mod retry;
 mod router;
 mod stillness;

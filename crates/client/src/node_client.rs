@@ -13,7 +13,7 @@ use freshet_core::batch::MEDIA_TYPE;
 use freshet_core::stream::{Refusal, Shortage};
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::Scheme;
-use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
+use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout};
 use crate::connection::{Http2Connection, NodeEndpoint, StreamSlot};
 use crate::http1::{self, Http1Pool};
 use crate::last_refusal::{LastRefusal, request_id};
+use crate::recognition::{self, CLUSTER_HEADER};
 use crate::retry::CallBackoff;
 use crate::{Config, Error, Token, timing};
 
@@ -34,8 +35,6 @@ pub struct NodeClient {
     endpoint: NodeEndpoint,
     token: Option<Token>,
     pub last_refusal: LastRefusal,
-    /// The cluster whose map gave this node's URL. The node is asked to refuse if it is of another.
-    cluster: Option<HeaderValue>,
     /// The open connections. There is more than one only if tails have filled the first.
     connections: Arc<Mutex<Vec<Http2Connection>>>,
     /// Used in their place, once the address has turned out to be that of a proxy without HTTP/2.
@@ -83,10 +82,9 @@ impl NodeClient {
         let scheme = uri.scheme.filter(|scheme| [Scheme::HTTP, Scheme::HTTPS].contains(scheme))?;
         let tls = (scheme == Scheme::HTTPS).then(|| config.trust.clone());
         Some(Self {
-            endpoint: NodeEndpoint { address: uri.authority?, tls },
+            endpoint: NodeEndpoint { address: uri.authority?, tls, cluster: None },
             token: config.token.clone(),
             last_refusal: config.last_refusal.clone(),
-            cluster: None,
             connections: Arc::default(),
             http1: OnceLock::new(),
             window: Semaphore::new(MAX_UNANSWERED),
@@ -96,9 +94,10 @@ impl NodeClient {
         })
     }
 
-    /// Makes every request name the cluster that it is for.
-    pub fn of_cluster(self, id: &str) -> Option<Self> {
-        Some(Self { cluster: Some(id.parse().ok()?), ..self })
+    /// Makes every request name the cluster that it is for, and every new connection [recognise](recognition) it.
+    pub fn of_cluster(mut self, id: &str) -> Option<Self> {
+        self.endpoint.cluster = Some(id.parse().ok()?);
+        Some(self)
     }
 
     /// A client that shares no connection with this one. Behind a load balancer it may reach another node.
@@ -107,7 +106,6 @@ impl NodeClient {
             endpoint: self.endpoint.clone(),
             token: self.token.clone(),
             last_refusal: self.last_refusal.clone(),
-            cluster: self.cluster.clone(),
             connections: Arc::default(),
             http1: self.http1.get().map(|_| Http1Pool::default().into()).unwrap_or_default(),
             window: Semaphore::new(MAX_UNANSWERED),
@@ -160,11 +158,10 @@ impl NodeClient {
         body: Bytes,
         backoff: Option<&CallBackoff>,
     ) -> Result<(HeaderMap, IncomingBody), RequestFailure> {
-        let scheme = if self.is_encrypted() { Scheme::HTTPS } else { Scheme::HTTP };
         let mut request = (headers.iter())
             .fold(Request::builder(), |request, &(name, value)| request.header(name, value))
             .method(method)
-            .uri(format!("{scheme}://{}{path}", self.endpoint.address))
+            .uri(self.endpoint.url_of(path))
             .header("prefer", format!("wait={}", timing::RESPONSE_TIMEOUT.as_secs()))
             .body(Full::new(body))
             .map_err(|error| RequestFailure {
@@ -175,8 +172,8 @@ impl NodeClient {
         if let Some(token) = &self.token {
             request.headers_mut().insert(AUTHORIZATION, token.header());
         }
-        if let Some(cluster) = &self.cluster {
-            request.headers_mut().insert("freshet-cluster", cluster.clone());
+        if let Some(cluster) = &self.endpoint.cluster {
+            request.headers_mut().insert(CLUSTER_HEADER, cluster.clone());
         }
         let (response, slot) = if let Some(pool) = self.http1.get() {
             // A TLS handshake would make the future of every request several times as large.
@@ -348,12 +345,25 @@ impl NodeClient {
                 return Ok(slot);
             }
             let connection = Http2Connection::open(&endpoint).await?;
-            let slot = connection.reserve().expect("a new connection is empty");
+            if let Some(questions) = recognition::questions(&endpoint) {
+                let [first, second] = questions.map(|it| status_of(&connection, it));
+                recognition::check(tokio::try_join!(first, second)?.into())?;
+            }
+            let slot = connection.reserve().ok_or(io::ErrorKind::ConnectionAborted)?;
             connections.push(connection);
             Ok(slot)
         };
         tokio::spawn(timeout(timing::CONNECT_TIMEOUT, dialling)).await??
     }
+}
+
+async fn status_of(
+    connection: &Http2Connection,
+    request: Request<Full<Bytes>>,
+) -> io::Result<StatusCode> {
+    let mut slot = connection.reserve().ok_or(io::ErrorKind::ConnectionAborted)?;
+    let response = slot.send(request).await.map_err(io::Error::other)?;
+    Ok(response.ok_or(io::ErrorKind::ConnectionAborted)?.status())
 }
 
 fn free_slot(connections: &mut Vec<Http2Connection>) -> Option<StreamSlot> {

@@ -212,7 +212,12 @@ impl RequestHandler for ClientRouter {
 
     fn refuse(&self, head: &Parts) -> Response<()> {
         let mut response = if head.method == Method::OPTIONS && self.origins.admit(head).is_ok() {
-            Response::<ResponseBody>::from(preflight()).map(drop)
+            // A client that could not recognise a busy node would have others relay to it, which costs more.
+            let answer = match cluster_id::admit(head, &self.node) {
+                Ok(()) => preflight(),
+                Err(_) => ResponseBuilder::new(StatusCode::MISDIRECTED_REQUEST),
+            };
+            Response::<ResponseBody>::from(answer).map(drop)
         } else {
             ApiError::cpu_overload_response()
         };

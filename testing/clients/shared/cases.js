@@ -302,6 +302,31 @@ export const cases = {
     for (const { send } of elsewhere) assert.equal((await send()).status, 421);
   },
 
+  async "a stranger at an owner's address gets neither the token nor a record"(rig) {
+    const { network } = rig;
+    network.broken.set(2, async () => ({ status: 200, body: "welcome" }));
+    await untilCallsGoToOwners(await rig.connect({ direct: true }), rig, [1]);
+    const sent = network.requests.filter(({ node }) => node === 2);
+    assert.ok(sent.length > 0);
+    for (const { text, hasToken } of sent) assert.deepEqual([text, hasToken], ["/v1/map", false]);
+  },
+
+  async "a stranger that takes a known owner's address gets neither the token nor a record"(rig) {
+    const { network, cluster, prefix } = rig;
+    const call = await rig.connect({ direct: true });
+    await untilCallsGoToOwners(call, rig);
+    const [written, read] = await Promise.all([1, 2].map((node) => nameAt(cluster, node, prefix)));
+    await rig.direct.append(read, [1], { create: true });
+    await call("page", { stream: read });
+    const heard = await network.giveToStranger([1, 2]);
+    // By the answer to any command, the client has seen its connections end.
+    await rig.connect();
+    assert.equal(await call("produce", { stream: written, value: "private", create: true }), 0);
+    assert.deepEqual((await call("page", { stream: read })).values, [1]);
+    assert.ok(heard.length > 0);
+    for (const { path, hasToken } of heard) assert.deepEqual([path, hasToken], ["/v1/map", false]);
+  },
+
   async "each stream keeps its order while owners go out of reach, and come back"(rig) {
     const { network, direct } = rig;
     const call = await rig.connect({ direct: true });
@@ -332,15 +357,6 @@ export const cases = {
 
 /** For the clients that try an owner before they use it. The Rust client pings its connections instead. */
 export const probingCases = {
-  async "a stranger at an owner's address gets neither the token nor a record"(rig) {
-    const { network } = rig;
-    network.broken.set(2, async () => ({ status: 200, body: "welcome" }));
-    await untilCallsGoToOwners(await rig.connect({ direct: true }), rig, [1]);
-    const sent = network.requests.filter(({ node }) => node === 2);
-    assert.ok(sent.length > 0);
-    for (const { text, hasToken } of sent) assert.deepEqual([text, hasToken], ["/v1/map", false]);
-  },
-
   async "a call leaves a silent owner once the map no longer has that"(rig) {
     const { network, cluster, prefix } = rig;
     const call = await rig.connect({ direct: true });

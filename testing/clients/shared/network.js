@@ -30,10 +30,25 @@ export async function startNetwork(test, cluster, speaksHttp2) {
     /** For a node's place, the fault that all of its requests meet. */
     broken: new Map(),
     editMap: (map) => map,
+    /** Ends these nodes' connections, and has their addresses answer 401. Returns the requests that get that. */
+    async giveToStranger(nodes) {
+      const heard = [];
+      for (const node of nodes) strangers.set(node, heard);
+      const open = nodes.flatMap((node) => socketsByNode[node]).filter((socket) => !socket.destroyed);
+      await Promise.all(open.map((socket) => once(socket.destroy(), "close")));
+      return heard;
+    },
   };
+  const strangers = new Map();
+  const socketsByNode = cluster.urls.map(() => []);
   const plans = new Map();
 
   async function serve(node, request, response) {
+    const hasToken = "authorization" in request.headers;
+    if (strangers.has(node)) {
+      strangers.get(node).push({ path: request.url, hasToken });
+      return response.writeHead(401).end();
+    }
     const body = await buffer(request);
     const headers = Object.entries(request.headers).filter(([name]) => FORWARDED.test(name));
     const send = async () => {
@@ -43,7 +58,7 @@ export async function startNetwork(test, cluster, speaksHttp2) {
       return { status: answer.status, headers: Object.fromEntries(kept), body: await buffer(answer.body ?? []) };
     };
     const text = decodeURIComponent(request.url) + body.toString("latin1");
-    network.requests.push({ node, path: request.url, text, send, hasToken: "authorization" in request.headers });
+    network.requests.push({ node, path: request.url, text, send, hasToken });
     const [, planned] = [...plans].find(([wanted, left]) => left.length > 0 && text.includes(wanted)) ?? [];
     const answer = await (network.broken.get(node) ?? planned?.shift() ?? faults.none)(send);
     if (!answer) return (request.stream ?? request.socket).destroy(new Error("lost"));
@@ -60,7 +75,7 @@ export async function startNetwork(test, cluster, speaksHttp2) {
       serve(node, request, response).catch(() => response.destroy());
     });
     server.keepAliveTimeout = 0;
-    const sockets = [];
+    const sockets = socketsByNode[node];
     server.on("connection", (socket) => sockets.push(socket));
     await once(server.listen(0, "127.0.0.1"), "listening");
     test.after(() => {

@@ -82,9 +82,7 @@ class Cluster:
         urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
         if not urls or not all(it.startswith(("http://", "https://")) for it in urls):
             raise ValueError("give at least one URL, such as http://127.0.0.1:4437")
-        self._routers = ProcessLocal(
-            lambda: Router(urls, direct, self._get_map, self._ask_for_cluster)
-        )
+        self._routers = ProcessLocal(lambda: Router(urls, direct, self._get_map))
         self._get_token = token if callable(token) else None
         self._token = None if callable(token) else _check_token(token)
         self._renewals = 0
@@ -107,11 +105,6 @@ class Cluster:
     async def _get_map(self, route: Route) -> Any:
         request = Request("GET", "/v1/map", urgent_timeout=_timing.MAP_TIMEOUT, route=route)
         return await self.call(request)
-
-    async def _ask_for_cluster(self, url: str, cluster: str) -> int:
-        http, headers = self._connections.get().http, {"freshet-cluster": cluster}
-        response = await http.options(f"{url}/v1/map", headers=headers, timeout=_timing.MAP_TIMEOUT)
-        return response.status_code
 
     def backoff(self) -> Backoff:
         return Backoff(self._budget, self._patience)
@@ -230,19 +223,15 @@ class Cluster:
         connections = self._connections.get()
         try:
             if request.has_small_answer and request.json and connections.can_post_to(url):
-                answer = await connections.post(url, request.path, headers, request.json.encode())
+                answer = await connections.post(route, request.path, headers, request.json.encode())
                 if 200 <= answer[0] < 300:
                     if request.on_response:
                         request.on_response(answer[1])
                     yield answer[2]
                     return
                 raise _rejection(*answer)
-            async with connections.http.stream(
-                request.method,
-                url + request.path,
-                headers=headers,
-                content=request.json,
-                timeout=request.urgent_timeout or httpx.USE_CLIENT_DEFAULT,
+            async with connections.stream(
+                route, request.method, request.path, headers, request.json, request.urgent_timeout
             ) as response:
                 if not response.is_success:
                     raise _rejection(response.status_code, response.headers, await response.aread())

@@ -1,12 +1,16 @@
 """One process's connections to the nodes."""
 
 import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from urllib.request import getproxies
 
 import httpx
 
 from . import _timing
 from ._http1 import Http1Connection
+from ._recognition import Recognitions
+from ._router import Route
 
 # The most calls in flight, tails aside. Each takes a connection.
 _MAX_CALLS = 64
@@ -28,8 +32,10 @@ class Connections:
         )
         # For each node, the idle connections for small calls, with the most recently used last.
         self._idle: dict[str, list[Http1Connection]] = {}
+        self._recognitions = Recognitions(self._ask_for_cluster)
 
     async def aclose(self) -> None:
+        await self._recognitions.aclose()
         for idle in self._idle.values():
             while idle:
                 idle.pop().close()
@@ -40,15 +46,58 @@ class Connections:
         return not (self._needs_httpx or "@" in url or self.http.is_closed)
 
     async def post(
-        self, url: str, path: str, headers: dict[str, str], body: bytes
+        self, route: Route, path: str, headers: dict[str, str], body: bytes
     ) -> tuple[int, dict[str, str], bytes]:
-        idle = self._idle.setdefault(url, [])
+        idle = self._idle.setdefault(route.url, [])
         while idle and not idle[-1].is_usable():
             idle.pop().close()
-        tls = self._tls if url.startswith("https:") else None
-        connection = idle.pop() if idle else await Http1Connection.open(httpx.URL(url), tls)
+        connection = idle.pop() if idle else await self._open(route)
         answer = await connection.post(path, headers, body)
         if self.http.is_closed:
             connection.close()
         idle.append(connection)
         return answer
+
+    @asynccontextmanager
+    async def stream(
+        self,
+        route: Route,
+        method: str,
+        path: str,
+        headers: dict[str, str],
+        body: str | None,
+        timeout: float | None,
+    ) -> AsyncIterator[httpx.Response]:
+        """Makes any request, through httpx."""
+
+        async def trace(event: str, _: object) -> None:
+            if event == "connection.connect_tcp.started":
+                await self._check(route)
+
+        if not self._recognitions.is_current(route.url):
+            await self._check(route)
+        async with self.http.stream(
+            method,
+            route.url + path,
+            headers=headers,
+            content=body,
+            timeout=timeout or httpx.USE_CLIENT_DEFAULT,
+            extensions={"trace": trace} if route.cluster else None,
+        ) as response:
+            self._recognitions.note_answer(route.url)
+            yield response
+
+    async def _open(self, route: Route) -> Http1Connection:
+        await self._check(route)
+        tls = self._tls if route.url.startswith("https:") else None
+        return await Http1Connection.open(httpx.URL(route.url), tls)
+
+    async def _check(self, route: Route) -> None:
+        """Raises if only the map has named the address, and no node of its cluster is there now."""
+        if route.cluster:
+            await self._recognitions.check(route.url, route.cluster)
+
+    async def _ask_for_cluster(self, url: str, cluster: str) -> int:
+        headers, timeout = {"freshet-cluster": cluster}, _timing.MAP_TIMEOUT
+        response = await self.http.options(f"{url}/v1/map", headers=headers, timeout=timeout)
+        return response.status_code

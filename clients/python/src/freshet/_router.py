@@ -9,7 +9,7 @@ import math
 import re
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
 from ipaddress import ip_address
 from time import monotonic
@@ -27,8 +27,6 @@ _CALLS_BEFORE_THE_MAP = 16
 _NODE_URL = re.compile(r"https?://[\w.:\[\]-]+", re.ASCII)
 # The `turn` of a request for the map.
 _FOR_THE_MAP = -1
-# The status of a node that is asked for another cluster than its own.
-_MISDIRECTED = 421
 # What a request for the map raises if it fails, or if its answer is something else.
 _NO_MAP = (FreshetError, httpx.HTTPError, httpx.InvalidURL, LookupError, TypeError, ValueError)
 
@@ -73,11 +71,8 @@ class Router:
         given: Sequence[str],
         direct: bool,
         get_map: Callable[[Route], Awaitable[Any]],
-        ask_for_cluster: Callable[[str, str], Awaitable[int]],
     ) -> None:
-        """`ask_for_cluster` gives the status with which a URL answers for a cluster's ID, tokenless."""
         self._given = given
-        self._ask_for_cluster = ask_for_cluster
         self._get_map = get_map
         self._wants_map = direct
         self._table = _Table("", 0, 0, [], [], set())
@@ -181,19 +176,8 @@ class Router:
         self._refreshed_at = max(self._refreshed_at, monotonic())
 
     async def _probe(self, owner: str) -> None:
-        is_safe = owner in self._given or await self._is_of_this_cluster(owner)
-        if is_safe and await self._try_fetch_map(owner) and owner in self._table.trusted:
+        if await self._try_fetch_map(owner) and owner in self._table.trusted:
             self._reached.add(owner)
-
-    async def _is_of_this_cluster(self, url: str) -> bool:
-        """A URL in the map is what a node calls itself, and from here it may lead to a stranger.
-
-        So an address gets the token only once it has accepted this cluster's ID, and refused another.
-        """
-        with suppress(*_NO_MAP):
-            refuses_others = await self._ask_for_cluster(url, "none") == _MISDIRECTED
-            return refuses_others and await self._ask_for_cluster(url, self._table.cluster) < 300
-        return False
 
     async def _try_fetch_map(self, url: str) -> bool:
         """Whether the node has given a map that is up to date. Without any, the nodes relay."""

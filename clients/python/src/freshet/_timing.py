@@ -16,6 +16,8 @@ REFRESH_MAP_EVERY = 5.0
 FORBIDDEN_MAP_PAUSE = 600.0
 # The timeout for the map. A slow call checks twice as often that its node still is an owner.
 MAP_TIMEOUT = 1.0
+# The silence after which an address from the map is checked again, as a stranger may have it by then.
+RECOGNITION_LASTS = 1.0
 # How often the plain client's loop takes the records of other threads, while those keep coming.
 POLL_EVERY = DEFAULT_LINGER
 # The latency beyond which a call shows a backlog. It is well above an append's usual latency.
