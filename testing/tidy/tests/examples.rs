@@ -188,3 +188,15 @@ fn an_unlisted_expected_failure_and_a_listed_test_that_passes_are_found() {
         ["crates/x/src/lib.rs:3", "docs/known-issues.md:2"]
     );
 }
+
+#[test]
+fn expected_failures_in_python_and_javascript_are_known_issues_too() {
+    let python = |name| format!("@expect_failure(\"bug 1\")\nasync def {name}(self): pass\n");
+    let javascript = |name| format!("expectFailure(\n\"bug 2\", \"{name}\", check);\n");
+    let files = [
+        ("a.js", &*(javascript("in_javascript") + &javascript("unlisted"))),
+        ("b.py", &*(python("in_python") + &python("unlisted"))),
+        ("docs/known-issues.md", "`in_python` and `in_javascript`"),
+    ];
+    assert_eq!(places(checks::stale_known_issues, &files), ["a.js:3", "b.py:3"]);
+}
