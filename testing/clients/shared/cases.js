@@ -344,7 +344,9 @@ export const cases = {
     const answerLate = async (forward) => void setTimeout(() => forward().catch(() => {}), 300);
     await produceUntil(() => count > 3);
     const before = [callsTo(1), callsTo(2)];
-    network.broken.set(1, loseAnswer).set(2, answerLate);
+    // Each fault begins with a call. If it met the check of a new connection first, no call would meet it.
+    const fromNextCall = (node, fault) => (forward) => (callsTo(node) > before[node - 1] ? fault : faults.none)(forward);
+    network.broken.set(1, fromNextCall(1, loseAnswer)).set(2, fromNextCall(2, answerLate));
     await produceUntil(() => callsTo(1) > before[0] && callsTo(2) > before[1] && count > 20);
     await Promise.all(receipts);
     const atLast = callsTo(1);
