@@ -12,8 +12,8 @@ use freshet_core::timing::silent_after;
 use freshet_host::Host;
 
 use super::client::MetadataClient;
-use super::retry::retry_until_answered;
 use crate::fatal::Fatal;
+use crate::timing::control::{LONGEST_DATABASE_TIMEOUT, RELEASE_CHECK_INTERVAL};
 
 fn outdated_members(map: &ClusterMap) -> BTreeSet<NodeEpoch> {
     let own = SupportedVersions::THIS_RELEASE.oldest;
@@ -24,6 +24,9 @@ fn outdated_members(map: &ClusterMap) -> BTreeSet<NodeEpoch> {
 }
 
 /// Fails if an outdated member is sending heartbeats. This writes nothing.
+///
+/// A member's silence counts only while the database answers. After an outage a running member may first wait for
+/// a lost call to time out, so the database must answer without a break for longer than that.
 pub(crate) async fn check_release(
     host: &Host,
     metadata: &MetadataClient,
@@ -33,12 +36,22 @@ pub(crate) async fn check_release(
     if outdated.is_empty() {
         return Ok(());
     }
-    // An age alone proves nothing: its node may just have been killed, or the database have been down.
-    let wait = silent_after(map.members.len());
-    host.sleep(wait).await;
-    let rows = retry_until_answered(host, || metadata.read_heartbeat_rows()).await;
-    let running = rows.iter().find(|row| outdated.contains(&row.node) && row.age < wait);
-    running.map_or(Ok(()), |row| Err(Fatal::OtherRelease(row.node)))
+    let began = host.now();
+    let wait = silent_after(map.members.len()) + LONGEST_DATABASE_TIMEOUT;
+    let mut answering_since = began;
+    while host.now() - answering_since < wait {
+        host.sleep(RELEASE_CHECK_INTERVAL).await;
+        let watched = host.now() - began;
+        match metadata.read_heartbeat_rows().await {
+            Ok(rows) => {
+                let running =
+                    rows.iter().find(|it| outdated.contains(&it.node) && it.age < watched);
+                running.map_or(Ok(()), |row| Err(Fatal::OtherRelease(row.node)))?;
+            }
+            Err(_) => answering_since = host.now(),
+        }
+    }
+    Ok(())
 }
 
 pub(crate) async fn seal_outdated_members(metadata: &MetadataClient, map: &ClusterMap) {

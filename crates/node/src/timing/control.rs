@@ -14,6 +14,8 @@ use freshet_core::timing::{
 pub const DATABASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most that the timeout of a retried call grows to, for a database that is slow but works.
 pub const LONGEST_DATABASE_TIMEOUT: Duration = Duration::from_secs(8);
+/// How often a starting node reads the heartbeats of an earlier release's members.
+pub const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The timeout of appending a command, which waits its turn behind all other writers of the log.
 pub const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of saving a snapshot of the map, which is large in a large cluster.

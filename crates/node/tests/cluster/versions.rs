@@ -12,6 +12,7 @@ use freshet_storage::markers::MarkerBody;
 use freshet_storage::{Put, frame};
 
 use crate::backups::Vault;
+use crate::faults::Faults;
 use crate::rebuild::{REPLACE, try_rebuild};
 use crate::rig::*;
 
@@ -52,6 +53,31 @@ async fn a_node_writes_nothing_and_does_not_start_until_those_of_an_earlier_rele
     let after = rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap();
     assert_eq!((after.pairing, after.end), (before.pairing, before.end));
     rig.start(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_database_makes_no_running_node_of_an_earlier_release_pass_for_stopped() {
+    let rig = Rig::new();
+    let epoch = join(&rig, EARLIER_JOIN).await;
+    let beat = || rig.database.write_heartbeat(epoch, EARLIER_REPORT.into());
+    beat().await.unwrap();
+    rig.host.sleep(Duration::from_millis(100)).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let outage = faults.hold("sql read heartbeats");
+
+    let run_earlier_node = async {
+        outage.caught(1).await;
+        rig.host.sleep(Duration::from_secs(30)).await;
+        drop(outage);
+        // The earlier node's last attempt of the outage was lost, and must time out.
+        rig.host.sleep(Duration::from_secs(8)).await;
+        for _ in 0..100 {
+            beat().await.unwrap();
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (started, ()) = tokio::join!(rig.try_start_with(faults.clone(), faults), run_earlier_node);
+    assert_eq!(started.err(), Some(Fatal::OtherRelease(epoch)));
 }
 
 #[tokio::test(start_paused = true)]
