@@ -5,7 +5,7 @@
 //! bounds how far back a feed may repeat records, so no stream's end is ever forgotten.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 pub const FILE_NAME: &str = "_export.db";
 /// Where release 0.1.0 kept its state.
 const JSON_FILE_NAME: &str = "_export.json";
+/// What that file holds now. Release 0.1.0 refuses it, whereas without the file it would export every record again.
+const JSON_NOTICE: &[u8] = b"\"a later release keeps this export's state in _export.db\"\n";
 /// A commit is the deletion of the journal, which only `EXTRA` makes durable. The cache is 256 MiB.
 ///
 /// Each stream in `ends` is either `live` or `deleted`, unless it has not changed since a release without
@@ -72,6 +74,15 @@ struct JsonExportState {
     overlap: Vec<(StreamId, LastRecord)>,
 }
 
+/// Writes [`JSON_NOTICE`] whole or not at all, so that no torn notice is taken for a damaged state.
+fn leave_notice(json: &Path) -> io::Result<()> {
+    let unfinished = json.with_added_extension("tmp");
+    let mut file = fs::File::create(&unfinished)?;
+    file.write_all(JSON_NOTICE)?;
+    file.sync_all()?;
+    fs::rename(unfinished, json)
+}
+
 impl ExportState {
     /// Loads the directory's state, or begins one for `prefix`.
     pub fn load(directory: &Path, prefix: &str) -> Result<Self> {
@@ -85,6 +96,7 @@ impl ExportState {
         if is_new {
             state.migrate(&json).with_context(|| cannot_read(&json))?;
         }
+        leave_notice(&json).with_context(|| format!("cannot write {}", json.display()))?;
         Ok(state)
     }
 
@@ -100,12 +112,12 @@ impl ExportState {
     fn migrate(&mut self, json: &Path) -> Result<()> {
         let JsonExportState { progress, overlap } = match fs::read(json) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            Ok(bytes) if bytes == JSON_NOTICE => return Ok(()),
             read => serde_json::from_slice(&read?)?,
         };
         self.progress = progress;
         overlap.into_iter().try_for_each(|(id, last)| self.set_last(id, last))?;
-        self.save()?;
-        Ok(fs::remove_file(json)?)
+        self.save()
     }
 
     pub fn save(&self) -> Result<()> {
@@ -291,6 +303,19 @@ mod tests {
         let state = load(&directory);
         assert!(is_new(&state, 1, 5).unwrap());
         assert!(is_new(&state, 1, 6).unwrap_err().to_string().contains("put back"));
+    }
+
+    #[test]
+    fn the_first_release_takes_no_directory_for_a_new_one() {
+        let directory = TempDir::new().unwrap();
+        load(&directory).save().unwrap();
+        let json = directory.path().join(JSON_FILE_NAME);
+        // Release 0.2.0 has left its directories without that file.
+        _ = fs::remove_file(&json);
+        for _ in 0..2 {
+            load(&directory);
+            assert!(serde_json::from_slice::<JsonExportState>(&fs::read(&json).unwrap()).is_err());
+        }
     }
 
     #[test]
