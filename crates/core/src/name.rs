@@ -169,6 +169,13 @@ impl HashRange {
         Self { start: NameHash(start(index) as u64), last: NameHash((start(index + 1) - 1) as u64) }
     }
 
+    /// The ranges whose halving has led to this one, widest first.
+    pub fn ancestors(self) -> impl Iterator<Item = Self> {
+        let half =
+            move |range: &Self| range.halves()?.into_iter().find(|it| it.contains(self.start));
+        std::iter::successors(Some(Self::ALL), half).take_while(move |it| it.count() > self.count())
+    }
+
     /// The hashes that are in both ranges, if there are any.
     pub fn overlap(self, other: Self) -> Option<Self> {
         let both = Self { start: self.start.max(other.start), last: self.last.min(other.last) };

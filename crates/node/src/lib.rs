@@ -31,6 +31,7 @@ mod receive_memory;
 mod relay;
 mod restore;
 mod restore_streams;
+mod run_repair;
 mod same_bucket;
 mod streams;
 mod stripes;

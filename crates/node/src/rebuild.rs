@@ -21,7 +21,7 @@ use freshet_host::{Host, Instant, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
 use freshet_storage::keys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::lsm::{LostWalEnd, Manifest, RunReader, TableSizes};
+use freshet_storage::lsm::{LostWalEnd, Manifest, RunOrder, RunReader, TableSizes};
 use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
 use freshet_storage::upload_proof::{CommittedObjects, UploadProofs};
@@ -34,6 +34,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::config::NodeConfig;
 use crate::metadata::{ClusterIdentity, retry_until_answered};
+use crate::run_repair::RunRepair;
 use crate::timing::control::{CLAIM_CONTEST_PERIOD, TAKEOVER_WAIT};
 
 /// The new command log begins this far beyond the last position in any marker. Node epochs are
@@ -431,10 +432,13 @@ impl Replayer {
         };
         let mut rebuilt = RebuiltShards {
             replayer: &self,
+            node,
             seed,
             lease: ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease(),
             tables: roots.iter().flat_map(rows).collect(),
             cut_short: Vec::new(),
+            sorted: Vec::new(),
+            repair_uploads: Vec::new(),
         };
         let shards = Vec::from_iter(roots.iter().map(Root::free_shard));
         let manifests =
@@ -464,6 +468,7 @@ impl Replayer {
             rebuilt.cut_short_at(gap, node, &shards).await?;
             fence_all_keys(&buckets, log, trim).await;
         }
+        rebuilt.sort_runs(&shards).await?;
         // An owner ends a shard's earlier era before it marks the shard in the new one.
         for shards in Vec::from_iter(shards.chunk_by(|a, b| a.epoch.era() == b.epoch.era())) {
             let era = shards[0].epoch.era();
@@ -475,7 +480,7 @@ impl Replayer {
         // If the address leads to two buckets at once, an upload and its read-back may both have gone astray.
         let run_reader = RunReader::new(bucket.clone(), config.cache_sizes()).into();
         let committed = CommittedObjects { run_reader, seed, manifests };
-        let uploads = rebuilt.lease.unconfirmed_keys();
+        let uploads = [rebuilt.lease.unconfirmed_keys(), rebuilt.repair_uploads].concat();
         if !self.proofs.prove(bucket, &self.claim_key, Some(&committed), uploads).await {
             return Err(RebuildError::Swapped);
         }
@@ -486,11 +491,16 @@ impl Replayer {
 /// The shards of one root's node, while WALs are replayed into them.
 struct RebuiltShards<'a> {
     replayer: &'a Replayer,
+    node: NodeEpoch,
     seed: HashSeed,
     lease: Arc<ObjectIdLease>,
     tables: Vec<TableRow>,
     /// The shards that have met a gap. Their later entries build on what is lost, and are left out.
     cut_short: Vec<HashRange>,
+    /// The shards whose runs have been checked for their order.
+    sorted: Vec<HashRange>,
+    /// The keys of the objects that repairs of that order have written.
+    repair_uploads: Vec<String>,
 }
 
 impl RebuiltShards<'_> {
@@ -540,6 +550,30 @@ impl RebuiltShards<'_> {
         self.end_at(gap.from, None, &shards).await
     }
 
+    /// Repairs those of the `shards` whose runs are [out of order](RunOrder).
+    async fn sort_runs(&mut self, shards: &[Shard]) -> Result<(), RebuildError> {
+        let Replayer { bucket, config, sizes, .. } = self.replayer;
+        let run_reader = &RunReader::new(bucket.clone(), config.cache_sizes()).into();
+        let repair = RunRepair { run_reader, seed: self.seed, sizes: *sizes, config };
+        for shard in shards {
+            if self.sorted.contains(&shard.range) {
+                continue;
+            }
+            self.sorted.push(shard.range);
+            let manifest = Manifest::from_rows(shard.range, &self.tables)?;
+            if repair.order_of(&manifest).await != RunOrder::NeedsRepair {
+                continue;
+            }
+            let object_ids = ObjectIdAllocator::on_behalf_of(self.node, bucket.host().random());
+            if let Some((rows, lease)) = repair.write_run(&manifest, &object_ids).await {
+                self.tables.retain(|row| row.key.shard != shard.id());
+                self.tables.extend(rows);
+                self.repair_uploads.extend(lease.unconfirmed_keys());
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the runs that stand in for the batches `from` this one on.
     async fn end_at(
         &mut self,
@@ -547,6 +581,7 @@ impl RebuiltShards<'_> {
         ended_era: Option<Era>,
         shards: &[Shard],
     ) -> Result<(), RebuildError> {
+        self.sort_runs(shards).await?;
         let Replayer { bucket, config, .. } = self.replayer;
         let lost = LostWalEnd {
             run_reader: &RunReader::new(bucket.clone(), config.cache_sizes()),

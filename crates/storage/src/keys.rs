@@ -12,6 +12,7 @@
 //! marks/{generation}-{node epoch}-{serial}-{shards}-{commits}-{position}-{fingerprint}
 //!                                                     progress markers
 //! receipts/{the same}                                 their receipts
+//! sorted/{era}-{first hash}-{last hash}               notes that a shard's tables have been found sorted
 //! ```
 //!
 //! A WAL of an earlier release has `log/{node epoch}-{window}/{slot}` for its objects and fences, and
@@ -35,8 +36,8 @@ use std::ops::Range;
 
 use freshet_core::cluster::RingKey;
 use freshet_core::{
-    BatchNo, ClusterLife, Generation, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId,
-    Timestamp,
+    BatchNo, ClusterLife, Era, Generation, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId,
+    StreamId, Timestamp,
 };
 use sha2::{Digest, Sha256};
 
@@ -48,6 +49,7 @@ pub const PACKS: &str = "packs/";
 pub const PROGRESS: &str = "progress/";
 pub const RUNS: &str = "runs/";
 pub const SEALS: &str = "seals/";
+pub(crate) const SORTED: &str = "sorted/";
 pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
 pub const RECEIPTS: &str = "receipts/";
@@ -266,6 +268,10 @@ pub fn parse_stream_hash(key: &str) -> Option<NameHash> {
 
 pub fn parse_stream_object(key: &str) -> Option<ObjectId> {
     ObjectId::parse(key.strip_prefix(STREAMS)?.rsplit_once('-')?.1)
+}
+
+pub(crate) fn sorted_note(era: Era, shard: HashRange) -> String {
+    format!("{SORTED}{}-{}-{}", era.0, shard.start, shard.last)
 }
 
 /// What the keys of the packs begin with that were written for the shard with this range.

@@ -17,6 +17,7 @@ pub mod lsm;
 pub mod markers;
 mod object_ids;
 pub mod pack_sweep;
+pub mod sorted_notes;
 mod store;
 pub mod time_setting;
 pub mod timing;

@@ -25,12 +25,10 @@ pub fn pack_pages_within(bucket: &RetryingStore, shard: HashRange) -> ListingPag
 
 /// The shards that `shard` has been split from, and whose packs are not all deleted yet.
 pub async fn ancestors_with_packs(bucket: &RetryingStore, shard: HashRange) -> Vec<HashRange> {
-    let half = |range: &HashRange| range.halves()?.into_iter().find(|it| it.contains(shard.start));
-    let ancestors = std::iter::successors(Some(HashRange::ALL), half);
     let if_it_has_packs = async |ancestor| {
         (!pack_pages(bucket, ancestor).next(1).await.is_empty()).then_some(ancestor)
     };
-    let found = ancestors.take_while(|it| it.count() > shard.count()).map(if_it_has_packs);
+    let found = shard.ancestors().map(if_it_has_packs);
     join_all(Vec::from_iter(found)).await.into_iter().flatten().collect()
 }
 

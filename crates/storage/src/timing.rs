@@ -24,6 +24,8 @@ pub const LONGEST_CREDENTIALS_REQUEST: Duration = Duration::from_secs(10);
 pub const READ_PATIENCE: Duration = Duration::from_secs(5);
 /// How long an adoption waits for a filter whose object keeps failing. Most streams may not need it.
 pub const FAILING_FILTER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a new owner waits for the notes that spare it a check of its shards' order.
+pub(crate) const SORTED_NOTES_PATIENCE: Duration = Duration::from_secs(1);
 /// How often a salvage or an adoption looks whether an object that it waits for keeps failing.
 pub const FAILING_OBJECT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the proof of an upload waits for a look-up of a stream before it lists from further back.

@@ -7,7 +7,9 @@ use freshet_core::{HashRange, HashSeed, NodeEpoch, Seq};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::gc::{STREAM_OBJECTS_PER_PAGE, orphaned_stream_objects, stream_object_pages};
-use crate::lsm::{Manifest, RecordSource, RunReader, Scan, ScannedStream, decode_spans, load};
+use crate::lsm::{
+    Manifest, RecordSource, RunOrder, RunReader, Scan, ScannedStream, decode_spans, load,
+};
 use crate::pack_sweep::pack_pages_within;
 use crate::{ReadError, RetryingStore, keys};
 
@@ -47,6 +49,19 @@ pub async fn shard(
     seed: HashSeed,
     manifest: &Manifest,
 ) -> Result<Findings, ReadError> {
+    if RunOrder::of(run_reader, seed, manifest).await? == RunOrder::NeedsRepair {
+        return Err(ReadError::Damaged(
+            "an earlier release has left its runs out of order; a node of this release repairs them \
+             when it takes the shard"
+                .to_owned(),
+        ));
+    }
+    if let Some(run) = manifest.runs.iter().find(|run| !run.is_well_formed()) {
+        return Err(ReadError::Damaged(format!(
+            "the tables of rank {} are not one run",
+            run.rank()
+        )));
+    }
     let scan = Scan::open(run_reader, seed, manifest.range, &manifest.runs, true).await?;
     let streams = stream::try_unfold(scan, |mut scan| async move {
         let Some(stream) = scan.next().await? else { return Ok(None) };

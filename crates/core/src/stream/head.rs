@@ -424,12 +424,15 @@ impl StreamHead {
 
     /// The delta with which the stream goes on accepting, in a later era, the offsets that it has had in this `era`.
     pub fn at_end_of(&self, era: Era) -> Self {
+        self.with_originals(self.originals_of_copy(era))
+    }
+
+    /// The delta that replaces the stream's [originals](StreamAncestry::originals).
+    pub fn with_originals(&self, originals: Vec<Offset>) -> Self {
         let mut delta = Self { id: self.id, ..Self::default() };
         delta.note_cleared(self.cleared().unwrap_or_default());
-        delta.fork_links.get_or_insert_default().ancestry = StreamAncestry {
-            lineage: self.lineage().cloned(),
-            originals: self.originals_of_copy(era),
-        };
+        delta.fork_links.get_or_insert_default().ancestry =
+            StreamAncestry { lineage: self.lineage().cloned(), originals };
         delta
     }
 

@@ -49,6 +49,12 @@ pub enum BackupError {
     LogBucketsLost(NodeEpoch),
     #[error("{0}. If the cluster still has the object, `freshet backup --recheck` copies it again")]
     DamagedBackup(ReadError),
+    #[error(
+        "the backup has runs that an earlier release has left out of order, in shard {}. Restore it as \
+         a new cluster, which repairs them, and back up that cluster",
+        .0.start
+    )]
+    OutOfOrder(HashRange),
     #[error("{0} of the backups fails its checksum; restore that object, or delete it")]
     DamagedMetadata(String),
     #[error("{0}; run this again")]

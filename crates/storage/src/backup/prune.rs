@@ -228,7 +228,7 @@ impl Pruner {
                 }
                 let runs = shard.manifest().runs;
                 let mut scan =
-                    Scan::open(&run_reader, backup.seed, shard.range, &runs, false).await?;
+                    Scan::in_any_order(&run_reader, backup.seed, shard.range, &runs, false).await?;
                 while scan.next().await?.is_some() {
                     while let Some(page) = scan.next_extents().await? {
                         page.object_keys().for_each(|key| _ = objects.remove(&key));

@@ -10,11 +10,12 @@ use freshet_core::stream::{Origin, StreamHead};
 use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use tokio::sync::OnceCell;
 
 use super::error::BackupError;
 use super::shard::PARALLEL_SHARDS;
 use super::store::{Backup, BackupStore};
-use crate::lsm::{CacheSizes, ListQuery, ListScan, Manifest, RecordReader, RunReader};
+use crate::lsm::{CacheSizes, ListQuery, ListScan, Manifest, RecordReader, RunOrder, RunReader};
 use crate::markers::MarkedShard;
 use crate::{ReadError, keys};
 
@@ -35,6 +36,8 @@ pub struct BackupReader {
     clock_lead: Duration,
     /// In the order of their ranges.
     manifests: Vec<Manifest>,
+    /// The order of each manifest's runs, once something has been read of them.
+    orders: Vec<OnceCell<RunOrder>>,
 }
 
 /// A stream as a backup has it.
@@ -52,6 +55,7 @@ impl BackupReader {
             earliest_time: backup.earliest_time(),
             clock_lead: backup.time_setting.largest_lead(),
             manifests: backup.shards.iter().map(MarkedShard::manifest).collect(),
+            orders: backup.shards.iter().map(|_| OnceCell::new()).collect(),
         }
     }
 
@@ -88,7 +92,7 @@ impl BackupReader {
         let limit = (MAX_LIMIT as f64 / shard.share()) as usize;
         let query =
             ListQuery { tenant: Tenant::DEFAULT, seed: self.seed, hashes: shard, names, limit };
-        let plan = query.plan(&self.run_reader, self.manifest_of(shard.start));
+        let plan = query.plan(&self.run_reader, self.manifest_of(shard.start).await?);
         let scan = query.take(&self.run_reader, &plan).await;
         let ListScan { heads, through } = scan.map_err(BackupError::in_backup)?;
         Ok((heads, through))
@@ -115,7 +119,24 @@ impl BackupReader {
 
     pub(super) async fn head(&self, name: &StreamName) -> Result<StreamHead, ReadError> {
         let hash = self.seed.hash(name);
-        self.run_reader.head(Tenant::DEFAULT, self.manifest_of(hash), name, hash).await
+        let manifest = match self.manifest_of(hash).await {
+            // So a backup without erasures needs no repair to show that.
+            Err(BackupError::OutOfOrder(_)) if !self.may_have(hash).await? => {
+                return Ok(StreamHead::default());
+            }
+            manifest => manifest.map_err(as_read_error)?,
+        };
+        self.run_reader.head(Tenant::DEFAULT, manifest, name, hash).await
+    }
+
+    /// Whether any table's filter has the hash. That holds whatever the order of the rows is.
+    async fn may_have(&self, hash: NameHash) -> Result<bool, ReadError> {
+        for table in Vec::from_iter(self.manifests[self.index_of(hash)].tables()) {
+            if self.run_reader.index(Tenant::DEFAULT, table).await?.filter.may_contain(hash) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The first of these records of a stream, of about `bytes`. Those that a fork inherits are read
@@ -153,7 +174,7 @@ impl BackupReader {
         let end = records.end;
         let reader = RecordReader {
             tenant,
-            manifest: self.manifest_of(hash),
+            manifest: self.manifest_of(hash).await.map_err(as_read_error)?,
             name: &name,
             hash,
             stream,
@@ -166,7 +187,32 @@ impl BackupReader {
         Ok(spans.into_iter().filter_map(|span| span.ending_at(end)).collect())
     }
 
-    fn manifest_of(&self, hash: NameHash) -> &Manifest {
-        &self.manifests[self.manifests.partition_point(|manifest| manifest.range.last < hash)]
+    /// Fails if the runs of any shard [need a repair](RunOrder::NeedsRepair).
+    pub(super) async fn check_order(&self) -> Result<(), BackupError> {
+        let checks = stream::iter(self.shards())
+            .map(|shard| async move { self.manifest_of(shard.start).await.map(drop) });
+        checks.buffer_unordered(PARALLEL_SHARDS).boxed().try_collect().await
+    }
+
+    /// The manifest of the shard with this hash, unless a lookup could miss rows in it.
+    async fn manifest_of(&self, hash: NameHash) -> Result<&Manifest, BackupError> {
+        let index = self.index_of(hash);
+        let manifest = &self.manifests[index];
+        let find = || Box::pin(RunOrder::of(&self.run_reader, self.seed, manifest));
+        match self.orders[index].get_or_try_init(find).await.map_err(BackupError::in_backup)? {
+            RunOrder::NeedsRepair => Err(BackupError::OutOfOrder(manifest.range)),
+            RunOrder::Sorted | RunOrder::Unknown => Ok(manifest),
+        }
+    }
+
+    fn index_of(&self, hash: NameHash) -> usize {
+        self.manifests.partition_point(|manifest| manifest.range.last < hash)
+    }
+}
+
+fn as_read_error(error: BackupError) -> ReadError {
+    match error {
+        BackupError::Unavailable(error) | BackupError::DamagedBackup(error) => error,
+        error => ReadError::Damaged(error.to_string()),
     }
 }

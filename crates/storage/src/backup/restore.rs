@@ -9,12 +9,13 @@ use super::copier::ObjectCopier;
 use super::error::BackupError;
 use super::left_out::LeftOut;
 use super::progress::BackupProgress;
+use super::reader::BackupReader;
 use super::shard::{EarlierCopies, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity, is_empty_but_for};
 use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
 use crate::{RetryingStore, keys, time_setting};
 
-/// Reads every block of the backup, and checks its checksum.
+/// Reads every block of the backup, and checks its checksum and the order of its names.
 pub async fn verify(
     store: &BackupStore,
     backup: &Backup,
@@ -23,7 +24,8 @@ pub async fn verify(
     store.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?;
     store.read::<BucketClaim>(keys::BACKUP_CLAIM).await?;
     // A copy onto itself reads everything back, and has nothing to write.
-    copy_all(store, backup, &store.bucket, progress).await
+    copy_all(store, backup, &store.bucket, progress).await?;
+    BackupReader::new(store, backup).check_order().await
 }
 
 /// Makes an empty `bucket` look like that of a cluster whose one node held the backup's state, and whose

@@ -133,7 +133,7 @@ impl ShardCopier {
     ) -> Result<(), ReadError> {
         let run_reader = scan_reader(bucket);
         let runs = slice::from_ref(run);
-        let mut scan = Scan::open(&run_reader, self.seed, range, runs, true).await?;
+        let mut scan = Scan::in_any_order(&run_reader, self.seed, range, runs, true).await?;
         while scan.next().await?.is_some() {
             scan.check_blocks().await?;
         }
@@ -149,7 +149,8 @@ impl ShardCopier {
         let mut packs = self.copied_packs(manifest).await;
         let run_reader = scan_reader(&self.objects.to);
         let runs = &manifest.runs;
-        let mut scan = Scan::open(&run_reader, self.seed, manifest.range, runs, false).await?;
+        let mut scan =
+            Scan::in_any_order(&run_reader, self.seed, manifest.range, runs, false).await?;
         while let Some(stream) = scan.next().await? {
             contents.streams += u64::from(stream.head.settings().is_some());
             contents.forks.add_stream(&stream.name, &stream.head);

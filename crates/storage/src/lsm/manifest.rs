@@ -10,6 +10,7 @@ use freshet_core::{BatchNo, HashRange, LogicalTime, Timestamp};
 use freshet_meta::TableRow;
 use parking_lot::RwLock;
 
+use super::joined_runs::{joined_rank, take_apart};
 use super::{Index, PackUse, Table};
 use crate::timing;
 
@@ -53,6 +54,13 @@ impl Run {
 
     pub fn rank(&self) -> LogicalTime {
         self.0[0].rank
+    }
+
+    /// Whether its tables were written together, and each begins with a later key than the one before.
+    pub fn is_well_formed(&self) -> bool {
+        self.0.is_sorted_by(|a, b| {
+            a.rank == b.rank && a.was_written_with(b) && a.first_name < b.first_name
+        })
     }
 
     /// About how much of it belongs to a shard with this range.
@@ -115,9 +123,15 @@ impl Manifest {
         let own = rows.iter().filter(|row| row.key.shard == range.start);
         let mut tables =
             own.map(|row| Table::from_bytes(&row.table)).collect::<Result<Vec<_>, _>>()?;
-        tables.sort_by(|a, b| (a.rank, &a.first_name).cmp(&(b.rank, &b.first_name)));
-        let runs = tables.chunk_by(|a, b| a.rank == b.rank).map(|run| Run::new(run.to_vec()));
+        let rank = |table: &Table| joined_rank(table.rank);
+        tables.sort_by(|a, b| (rank(a), &a.first_name).cmp(&(rank(b), &b.first_name)));
+        let runs = tables.chunk_by(|a, b| rank(a) == rank(b)).flat_map(take_apart).map(Run::new);
         Ok(Self { range, runs: runs.collect() })
+    }
+
+    /// Whether some of its runs have been stored [with one rank](super::joined_runs).
+    pub(super) fn has_joined_runs(&self) -> bool {
+        self.runs.iter().any(|run| run.rank() != joined_rank(run.rank()))
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Table> {
@@ -185,6 +199,7 @@ impl Manifest {
 
     /// The manifest with `output` in the place of `inputs`, or at the end if there are none.
     pub fn with(&self, inputs: &[Run], output: Run) -> Self {
+        assert!(output.is_well_formed(), "the tables are not one run");
         let mut runs = self.runs.clone();
         runs.retain(|run| !inputs.iter().any(|input| input.rank() == run.rank()));
         runs.insert(runs.partition_point(|run| run.rank() < output.rank()), output);

@@ -15,7 +15,9 @@
 
 pub mod checkpoint;
 pub mod compaction;
+mod disorder;
 mod head_page;
+mod joined_runs;
 mod lost_wal;
 mod manifest;
 mod reader;
@@ -23,6 +25,7 @@ mod scan;
 mod stream_object;
 mod table;
 
+pub use disorder::RunOrder;
 pub use head_page::HeadPage;
 pub use lost_wal::LostWalEnd;
 pub use manifest::{Manifest, Run};

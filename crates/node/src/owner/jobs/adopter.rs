@@ -6,11 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_core::Generation;
-use freshet_core::NameHash;
 use freshet_core::cluster::{
     ClusterMap, Heartbeats, Job, Plan, ReplayOutcome, Shard, deferred_logs,
 };
+use freshet_core::{Generation, HashRange, NameHash};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::StorePriority;
@@ -24,6 +23,7 @@ use parking_lot::Mutex;
 use super::early_replay::EarlyReplays;
 use super::gc::GarbageCollector;
 use super::number_skip::{end_era, skip_numbers};
+use super::order_check::{OrderCheck, repair_runs};
 use super::refusal::ShardRefuser;
 use super::replay::{ReplayedRuns, WalReplayer};
 use crate::context::NodeContext;
@@ -43,6 +43,7 @@ pub(crate) struct Adopter {
     gc: Arc<GarbageCollector>,
     replayer: WalReplayer,
     early_replays: EarlyReplays,
+    order_check: OrderCheck,
     ready_for: Mutex<Vec<NameHash>>,
     /// Each expected shard's requests a second at its previous owner. Measured afresh, the requests
     /// that piled up during the handoff would make it look hot, and get shards moved in the middle
@@ -77,6 +78,7 @@ impl Adopter {
             refuser: refuser.clone(),
             early_replays: EarlyReplays::new(replayer.clone()),
             replayer,
+            order_check: OrderCheck::default(),
             ready_for: Mutex::default(),
             previous_loads: Mutex::default(),
         })
@@ -127,7 +129,8 @@ impl Adopter {
                 self.note_previous_loads(shards, &heartbeats);
             }
         };
-        join(run_reader.warm(&manifests), loads).await;
+        let order_check = self.order_check.find_unsorted(&self.context, &manifests);
+        join3(run_reader.warm(&manifests), loads, order_check).await;
     }
 
     /// Begins the early replay of each sealed node's WAL from which shards have been `added` to the `expected` ones.
@@ -210,8 +213,9 @@ impl Adopter {
             committer.end_epoch_and_hang().await
         };
 
-        if shards.iter().any(|shard| needs_committed_runs(&assigned_by, shard)) {
-            if !self.commit_runs(&shards).await {
+        let unsorted = self.order_check.find_unsorted(context, &manifests.0).await;
+        if !unsorted.is_empty() || shards.iter().any(|it| needs_committed_runs(&assigned_by, it)) {
+            if !self.commit_runs(&shards, &unsorted).await {
                 return shards;
             }
             shards.iter_mut().for_each(|shard| shard.deferred.clear());
@@ -233,7 +237,7 @@ impl Adopter {
     }
 
     /// Commits all that must be in the shards' runs before they are served. Returns `false` if they have been given up.
-    async fn commit_runs(&self, shards: &[Shard]) -> bool {
+    async fn commit_runs(&self, shards: &[Shard], unsorted: &[HashRange]) -> bool {
         let Self { context, committer, .. } = self;
         if !shards[0].deferred.is_empty() {
             let replayed = self.refuser.refuse_if_hung(shards, async {}, self.replay(shards));
@@ -241,6 +245,9 @@ impl Adopter {
             if !self.commit_replay(runs, shards, outcome, StorePriority::Recovery).await {
                 return false;
             }
+        }
+        for shard in shards.iter().filter(|shard| unsorted.contains(&shard.range)) {
+            repair_runs(context, committer, &self.shards, shard).await;
         }
         let map = context.map();
         for shard in shards.iter().filter(|shard| map.must_skip_numbers(shard)) {

@@ -18,6 +18,7 @@ mod gc;
 mod handoff;
 mod new_owner_wait;
 mod number_skip;
+mod order_check;
 mod progress_reporter;
 mod purger;
 mod ref_repairer;

@@ -1,7 +1,8 @@
 //! Salvage: a compaction of all of a shard's runs that gives up whatever cannot be read.
 //!
 //! It loses a block at a time. Records that are known to be missing get an extent that says so,
-//! and no sequence number that may have been given out is given out again.
+//! and no sequence number that may have been given out is given out again. A repair is the same but for the cause: it sorts runs
+//! that are out of order, and gives up nothing that it cannot read.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,42 +18,79 @@ use super::output::Output;
 use super::portion::OpenStream;
 use super::{Compaction, CompactionOutput};
 use crate::lsm::{
-    Extent, ExtentPage, LostRowEffects, RecordSource, Run, Scan, ScannedStream, Table,
+    Extent, ExtentPage, LostRowEffects, Manifest, RecordSource, Run, RunOrder, Scan, ScannedStream,
+    Table,
 };
 use crate::{ReadError, keys, timing};
 
 const PARALLEL_CHECKS: usize = 16;
 
+#[derive(Clone, Copy, PartialEq)]
+enum UnreadableRecords {
+    GiveUp,
+    /// Those in a table fail the compaction.
+    Keep,
+}
+
 impl Compaction {
     /// The inputs must begin with the shard's oldest run. Every stream object and pack is read as well.
     /// `report` is told of each loss, in words.
     pub async fn salvage(&self, report: impl Fn(String)) -> Result<CompactionOutput, ReadError> {
-        let (mut output, end) = (Output::new(self), self.inputs[self.inputs.len() - 1].rank());
-        let now = self.run_reader.bucket().host().wall();
-        output.forget_until(end);
+        let Self { run_reader, seed, range, inputs, .. } = self;
+        let mut output = Output::new(self);
+        output.forget_until(inputs[inputs.len() - 1].rank());
         let add_all = async {
-            let mut scan =
-                Scan::salvage(&self.run_reader, self.seed, self.range, &self.inputs).await?;
-            while let Some(mut stream) = scan.next().await? {
-                complete_unreferenced_deletion(&mut stream, end);
-                if matches!(stream.head.origin, Origin::Deleted { .. }) {
-                    output.add_from(&mut scan, stream).await?;
-                    continue;
+            let manifest = Manifest { range: *range, runs: inputs.clone() };
+            let scan = match RunOrder::of(run_reader, *seed, &manifest).await? {
+                RunOrder::NeedsRepair => {
+                    Scan::repair(run_reader, *seed, *range, inputs, true).await
                 }
-                let name = stream.name.clone();
-                let mut losses = repair_head(&mut stream, scan.doubt(), now);
-                let holes = self.add_readable(&mut output, &mut scan, stream).await?.into_iter();
-                losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));
-                losses.iter().for_each(|loss| report(format!("{name} {loss}")));
-            }
-            scan.skipped().for_each(|rows| report(format!("lost {rows}")));
-            Ok(())
+                RunOrder::Sorted | RunOrder::Unknown => {
+                    Scan::salvage(run_reader, *seed, *range, inputs).await
+                }
+            };
+            self.add_all(&mut output, scan?, UnreadableRecords::GiveUp, report).await
         };
         let added = match select(pin!(add_all), pin!(self.until_an_input_keeps_failing())).await {
             Either::Left((added, _)) => added,
             Either::Right((error, _)) => Err(error),
         };
         output.finish(added).await
+    }
+
+    /// Sorts all of a shard's runs, which [need it](RunOrder::NeedsRepair), into one. `report` is told of each loss.
+    /// The objects that the output no longer refers to are left for the sweeps.
+    pub async fn repair(&self, report: impl Fn(String)) -> Result<CompactionOutput, ReadError> {
+        let Self { run_reader, seed, range, inputs, .. } = self;
+        let scan = Scan::repair(run_reader, *seed, *range, inputs, false).await?;
+        let mut output = Output::new(self);
+        let added = self.add_all(&mut output, scan, UnreadableRecords::Keep, report).await;
+        output.finish(added).await
+    }
+
+    async fn add_all(
+        &self,
+        output: &mut Output<'_>,
+        mut scan: Scan<'_>,
+        unreadable: UnreadableRecords,
+        report: impl Fn(String),
+    ) -> Result<(), ReadError> {
+        let now = self.run_reader.bucket().host().wall();
+        while let Some(mut stream) = scan.next().await? {
+            let mut losses = scan.take_losses();
+            complete_unreferenced_deletion(&mut stream, self.inputs[self.inputs.len() - 1].rank());
+            if matches!(stream.head.origin, Origin::Deleted { .. }) {
+                output.add_from(&mut scan, stream).await?;
+                continue;
+            }
+            let name = stream.name.clone();
+            losses.extend(repair_head(&mut stream, scan.doubt(), now));
+            let holes = self.add_readable(output, &mut scan, stream, unreadable).await?.into_iter();
+            losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));
+            losses.iter().for_each(|loss| report(format!("{name} {loss}")));
+        }
+        scan.skipped().for_each(|rows| report(format!("lost {rows}")));
+        Ok(())
     }
 
     /// Returns once the store has failed one of the shard's objects for as long as a client's read
@@ -78,13 +116,16 @@ impl Compaction {
         output: &mut Output<'_>,
         scan: &mut Scan<'_>,
         stream: ScannedStream,
+        unreadable: UnreadableRecords,
     ) -> Result<Vec<Range<Seq>>, ReadError> {
         let mut holes = Holes::new(&stream.head);
         let mut stream = OpenStream::new(stream);
         while let Some(mut page) = scan.next_extents().await? {
             if !page.is_superseded {
                 let count = page.sources.len();
-                self.drop_unreadable(&mut page).await?;
+                if unreadable == UnreadableRecords::GiveUp {
+                    self.drop_unreadable(&mut page).await?;
+                }
                 if page.sources.len() < count {
                     output.note_orphans();
                 }

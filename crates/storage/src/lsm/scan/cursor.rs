@@ -1,6 +1,7 @@
 //! A scan's place in one run. A row stays in its block until the scan takes it.
 
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,13 +9,14 @@ use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
-use freshet_core::{HashRange, HashSeed, StreamId};
+use freshet_core::{HashRange, HashSeed, LogicalTime, StreamId};
 
+use super::ascents::{AscentCount, Ascents};
 use super::lost_rows::LostRows;
 use super::source::{Block, LastOpenedBlock, RecordSource};
 use super::table_stream::TableStream;
 use crate::lsm::{
-    DirectoryBlock, Index, Part, RowKey, RowValue, RunReader, Table, WholeHead,
+    DirectoryBlock, Index, Part, RowKey, RowValue, Run, RunReader, Table, WholeHead,
     upgrade_directory_block,
 };
 use crate::{ReadError, timing};
@@ -29,10 +31,13 @@ pub(super) struct ScanScope<'a> {
 }
 
 pub(super) struct Cursor<'a> {
-    scope: ScanScope<'a>,
+    pub scope: ScanScope<'a>,
     window_bytes: u64,
+    /// The rank of the run.
+    pub rank: LogicalTime,
+    ascents: Ascents,
     /// Those not yet opened.
-    tables: &'a [Table],
+    tables: VecDeque<&'a Table>,
     open: Option<OpenTable<'a>>,
     /// The rows that have been skipped. `None` if damage is an error.
     pub lost: Option<LostRows>,
@@ -40,7 +45,7 @@ pub(super) struct Cursor<'a> {
     block: Option<Bytes>,
     /// The row that comes next. Between the scan's calls, there is none only at the end of the run.
     front: Option<FrontRow>,
-    /// The name in that row's key.
+    /// The name in that row's key, or else in the last key that was passed.
     name: Vec<u8>,
     /// Its first bytes, which decide most comparisons.
     name_start: u128,
@@ -76,12 +81,40 @@ impl<'a> Cursor<'a> {
     /// It has no row until [`skip_to_head`](Self::skip_to_head).
     pub fn new(
         scope: ScanScope<'a>,
-        tables: &'a [Table],
+        run: &'a Run,
+        ascents: Ascents,
         window_bytes: u64,
         lost: Option<LostRows>,
     ) -> Self {
         let (open, block, front, name, name_start) = Default::default();
-        Self { scope, window_bytes, tables, open, lost, block, front, name, name_start }
+        let (rank, mut tables) = (run.rank(), VecDeque::from_iter(run.tables()));
+        if ascents.may_be_several() {
+            // A stream's rows may go on in the table that was written next, whatever that table's first key is.
+            tables.make_contiguous().sort_by_key(|table| table.object);
+        }
+        Self {
+            scope,
+            window_bytes,
+            rank,
+            ascents,
+            tables,
+            open,
+            lost,
+            block,
+            front,
+            name,
+            name_start,
+        }
+    }
+
+    /// Passes all rows.
+    pub async fn count_ascents(mut self) -> Result<AscentCount, ReadError> {
+        self.advance().await?;
+        while !self.has_ended() {
+            self.advance().await?;
+        }
+        let has_unread_rows = self.lost.is_some_and(|lost| lost.describe().next().is_some());
+        Ok(AscentCount { count: self.ascents.met(), has_unread_rows })
     }
 
     pub fn has_ended(&self) -> bool {
@@ -233,13 +266,14 @@ impl<'a> Cursor<'a> {
         match self.find_row(from) {
             Ok(Some(front)) => self.front = Some(front),
             Ok(None) => self.block = None,
-            Err(error) => self.skip_block(error.into())?,
+            Err(error) => self.skip_block(error)?,
         }
         Ok(self.front.is_some())
     }
 
-    /// Finds the first row of the shard from this offset on, and notes its name.
-    fn find_row(&mut self, mut start: usize) -> Result<Option<FrontRow>, DecodeError> {
+    /// Finds the first row of the shard from this offset on, and notes its name. The order of the other
+    /// shards' rows is checked too, since a lookup searches among all.
+    fn find_row(&mut self, mut start: usize) -> Result<Option<FrontRow>, ReadError> {
         let Some(block) = &self.block else { return Ok(None) };
         let ScanScope { seed, range, .. } = self.scope;
         let hashes = self.table().hashes;
@@ -248,8 +282,13 @@ impl<'a> Cursor<'a> {
         while let Some((key, _, end)) = block.parts_at(start)? {
             let (name, kind) =
                 if key.contains(&0) { name_and_kind(key)? } else { (key, RowKind::Head) };
-            if is_all_own || range.contains(seed.hash_bytes(name)) {
-                name.clone_into(&mut self.name);
+            if kind == RowKind::Head && name <= &self.name[..] && !self.ascents.begin_next() {
+                let key = self.table().object_key();
+                return Err(ReadError::Damaged(format!("the names in {key} are out of order")));
+            }
+            name.clone_into(&mut self.name);
+            if self.ascents.is_in_wanted() && (is_all_own || range.contains(seed.hash_bytes(name)))
+            {
                 self.name_start = start_of(name);
                 return Ok(Some(FrontRow { kind, at: start..end }));
             }
@@ -271,7 +310,7 @@ impl<'a> Cursor<'a> {
                     Err(error) => self.skip_block(error)?,
                 }
                 self.step()?;
-            } else if let Some(table) = self.tables.split_off_first() {
+            } else if let Some(table) = self.tables.pop_front() {
                 match self.open_table(table).await {
                     Ok(open) => self.open = Some(open),
                     Err(error) => self.skip(error, table.first_name.clone(), None, None)?,
@@ -304,7 +343,7 @@ impl<'a> Cursor<'a> {
         let Some(lost) = self.lost.as_mut().filter(|_| error.is_damage()) else {
             return Err(error);
         };
-        let end = end.or_else(|| self.tables.first().map(|next| next.first_name.clone()));
+        let end = end.or_else(|| self.tables.front().map(|next| next.first_name.clone()));
         lost.add(first, end, index);
         Ok(())
     }

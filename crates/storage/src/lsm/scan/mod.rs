@@ -1,7 +1,9 @@
 //! Walking through runs in the order of names, adding up what they say of each stream.
 
+mod ascents;
 mod cursor;
 mod lost_rows;
+mod reconcile;
 mod source;
 mod table_stream;
 
@@ -9,13 +11,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
+use freshet_core::stream::{Origin, ProducerId, ProducerState, StreamHead};
 use freshet_core::{HashRange, HashSeed, NameHash, Seq, StreamId, StreamName};
 use futures::future::try_join_all;
 
+use self::ascents::{AscentCount, Ascents};
 use self::cursor::{Cursor, ScanScope};
 pub(crate) use self::lost_rows::LostRowEffects;
 use self::lost_rows::LostRows;
+use self::reconcile::{NameRow, reconcile_extents, reconcile_heads};
 pub(crate) use self::source::{RecordSource, load};
 use self::table_stream::window_bytes;
 use super::{Run, RunReader, WholeHead};
@@ -72,6 +76,10 @@ pub(crate) struct Scan<'a> {
     /// The numbers of the cursors that had the last name, oldest first.
     taken: Vec<usize>,
     is_salvage: bool,
+    /// Whether the rows of a name are [reconciled](reconcile), and not just added up.
+    is_repair: bool,
+    /// What that has cost the last stream, in words.
+    losses: Vec<String>,
     /// The last name.
     name: String,
     /// The stream that was returned last, unless it has been deleted.
@@ -86,7 +94,7 @@ pub(crate) struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     /// Skips the names outside `range`, which a split leaves behind. Reads the tables' record
-    /// blocks only `with_records`.
+    /// blocks only `with_records`. Names that are out of order are damage.
     pub async fn open(
         run_reader: &'a RunReader,
         seed: HashSeed,
@@ -94,7 +102,50 @@ impl<'a> Scan<'a> {
         runs: &'a [Run],
         with_records: bool,
     ) -> Result<Self, ReadError> {
-        Self::open_with(run_reader, seed, range, runs, with_records, None).await
+        let scope = ScanScope { run_reader, seed, range, with_records };
+        Self::open_with(scope, each_with(runs, Ascents::ONE), None).await
+    }
+
+    /// The same for one who only wants to meet every extent. It returns a name again if that is out of order.
+    pub async fn in_any_order(
+        run_reader: &'a RunReader,
+        seed: HashSeed,
+        range: HashRange,
+        runs: &'a [Run],
+        with_records: bool,
+    ) -> Result<Self, ReadError> {
+        let scope = ScanScope { run_reader, seed, range, with_records };
+        Self::open_with(scope, each_with(runs, Ascents::ANY), None).await
+    }
+
+    /// A scan with records of all of a shard's `runs`, which [need a repair](super::RunOrder). If it `is_salvage` too,
+    /// it skips the rows that cannot be read. See [`take_losses`](Self::take_losses).
+    pub async fn repair(
+        run_reader: &'a RunReader,
+        seed: HashSeed,
+        range: HashRange,
+        runs: &'a [Run],
+        is_salvage: bool,
+    ) -> Result<Self, ReadError> {
+        let mut parts = Vec::new();
+        for run in runs {
+            let count = Self::count_ascents(run_reader, seed, run).await?.count;
+            parts.extend(Ascents::each_of(count).map(|ascent| (run, ascent)));
+        }
+        let scope = ScanScope { run_reader, seed, range, with_records: true };
+        let scan = Self::open_with(scope, parts, is_salvage.then(LostRows::default)).await?;
+        Ok(Self { is_repair: true, ..scan })
+    }
+
+    /// Reads the run's whole directory.
+    pub async fn count_ascents(
+        run_reader: &RunReader,
+        seed: HashSeed,
+        run: &Run,
+    ) -> Result<AscentCount, ReadError> {
+        let scope = ScanScope { run_reader, seed, range: HashRange::ALL, with_records: false };
+        let (window_bytes, lost) = (window_bytes(run_reader, 1, 1), Some(LostRows::default()));
+        Cursor::new(scope, run, Ascents::ANY, window_bytes, lost).count_ascents().await
     }
 
     /// A scan with records that skips the rows that cannot be read. See [`doubt`](Self::doubt).
@@ -104,7 +155,8 @@ impl<'a> Scan<'a> {
         range: HashRange,
         runs: &'a [Run],
     ) -> Result<Self, ReadError> {
-        Self::open_with(run_reader, seed, range, runs, true, Some(LostRows::default())).await
+        let scope = ScanScope { run_reader, seed, range, with_records: true };
+        Self::open_with(scope, each_with(runs, Ascents::ONE), Some(LostRows::default())).await
     }
 
     /// The same without records.
@@ -114,24 +166,22 @@ impl<'a> Scan<'a> {
         range: HashRange,
         runs: &'a [Run],
     ) -> Result<Self, ReadError> {
-        Self::open_with(run_reader, seed, range, runs, false, Some(LostRows::default())).await
+        let scope = ScanScope { run_reader, seed, range, with_records: false };
+        Self::open_with(scope, each_with(runs, Ascents::ONE), Some(LostRows::default())).await
     }
 
     async fn open_with(
-        run_reader: &'a RunReader,
-        seed: HashSeed,
-        range: HashRange,
-        runs: &'a [Run],
-        with_records: bool,
+        scope: ScanScope<'a>,
+        parts: Vec<(&'a Run, Ascents)>,
         lost: Option<LostRows>,
     ) -> Result<Self, ReadError> {
-        let all_bytes = runs.iter().map(|run| run.bytes_in(range)).sum();
-        let scope = ScanScope { run_reader, seed, range, with_records };
-        let cursor = |run: &'a Run| {
+        let ScanScope { run_reader, seed, range, .. } = scope;
+        let all_bytes = parts.iter().map(|(run, _)| run.bytes_in(range)).sum();
+        let cursor = |(run, ascents): (&'a Run, _)| {
             let window_bytes = window_bytes(run_reader, run.bytes_in(range), all_bytes);
-            Cursor::new(scope, run.tables(), window_bytes, lost.clone())
+            Cursor::new(scope, run, ascents, window_bytes, lost.clone())
         };
-        let mut cursors: Vec<_> = runs.iter().map(cursor).collect();
+        let mut cursors: Vec<_> = parts.into_iter().map(cursor).collect();
         try_join_all(cursors.iter_mut().map(Cursor::skip_to_head)).await?;
         Ok(Self {
             seed,
@@ -139,6 +189,8 @@ impl<'a> Scan<'a> {
             taken: (0..cursors.len()).collect(),
             cursors,
             is_salvage: lost.is_some(),
+            is_repair: false,
+            losses: Vec::new(),
             name: String::new(),
             current: None,
             extents: VecDeque::new(),
@@ -150,6 +202,11 @@ impl<'a> Scan<'a> {
     /// What is unknown of the last stream because rows were skipped.
     pub fn doubt(&self) -> LostRowEffects {
         self.doubt
+    }
+
+    /// What a repair has given up of the last stream, in words that follow its name.
+    pub fn take_losses(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.losses)
     }
 
     /// The ranges of keys that were skipped, in words.
@@ -172,7 +229,7 @@ impl<'a> Scan<'a> {
             let has_name =
                 |at: &mut usize| self.cursors[*at].compare_names(&self.cursors[first]).is_eq();
             self.taken.extend(std::iter::from_fn(|| self.waiting.pop_if(has_name)));
-            // Only a salvage goes on, past rows that it cannot decode.
+            // A salvage goes on past rows that it cannot decode, and a repair past those that have outlived their stream.
             if let Some(stream) = self.add_up_taken().await? {
                 self.current = Some(stream.head.id).filter(|_| !stream.head.is_deleted());
                 return Ok(Some(stream));
@@ -199,6 +256,9 @@ impl<'a> Scan<'a> {
         };
         name.as_str().clone_into(&mut self.name);
         let hash = self.seed.hash(&name);
+        if self.is_repair {
+            return Box::pin(self.reconcile_taken(name, hash)).await;
+        }
         let mut newest_whole = self.newest_whole_head();
         // The whole head is decoded only if there are later rows to add to it.
         let mut extended_whole: Option<Box<StreamHead>> = None;
@@ -239,6 +299,35 @@ impl<'a> Scan<'a> {
             None => newest_whole.filter(|_| !self.is_salvage).map(|(_, whole)| whole),
         };
         Ok(sum.map(|head| ScannedStream { name, hash, head, whole_head }))
+    }
+
+    /// Takes the rows of the cursors that are at this name, with all of their extents.
+    async fn reconcile_taken(
+        &mut self,
+        name: StreamName,
+        hash: NameHash,
+    ) -> Result<Option<ScannedStream>, ReadError> {
+        let mut rows = Vec::new();
+        for &at in &self.taken {
+            let (cursor, mut head, mut sources) = (&mut self.cursors[at], None, Vec::new());
+            cursor.take_stream(&self.name, &mut head, &mut sources).await?;
+            while let Some(later) = cursor.take_later_extents(&self.name).await? {
+                sources.extend(later);
+            }
+            rows.extend(head.map(|head| NameRow { cursor: at, rank: cursor.rank, head, sources }));
+        }
+        self.doubt = LostRowEffects::default();
+        self.note_lost_rows(0..self.cursors.len(), &name);
+        let Some(head) = reconcile_heads(&mut rows, &mut self.losses) else { return Ok(None) };
+        // Producers' rows are added up in this order.
+        self.taken.sort_by_key(|&at| rows.iter().position(|row| row.cursor == at));
+        if !matches!(head.origin, Origin::Deleted { .. }) {
+            let (bucket, stream) = (self.cursors[0].scope.run_reader.bucket(), head.id);
+            let sources = reconcile_extents(rows, bucket, (hash, stream), &mut self.losses).await?;
+            let page = ExtentPage { hash, stream, is_superseded: false, sources };
+            self.extents.push_back(UntakenExtents { page, later_in: None });
+        }
+        Ok(Some(ScannedStream { name, hash, head: head.into(), whole_head: None }))
     }
 
     /// The newest whole head in the rows of the next name, and the number of its cursor.
@@ -353,4 +442,8 @@ impl<'a> Scan<'a> {
             }
         }
     }
+}
+
+fn each_with(runs: &[Run], ascents: Ascents) -> Vec<(&Run, Ascents)> {
+    runs.iter().map(|run| (run, ascents)).collect()
 }

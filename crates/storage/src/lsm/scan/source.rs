@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::codec::DecodeError;
-use freshet_core::{NameHash, StreamId};
+use freshet_core::{NameHash, Seq, StreamId};
 use freshet_host::ThreadPool;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use crate::compression::decompress;
-use crate::lsm::{BlockRef, Extent, decode_spans};
+use crate::lsm::{BlockRef, Extent, RecordBlocks, decode_spans};
 use crate::{ReadError, RetryingStore};
 
 const BLOCKS_PER_READ: usize = 4;
@@ -76,6 +76,25 @@ impl RecordSource {
         let sound = |bytes: Bytes| at.stored(&bytes, range.start).map(Bytes::copy_from_slice);
         let block = Block::new(Ok(bucket.read(&key, range.clone(), sound).await?), at);
         Ok(Self { extent: Extent { object: None, pack: None, ..extent }, block: Some(block) })
+    }
+
+    /// Those of the records that come before `end`, in a block of their own. There must be some.
+    pub(super) async fn ending_at(
+        self,
+        end: Seq,
+        bucket: &RetryingStore,
+        (hash, stream): (NameHash, StreamId),
+    ) -> Result<Self, ReadError> {
+        let mut blocks = RecordBlocks::new(usize::MAX);
+        let mut loads = load(bucket, hash, stream, vec![self]);
+        while let Some((extent, block)) = loads.try_next().await? {
+            let spans = decode_spans(&extent, &block)?.into_iter();
+            spans.filter_map(|span| span.ending_at(end)).for_each(|span| blocks.add_span(&span));
+        }
+        Ok(blocks.take_block(|stored, extent| {
+            let block = Block::new(Ok(Bytes::copy_from_slice(stored)), extent.block);
+            Self { extent, block: Some(block) }
+        }))
     }
 
     /// Reads and decodes the records, to find out whether that can be done.

@@ -108,6 +108,12 @@ impl Table {
         self.source == TableSource::Checkpoint
     }
 
+    /// Whether the two tables can be of one run.
+    pub(super) fn was_written_with(&self, other: &Self) -> bool {
+        let writing = |it: &Self| (it.object.node, it.written, it.hashes, it.is_in_checkpoint());
+        writing(self) == writing(other)
+    }
+
     /// Its run's use of packs, if it is that run's first table.
     pub fn packs(&self) -> Option<PackUse> {
         match self.source {

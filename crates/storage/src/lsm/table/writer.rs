@@ -159,6 +159,8 @@ impl TableWriter {
 
     /// Adds the stream's head and its fork references. Returns the number of its head row.
     pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &StreamHead) -> usize {
+        let last_key = self.rows.last().map(|row| &self.keys[row.key.start as usize..]);
+        assert!(last_key < Some(name), "a table's names must ascend");
         let paged = head.page_fork_refs(self.sizes.fork_refs_per_row());
         let inline = paged.as_ref().map_or(head, |(bare, _)| bare);
         let state = self.add_head(inline);
