@@ -5,15 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage, StreamAncestry, original_of};
 use super::producer::StampCheck;
+use super::skips::{SKIPPED_NUMBERS, start_of_last};
 use super::{
     Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
     Producers, Settings, Stamp, TailState, Ttl,
 };
 use crate::{Era, LogicalTime, Offset, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
-
-/// How many sequence numbers a stream skips if its length is unknown. At a million records a
-/// second, what was lost would have to span twelve days to hold more.
-const SKIPPED_NUMBERS: u64 = 1 << 40;
 
 /// A stream's state, or a *delta* to it: the effect of some consecutive entries under one name.
 ///
@@ -392,7 +389,11 @@ impl StreamHead {
     /// The first of the last records, which the retention spares whatever their age.
     pub(super) fn first_spared(&self) -> Seq {
         let retention = self.stored_settings().and_then(|it| it.retention);
-        Seq(self.next.0.saturating_sub(retention.map_or(0, |it| it.keep_last().into())))
+        let cohort_starts = self.cohorts.starts_and_deadlines().map(|(start, _)| start);
+        match retention.map_or(0, |it| it.keep_last()) {
+            0 => self.next,
+            count => start_of_last(self.first..self.next, count.into(), cohort_starts),
+        }
     }
 
     /// Makes up for a lost delta between this one and `later`, which has a write. The lost one may

@@ -28,6 +28,7 @@ mod rules;
 mod selection;
 mod settings;
 mod skipped_time;
+pub mod skips;
 mod terms;
 mod ttl;
 

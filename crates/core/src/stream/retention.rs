@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::skips::skips_before;
 use crate::{Seq, Timestamp};
 
 /// The number of cohorts beyond which those that are overdue are merged.
@@ -107,9 +108,13 @@ struct Cohort {
 }
 
 impl Cohorts {
-    /// Whether a record of this time can join the latest cohort, and still be kept long enough.
-    pub(super) fn admits(&self, time: Timestamp, retention: Retention) -> bool {
-        self.0.last().is_some_and(|latest| time + retention.duration() <= latest.due)
+    /// Whether the record `seq` of this time can join the latest cohort, and still be kept long enough. The first record
+    /// after a skip begins a cohort, so that the head shows where the skip ends.
+    pub(super) fn admits(&self, seq: Seq, time: Timestamp, retention: Retention) -> bool {
+        self.0.last().is_some_and(|latest| {
+            time + retention.duration() <= latest.due
+                && skips_before(latest.first) == skips_before(seq)
+        })
     }
 
     /// Whether the record `seq` is kept for the whole retention after `time`.

@@ -306,7 +306,8 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     };
     // A stream without records starts a new cohort, since the runs no longer say when the last is
     // due.
-    let joins = |retention| head.first < next && head.cohorts.admits(span.timestamp, retention);
+    let joins =
+        |retention| head.first < next && head.cohorts.admits(next, span.timestamp, retention);
     let cohort = match settings.retention.filter(|_| !span.bodies.is_empty()) {
         None => CohortChoice::None,
         Some(retention) if joins(retention) => CohortChoice::Join(retention),

@@ -9,6 +9,7 @@ use freshet_client::{
     Retention, Seq, Settings, Stream, StreamName, Timestamp,
 };
 use freshet_core::LogicalTime;
+use freshet_core::stream::{Start, skips};
 use serde_json::{Value, json};
 
 use super::connection::ConnectionFlags;
@@ -241,11 +242,25 @@ pub async fn trim(TrimFlags { cut, stream: flags }: TrimFlags) -> anyhow::Result
     // This comes before the count, which would be wrong for a later stream of the name.
     let stream = client.stream(name.as_str())?.pinned_to(look_up(&client, name).await?);
     let before = match cut.keep {
-        Some(keep) => Seq(stream.info().await.about(name)?.next.0.saturating_sub(keep)).into(),
+        Some(keep) => start_of_last(&stream, keep).await.about(name)?,
         None => cut.before.context("give --before or --keep")?,
     };
     let info = stream.trim(before).await.about(name)?;
     flags.format.print(describe(name, &info), format_args!("{name} holds {}", extent(&info)))
+}
+
+/// Where the stream's last `count` records begin, or an earlier position if the first of them cannot be found.
+async fn start_of_last(stream: &Stream, count: u64) -> Result<Offset, Error> {
+    let info = stream.info().await?;
+    let earliest = skips::start_of_last(info.first..info.next, count, []);
+    if info.next - earliest <= count {
+        return Ok(info.offset(earliest));
+    }
+    // Only a read shows where the stream has skipped numbers.
+    match stream.read(Start::Last(count)).await {
+        Err(Error::Refused(Refusal::Lost { .. })) => Ok(info.offset(earliest)),
+        read => Ok(info.offset(read?.start)),
+    }
 }
 
 #[derive(Args)]

@@ -1,13 +1,16 @@
 //! Numbers that a restore has skipped read the same from memory as from the runs, in forks too.
+//! No skipped number counts as a record.
 
 use std::time::Duration;
 
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Op, Refusal, Start};
+use freshet_core::stream::skips::SKIPPED_NUMBERS;
+use freshet_core::stream::{Answer, Create, Op, Refusal, Retention, Settings, Start};
 use freshet_core::{Seq, StreamName, Timestamp};
 use freshet_node::Node;
 
-use crate::rig::{Rig, append, create, history, history_from, name, soon};
+use crate::restored_streams::end_of;
+use crate::rig::{Rig, SKIPPED, append, create, history, history_from, name, soon};
 
 /// A node that makes no checkpoint by itself, and a stream whose one record is in the runs.
 async fn start() -> (Rig, Node) {
@@ -84,4 +87,57 @@ async fn a_tail_is_told_of_skipped_numbers_before_it_gets_later_records() {
     assert!(tail.next().await.unwrap().is_up_to_date());
     skip_four_and_append(&rig, &node).await;
     assert_eq!(soon(tail.next()).await, Err(Refusal::Lost { first: Seq(1), next: Seq(5) }));
+}
+
+/// Skips as many numbers as an accepted loss does, and leaves the skip in the runs as that does.
+async fn skip_as_after_a_loss(rig: &Rig, node: Node) -> Node {
+    let next = end_of(&node, name(0)).await.seq;
+    node.call(name(0), Op::Skip(next..next + SKIPPED_NUMBERS)).await.unwrap();
+    restart(rig, node).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retention_spares_just_the_last_records_on_both_sides_of_skips() {
+    let rig = Rig::new();
+    let mut node = rig.start(1).await.remove(0);
+    let retention = Some(Retention::from_secs(60).unwrap().keeping_last(2));
+    let settings = Settings { retention, ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    for (body, counter) in ["a", "b", "c"].into_iter().zip(0..) {
+        append(&node, &name(0), counter, body).await;
+    }
+    let spared = async |node: &Node| {
+        rig.host.sleep(Duration::from_secs(120)).await;
+        history(node, &name(0)).await
+    };
+    node = skip_as_after_a_loss(&rig, node).await;
+    assert_eq!(spared(&node).await, ["b", "c", SKIPPED]);
+    append(&node, &name(0), 3, "d").await;
+    node = skip_as_after_a_loss(&rig, node).await;
+    assert_eq!(spared(&node).await, ["c", SKIPPED, "d", SKIPPED]);
+    append(&node, &name(0), 4, "e").await;
+    assert_eq!(spared(&node).await, ["d", SKIPPED, "e"]);
+    append(&node, &name(0), 5, "f").await;
+    assert_eq!(spared(&node).await, ["e", "f"]);
+
+    // These are close enough in time to share a cohort.
+    let next = append(&node, &name(0), 6, "g").await.records.unwrap().end;
+    node.call(name(0), Op::Skip(next..next + SKIPPED_NUMBERS)).await.unwrap();
+    for (body, counter) in ["h", "i", "j"].into_iter().zip(7..) {
+        append(&node, &name(0), counter, body).await;
+    }
+    assert_eq!(spared(&node).await, ["i", "j"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_the_last_records_counts_no_skipped_numbers() {
+    let (rig, mut node) = start().await;
+    append(&node, &name(0), 1, "b").await;
+    node = skip_as_after_a_loss(&rig, node).await;
+    append(&node, &name(0), 2, "c").await;
+    node = skip_as_after_a_loss(&rig, node).await;
+    let all = ["before", "b", SKIPPED, "c", SKIPPED];
+    for (count, start) in [(0, 5), (1, 3), (2, 1), (3, 0), (9, 0)] {
+        assert_eq!(history_from(&node, &name(0), Start::Last(count)).await, all[start..]);
+    }
 }

@@ -10,5 +10,6 @@ mod orders;
 mod pipes;
 mod restore;
 mod shell;
+mod skips;
 mod steps;
 mod streams;

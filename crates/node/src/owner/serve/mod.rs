@@ -12,6 +12,7 @@ mod eviction;
 mod feed;
 mod fork_ref_memory;
 mod fork_refs;
+mod last_records;
 mod lister;
 mod pending_call;
 mod presence;

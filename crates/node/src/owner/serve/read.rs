@@ -10,6 +10,7 @@ use freshet_core::{Seq, Span};
 use freshet_storage::ReadError;
 use freshet_storage::lsm::{HistoryKey, RecordReader};
 
+use super::last_records::LastRecords;
 use super::pending_call::PendingCall;
 use super::read_barrier::ReadBarrier;
 use super::recent_records::RecentRecords;
@@ -36,6 +37,7 @@ pub(super) struct RunRead {
     shard: OwnedShard,
     info: Info,
     selection: Selection,
+    last: Option<LastRecords>,
     max_bytes: usize,
     recent: RecentRecords,
     awaits_wal: bool,
@@ -111,6 +113,7 @@ impl StreamReader {
             pending: pending.reserve_or_refuse(recent.bytes(), &self.waiting_memory, host)?,
             shard: shard.clone(),
             info,
+            last: LastRecords::of(read, &selection, &stream.head),
             selection,
             max_bytes,
             recent,
@@ -121,7 +124,16 @@ impl StreamReader {
     /// Reads the runs, and answers. If the manifest was out of date, returns the call to be
     /// retried.
     pub async fn read_runs(&self, read: RunRead) -> Option<PendingCall> {
-        let RunRead { mut pending, shard, info, selection, max_bytes, recent, awaits_wal } = read;
+        let RunRead {
+            mut pending,
+            shard,
+            info,
+            mut selection,
+            last,
+            max_bytes,
+            recent,
+            awaits_wal,
+        } = read;
         let in_runs = Selection {
             records: recent.in_runs.clone(),
             since: selection.since,
@@ -143,7 +155,7 @@ impl StreamReader {
         let history = HistoryKey::new(info.id, pending.hash(), shard.epoch);
         let cached = run_reader.read_history(history, &in_runs, max_bytes);
         let may_become_history = cached.is_none() && !pending.responder.is_tail;
-        let stored = match cached {
+        let mut stored = match cached {
             Some(spans) => Ok(spans),
             None if in_runs.paging.is_none() => {
                 shard.recent_reads.note(&reader, self.context.host.now());
@@ -152,6 +164,12 @@ impl StreamReader {
             // Boxed, so that the many reads of replays carry no room for it.
             None => Box::pin(reader.read_page(run_reader, &in_runs)).await,
         };
+        if let (Err(ReadError::Lost(_)), Some(last)) = (&stored, last)
+            && let Some((start, earlier)) =
+                Box::pin(last.read_before_skip(run_reader, reader, in_runs, &info)).await
+        {
+            (selection.records.start, stored) = (start, earlier);
+        }
         pending.responder.waits.begin(CallWait::Wal, self.context.host.now());
         let stored = match stored {
             Ok(spans) => {
