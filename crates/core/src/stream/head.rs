@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage, StreamAncestry, original_of};
 use super::producer::StampCheck;
-use super::skips::{SKIPPED_NUMBERS, start_of_last};
+use super::skips::{SKIPPED_NUMBERS, records_before, start_of_last};
 use super::{
     Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
     Producers, Settings, Stamp, TailState, Ttl,
@@ -420,7 +420,14 @@ impl StreamHead {
         let is_limited = self.lineage().is_none() && self.id.node.era() == era;
         let copied = self.producers.end_of_first().filter(|_| is_limited);
         let ends = self.ancestry().into_iter().flat_map(move |it| it.shared_ends(era));
-        ends.map(move |end| copied.map_or(end, |copied| end.at_most(copied)))
+        ends.map(move |end| match copied {
+            None => end,
+            // Only skipped numbers follow the last append, and a skip has no producer.
+            Some(copied) if records_before(copied) == records_before(end.seq) => {
+                end.at_most(self.next)
+            }
+            Some(copied) => end.at_most(copied),
+        })
     }
 
     /// The delta with which the stream goes on accepting, in a later era, the offsets that it has had in this `era`.

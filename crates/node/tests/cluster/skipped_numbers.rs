@@ -9,7 +9,8 @@ use freshet_core::stream::{Answer, Create, Op, Refusal, Retention, Settings, Sta
 use freshet_core::{Seq, StreamName, Timestamp};
 use freshet_node::Node;
 
-use crate::restored_streams::end_of;
+use crate::backups::Vault;
+use crate::restored_streams::{end_of, restore, select};
 use crate::rig::{Rig, SKIPPED, append, create, history, history_from, name, soon};
 
 /// A node that makes no checkpoint by itself, and a stream whose one record is in the runs.
@@ -140,4 +141,17 @@ async fn a_read_of_the_last_records_counts_no_skipped_numbers() {
     for (count, start) in [(0, 5), (1, 3), (2, 1), (3, 0), (9, 0)] {
         assert_eq!(history_from(&node, &name(0), Start::Last(count)).await, all[start..]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_stream_accepts_the_offset_after_its_last_skip() {
+    let (rig, node) = start().await;
+    let node = skip_as_after_a_loss(&rig, node).await;
+    let saved = end_of(&node, name(0)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    restore(&node, (&vault, &backup), select("streams/", true)).await;
+    assert_ne!(end_of(&node, name(0)).await, saved);
+    append(&node, &name(0), 0, "after").await;
+    assert_eq!(history_from(&node, &name(0), saved.into()).await, ["after"]);
 }
