@@ -287,6 +287,10 @@ impl RestoreNote {
                 Ok(Answer::Read(chunk)) => chunk,
                 Ok(_) => return Err(Refusal::Unavailable.into()),
                 Err(Error::Refused(Refusal::NotFound | Refusal::Gone)) => return Ok(None),
+                Err(Error::Refused(Refusal::Lost { next, .. })) => {
+                    from = Start::At(next);
+                    continue;
+                }
                 Err(error) => return Err(error),
             };
             for span in &chunk.spans {
@@ -347,7 +351,7 @@ impl RestoreNote {
 
     /// Whether a run has voided the note and closed it, so that only its deletion is left.
     async fn has_ended(&self, client: &Client, time: &str) -> Result<bool, Error> {
-        let Answer::Read(chunk) = self.call(client, Op::read(Start::Oldest)).await? else {
+        let Answer::Read(chunk) = self.call(client, Op::read(Start::Last(0))).await? else {
             return Err(Refusal::Unavailable.into());
         };
         Ok(chunk.info.closed && self.read(client, time).await?.is_none())
