@@ -241,6 +241,17 @@ pub(crate) fn backup_hold(time: Timestamp, restore_id: u64, prefix: &str) -> Str
     format!("{BACKUP_HOLDS}{:015}-{restore_id:016x}-{prefix:016x}", time.0)
 }
 
+/// Whether the key can be that of a backup, a hold or a cut note. Each of their names begins with a long number, unlike
+/// those of the files that a file manager or a file server leaves in every folder.
+pub(crate) fn is_of_backups(key: &str) -> bool {
+    let is_number = |text: &str, digits, radix| {
+        text.len() == digits && text.chars().all(|digit| digit.is_digit(radix))
+    };
+    let hold = key.strip_prefix(BACKUP_HOLDS).and_then(|name| name.split('-').next());
+    key.strip_prefix(BACKUPS).or(hold).is_some_and(|time| is_number(time, 15, 10))
+        || key.strip_prefix(BACKUP_CUTS).is_some_and(|nonce| is_number(nonce, 16, 16))
+}
+
 /// The key of a backup whose time is a millisecond before that of the backup at `key`.
 pub(crate) fn backup_before(key: &str) -> Option<String> {
     let millis: u64 = key.strip_prefix(BACKUPS)?.parse().ok()?;

@@ -3,6 +3,7 @@
 
 mod keeping;
 mod ranks;
+mod strays;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

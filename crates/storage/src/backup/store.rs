@@ -137,9 +137,9 @@ impl BackupStore {
     /// The latest backup whose time is no later than `at`, or the latest of all.
     pub async fn find(&self, at: Option<Timestamp>) -> Result<Backup, BackupError> {
         let last_key = at.map_or(keys::END.to_owned(), keys::backup);
-        let listed = self.bucket.list_all(keys::BACKUPS).await;
-        for listed in listed.iter().rev().filter(|listed| listed.key <= last_key) {
-            if let Some(backup) = self.read_listed(&listed.key).await? {
+        let listed = self.keys_in(keys::BACKUPS).await;
+        for key in listed.iter().rev().filter(|key| **key <= last_key) {
+            if let Some(backup) = self.read_listed(key).await? {
                 return Ok(backup);
             }
         }
@@ -214,8 +214,10 @@ impl BackupStore {
         key
     }
 
+    /// The keys of the backups, holds or cut notes, in order.
     pub(super) async fn keys_in(&self, folder: &'static str) -> Vec<String> {
-        self.bucket.list_all(folder).await.into_iter().map(|listed| listed.key).collect()
+        let listed = self.bucket.list_all(folder).await.into_iter().map(|listed| listed.key);
+        listed.filter(|key| keys::is_of_backups(key)).collect()
     }
 
     /// Adds a backup to the list. If its time is taken, it gets the last earlier one that is free.
