@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use freshet_client::Timestamp;
@@ -60,9 +60,18 @@ struct PruneFlags {
     /// Keep this many of the latest
     #[arg(long, value_name = "N")]
     keep: Option<usize>,
-    /// Keep all that are younger than this
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    /// Keep all that are younger than this, such as 12h, 30d or 6months
+    #[arg(long, value_name = "TIME", value_parser = parse_age)]
     keep_within: Option<Duration>,
+}
+
+/// Refuses the unit `m`, which is minutes in this command line and months in other backup tools.
+fn parse_age(text: &str) -> anyhow::Result<Duration> {
+    ensure!(
+        text.split(|it: char| !it.is_alphabetic()).all(|unit| unit != "m"),
+        "`m` could mean either minutes or months; write `min` or `months`"
+    );
+    Ok(humantime::parse_duration(text)?)
 }
 
 /// Where the backups are.

@@ -7,7 +7,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::hold::hold_after;
-use crate::shell::{PATIENCE, failed, finish, start, succeeded};
+use crate::shell::{PATIENCE, Shell, failed, finish, start, succeeded};
 
 #[tokio::test]
 async fn a_restore_from_a_later_backup_does_not_pass_over_an_unfinished_one() {
@@ -542,4 +542,16 @@ async fn an_overwrite_of_a_prefix_that_ends_inside_a_segment_replaces_nothing() 
     assert!(shell.feed("restore --overwrite --prefix users/42", "").await.status.success());
     assert_eq!(shell.text("read users/42/chat").await, "1\n");
     cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_prune_refuses_an_age_that_could_be_minutes_or_months() {
+    let (shell, folder) = (Shell::at(&[]), TempDir::new().unwrap());
+    let prune = format!("backup prune --backups {} --keep-within", folder.path().display());
+    for age in ["6m", "1y6m", "6m2d"] {
+        shell.refuses(&format!("{prune} {age}"), 2, "write `min` or `months`").await;
+    }
+    for age in ["6min", "6months", "30d"] {
+        shell.refuses(&format!("{prune} {age}"), 1, "no backup was found").await;
+    }
 }
