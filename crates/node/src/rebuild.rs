@@ -94,6 +94,8 @@ pub enum RebuildError {
 }
 
 /// Rebuilds `database` from the bucket that `config` names. `report` is told of each step.
+///
+/// If the bucket is a copy or a restore's, the streams refuse the offsets that they had yet to reach.
 pub async fn rebuild(
     host: Host,
     store: Arc<dyn Store>,
@@ -101,19 +103,6 @@ pub async fn rebuild(
     database: Arc<dyn Database>,
     config: NodeConfig,
     consent: RebuildConsent,
-    report: impl Fn(String),
-) -> Result<(), RebuildError> {
-    rebuild_in_era(host, (store, open_log_store), database, config, consent, false, report).await
-}
-
-/// Like [`rebuild`]. If it `begins_era`, or the bucket is a copy, the streams refuse the offsets that they had yet to reach.
-pub(crate) async fn rebuild_in_era(
-    host: Host,
-    (store, open_log_store): (Arc<dyn Store>, StoreOpener),
-    database: Arc<dyn Database>,
-    config: NodeConfig,
-    consent: RebuildConsent,
-    begins_era: bool,
     report: impl Fn(String),
 ) -> Result<(), RebuildError> {
     let mut old_end = LogPosition(0);
@@ -133,16 +122,7 @@ pub(crate) async fn rebuild_in_era(
     let wait = if claim.generation > Generation(1) { TAKEOVER_WAIT } else { Duration::ZERO };
     // The claim had landed before its contest began.
     let leases_end = host.now() + wait.saturating_sub(CLAIM_CONTEST_PERIOD);
-    let job = RebuildJob {
-        open_log_store,
-        database,
-        config,
-        consent,
-        claim,
-        old_end,
-        leases_end,
-        begins_era,
-    };
+    let job = RebuildJob { open_log_store, database, config, consent, claim, old_end, leases_end };
     let rebuilt =
         bucket.with_landmark(keys::claim(claim.generation), |it| rebuild_from(it, job, report));
     rebuilt.await.ok_or(RebuildError::Swapped)?
@@ -159,7 +139,6 @@ struct RebuildJob {
     old_end: LogPosition,
     /// When no node of the old database answers reads any more.
     leases_end: Instant,
-    begins_era: bool,
 }
 
 /// Does the rest of a rebuild. The `bucket` is tied to the job's claim, since a WAL would seem empty
@@ -174,7 +153,6 @@ async fn rebuild_from(
         claim,
         old_end,
         leases_end,
-        begins_era,
     }: RebuildJob,
     report: impl Fn(String),
 ) -> Result<(), RebuildError> {
@@ -206,7 +184,7 @@ async fn rebuild_from(
     let reached = reached.max().unwrap_or_default();
     let is_copy =
         life != roots.latest_body().life || roots.are_copied_to(config.bucket_lineage.get());
-    let start = match begins_era || is_copy {
+    let start = match is_copy || roots.latest_body().is_of_restore() {
         true => reached.max(old_end).era().start_of_later(host.random()),
         false => reached,
     };

@@ -16,7 +16,7 @@ use freshet_storage::{RetryingStore, Store};
 
 use crate::config::NodeConfig;
 use crate::metadata::retry_until_answered;
-use crate::rebuild::{RebuildConsent, RebuildError, rebuild_in_era};
+use crate::rebuild::{RebuildConsent, RebuildError, rebuild};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -48,14 +48,6 @@ pub async fn restore(
     let bucket = RetryingStore::new(store.clone(), host.clone());
     fill_bucket(backups, backup, left_out, &bucket, progress).await?;
     let no_log_store: StoreOpener = Arc::new(|_| unreachable!("the marker names no log bucket"));
-    Ok(rebuild_in_era(
-        host,
-        (store, no_log_store),
-        database,
-        config,
-        RebuildConsent::default(),
-        true,
-        drop,
-    )
-    .await?)
+    Ok(rebuild(host, store, no_log_store, database, config, RebuildConsent::default(), drop)
+        .await?)
 }

@@ -8,10 +8,11 @@ use freshet_node::{Adoption, Fatal, LazyLineage, Mismatch, Node};
 use freshet_storage::markers::BucketLineage;
 use futures::future::join_all;
 
+use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::feed::{last_position, refuses_position};
 use crate::log_stores::ZONES;
-use crate::rebuild::{REPLACE, try_rebuild};
+use crate::rebuild::{REPLACE, lose_and_rebuild, try_rebuild};
 use crate::restored_streams::end_of;
 use crate::rig::{Rig, append, create, name, read_all};
 
@@ -157,4 +158,14 @@ async fn an_original_folder_keeps_its_offsets_and_positions_through_a_rebuild_an
     let node = original.start(1).await.remove(0);
     assert_eq!(end_of(&node, name(0)).await, later[0]);
     assert!(!refuses_position(&node, &later_position).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_a_rebuild_finishes_refuses_only_the_originals_later_offsets() {
+    let mut parted = Parted::from(Rig::new()).await;
+    let vault = Vault::of(&parted.copy);
+    parted.copy = parted.original.empty_beside();
+    vault.restore_into(&vault.take().await, &parted.copy).await.unwrap();
+    lose_and_rebuild(&parted.copy).await;
+    parted.assert_told_apart().await;
 }

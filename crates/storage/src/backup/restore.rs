@@ -84,7 +84,7 @@ async fn copy_and_mark(
         version: backup.version,
         seed: backup.seed,
         window: 1,
-        floor: u64::MAX,
+        floor: MarkerBody::FLOOR_OF_RESTORE,
         shards,
         life: Some(ClusterLife::new(|| bucket.host().random())),
         ..MarkerBody::default()

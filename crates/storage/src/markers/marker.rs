@@ -113,6 +113,15 @@ impl MarkedShard {
     }
 }
 
+impl MarkerBody {
+    /// The floor in the marker that a restore writes. No node reaches it.
+    pub(crate) const FLOOR_OF_RESTORE: u64 = u64::MAX;
+
+    pub fn is_of_restore(&self) -> bool {
+        self.floor == Self::FLOOR_OF_RESTORE
+    }
+}
+
 impl Versioned for MarkerBody {
     const VERSION: u8 = 6;
 
