@@ -194,7 +194,7 @@ impl StreamCopy {
         self.step == CopyStep::Write && self.written.counter == 0
     }
 
-    /// The ID under which its ancestors' names are to refer to it. The `era` is the backup's.
+    /// The ID under which its ancestors' names are to refer to it. The `era` is the saved stream's.
     pub fn link_id(&self, era: Era) -> StreamId {
         let condition = (!self.is_begun()).then_some(self.last_deletion);
         copy_id(StreamTag::in_era(self.saved.head.id, era), &self.name, condition)
@@ -221,11 +221,7 @@ impl StreamCopy {
         }
     }
 
-    pub async fn next_item(
-        &mut self,
-        reader: &BackupReader,
-        era: Era,
-    ) -> Result<ConditionalItem, CopyError> {
+    pub async fn next_item(&mut self, reader: &BackupReader) -> Result<ConditionalItem, CopyError> {
         if self.step == CopyStep::Rehearse {
             self.probes = self.rehearse(reader).await?;
             self.step = CopyStep::Probe;
@@ -247,6 +243,7 @@ impl StreamCopy {
             (CopyStep::Replace, LiveStream::Found { last_deletion }) => Some(last_deletion),
             _ => matches!(op, Op::Import(_)).then_some(self.last_deletion),
         };
+        let era = reader.era_of(&self.saved.name);
         let offsets = matches!(op, Op::Import(_) | Op::Replace(_))
             .then(|| Box::new(OffsetTerm::CopyOf(self.saved.head.originals_of_copy(era))));
         Ok(ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion, offsets })

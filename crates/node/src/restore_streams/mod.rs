@@ -343,9 +343,7 @@ where
         let mut bytes = 0;
         while bytes < GROUP_BYTES && !waiting.is_empty() {
             let streams = waiting.drain(..waiting.len().min(PARALLEL_READS));
-            let reads = streams.map(async |mut it| {
-                (it.copy.next_item(&self.reader, self.backup.position.era()).await, it)
-            });
+            let reads = streams.map(async |mut it| (it.copy.next_item(&self.reader).await, it));
             for (item, stream) in futures::future::join_all(reads).await {
                 match item {
                     _ if stream.is_erased(erasures) => group.push((stream, None)),
@@ -404,7 +402,7 @@ where
                 false if copy.is_about_to_begin() => unlinked.clone(),
                 false => continue,
             };
-            let id = copy.link_id(self.backup.position.era());
+            let id = copy.link_id(self.reader.era_of(&copy.saved.name));
             let fork_of = |ancestor| RestoredFork { name: copy.name.clone(), id, ancestor };
             forks.extend(ancestors.into_iter().map(fork_of));
         }

@@ -32,7 +32,7 @@ pub struct Vault {
     /// Only its store is used.
     pub rig: Rig,
     pub backups: BackupStore,
-    own_faults: Arc<Faults>,
+    pub own_faults: Arc<Faults>,
     source_faults: Arc<Faults>,
     progress: RefCell<BackupProgress>,
 }

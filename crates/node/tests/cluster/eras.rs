@@ -13,7 +13,7 @@ use crate::faults::Faults;
 use crate::feed::{last_position, refuses_position};
 use crate::log_stores::ZONES;
 use crate::rebuild::{REPLACE, lose_and_rebuild, try_rebuild};
-use crate::restored_streams::end_of;
+use crate::restored_streams::{end_of, restore, select};
 use crate::rig::{Rig, append, create, name, read_all};
 
 const STREAMS: usize = 20;
@@ -168,4 +168,23 @@ async fn a_restore_that_a_rebuild_finishes_refuses_only_the_originals_later_offs
     vault.restore_into(&vault.take().await, &parted.copy).await.unwrap();
     lose_and_rebuild(&parted.copy).await;
     parted.assert_told_apart().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_keep_their_offsets_in_a_backup_during_which_a_copys_first_node_starts() {
+    let Parted { copy, shared, .. } = Parted::with_another_name().await;
+    copy.adopt_with_database_of(&copy).await.unwrap();
+    let vault = Vault::of(&copy);
+    let copying = vault.own_faults.hold("list streams/");
+    let (backup, node) = tokio::join!(vault.take(), async {
+        copying.caught(1).await;
+        let node = copy.start(1).await.remove(0);
+        drop(copying);
+        node
+    });
+    assert_eq!(backup.position.era(), node.map().position.era());
+    restore(&node, (&vault, &backup), select("streams/", true)).await;
+    for (stream, &offset) in shared.iter().enumerate() {
+        assert_eq!(node.call(name(stream), Op::read(offset.into())).await.err(), None);
+    }
 }

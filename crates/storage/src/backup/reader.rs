@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshet_admission::Tenant;
 use freshet_core::listing::{MAX_LIMIT, NameRange};
 use freshet_core::stream::{Origin, StreamHead};
-use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp};
+use freshet_core::{Era, HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::OnceCell;
@@ -36,6 +36,8 @@ pub struct BackupReader {
     clock_lead: Duration,
     /// In the order of their ranges.
     manifests: Vec<Manifest>,
+    /// The era in which each shard was last served.
+    eras: Vec<Era>,
     /// The order of each manifest's runs, once something has been read of them.
     orders: Vec<OnceCell<RunOrder>>,
 }
@@ -55,6 +57,7 @@ impl BackupReader {
             earliest_time: backup.earliest_time(),
             clock_lead: backup.time_setting.largest_lead(),
             manifests: backup.shards.iter().map(MarkedShard::manifest).collect(),
+            eras: backup.shards.iter().map(|shard| shard.epoch.era()).collect(),
             orders: backup.shards.iter().map(|_| OnceCell::new()).collect(),
         }
     }
@@ -65,6 +68,11 @@ impl BackupReader {
         let listed = self.run_reader.bucket().written_at(&keys::backup(self.time)).await;
         let Timestamp(time) = listed.map_or(self.earliest_time, |it| it.min(self.earliest_time));
         Timestamp(time.saturating_sub(self.clock_lead.as_millis() as u64))
+    }
+
+    /// The era of the stream's latest offsets. Shards may differ in it while a copy's nodes are starting.
+    pub fn era_of(&self, name: &StreamName) -> Era {
+        self.eras[self.index_of(self.seed.hash(name))]
     }
 
     pub fn shards(&self) -> Vec<HashRange> {
