@@ -7,7 +7,8 @@
 //! The exception is an *orphaned* fork, whose reference has been lost and not restored, and whose own
 //! records are sound. A fork that is older than a round, and has no reference in it, is either orphaned
 //! or was deleted during the round. The next round still has it only in the first case. Only an earlier
-//! round shows that a fork is that old, so it takes three to know an orphan.
+//! round shows that a fork is that old, so it takes three to know an orphan, and one more whenever
+//! a round has a new suspect.
 //!
 //! In the same way, a reference is narrowed only to what forks still inherit. So if an ancestor's cut has
 //! given up records that a fork can read, the fork had been deleted by the moment of that cut. If the
@@ -43,23 +44,34 @@ pub(super) struct ScannedFork {
     inherited: Range<Seq>,
 }
 
-/// The forks of one round that may be orphaned.
-pub(super) struct Suspects {
-    unreferenced: Vec<StreamId>,
-    narrowed_away: Vec<StreamId>,
+/// The forks that are first seen after so many rounds count as young in all later ones. Otherwise clients that keep
+/// creating and deleting forks could make the rounds go on for ever.
+const ROUNDS_THAT_AGE_FORKS: usize = 4;
+
+/// What the rounds so far have shown of orphans.
+#[derive(Default)]
+pub(super) struct OrphanSearch {
+    rounds: usize,
+    /// The forks that are older than the next round.
+    old: BTreeSet<StreamId>,
+    /// The forks that were suspects in a round that they are older than. If a later round has one, it is an orphan.
+    suspected: BTreeSet<StreamId>,
 }
 
-impl Suspects {
-    pub fn is_empty(&self) -> bool {
-        self.unreferenced.is_empty() && self.narrowed_away.is_empty()
-    }
-
-    /// Those that were suspects of the `earlier` round too, and so are older than their own.
-    pub fn also_among(mut self, earlier: Self) -> Self {
-        let earlier = BTreeSet::from_iter([earlier.unreferenced, earlier.narrowed_away].concat());
-        self.unreferenced.retain(|fork| earlier.contains(fork));
-        self.narrowed_away.retain(|fork| earlier.contains(fork));
-        self
+impl OrphanSearch {
+    /// Keeps the known orphans in the `forks` of the next round. Returns whether that round can have no others.
+    pub fn settle(&mut self, forks: &mut ForkGraph) -> bool {
+        forks.keep(&self.suspected);
+        let mut suspects = forks.suspects();
+        if self.rounds > 0 {
+            suspects.retain(|fork| self.old.contains(fork));
+            self.suspected.extend(&suspects);
+        }
+        if self.rounds < ROUNDS_THAT_AGE_FORKS {
+            self.old.extend(forks.forks.keys());
+        }
+        self.rounds += 1;
+        suspects.is_empty()
     }
 }
 
@@ -87,25 +99,20 @@ impl ForkGraph {
         self.forks.values_mut().for_each(|fork| fork.is_old = fork.since <= end);
     }
 
-    /// Ask once all shards are added.
-    pub fn suspects(&self) -> Suspects {
-        let forks = || self.forks.values();
-        let unreferenced = forks().filter(|it| it.is_old && !self.referenced.contains_key(&it.id));
-        let narrowed_away = forks().filter(|it| it.is_visible && self.is_narrowed_away(it));
-        Suspects {
-            unreferenced: unreferenced.map(|fork| fork.id).collect(),
-            narrowed_away: narrowed_away.map(|fork| fork.id).collect(),
-        }
+    /// The forks that may be orphaned. Ask once all shards are added.
+    fn suspects(&self) -> Vec<StreamId> {
+        let is_suspect = |fork: &&ScannedFork| {
+            fork.is_old && !self.referenced.contains_key(&fork.id)
+                || fork.is_visible && self.is_narrowed_away(fork)
+        };
+        self.forks.values().filter(is_suspect).map(|fork| fork.id).collect()
     }
 
-    /// Keeps those of the last round's suspects that have turned out to be orphaned.
-    pub fn keep(&mut self, suspects: Suspects) {
-        for fork in suspects.unreferenced {
-            self.referenced.entry(fork).or_default();
-        }
-        for fork in suspects.narrowed_away {
-            if self.forks.get(&fork).is_some_and(|it| it.is_visible) {
-                self.referenced.insert(fork, None);
+    /// Keeps those of the `orphans` that this round has, which are then no suspects.
+    fn keep(&mut self, orphans: &BTreeSet<StreamId>) {
+        for fork in orphans.iter().filter_map(|id| self.forks.get(id)) {
+            if fork.is_visible || !self.referenced.contains_key(&fork.id) {
+                self.referenced.insert(fork.id, None);
             }
         }
     }

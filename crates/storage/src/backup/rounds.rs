@@ -17,6 +17,7 @@ use super::copier::ObjectCopier;
 use super::cut::{ShardCut, ShardCutter, read_roots};
 use super::deletions::{UnloggedDeletion, log_in_new_epoch};
 use super::error::BackupError;
+use super::forks::OrphanSearch;
 use super::progress::BackupProgress;
 use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
@@ -212,20 +213,13 @@ impl BackupJob {
         Ok(round)
     }
 
-    /// Makes up to two more rounds if `round` may have [orphaned forks](super::forks), and keeps those.
-    async fn keep_orphaned_forks(&self, round: CopyRound) -> Result<CopyRound, BackupError> {
-        let suspects = round.contents.forks.suspects();
-        if suspects.is_empty() {
-            return Ok(round);
+    /// Makes more rounds while the last may have [orphaned forks](super::forks), and keeps those.
+    async fn keep_orphaned_forks(&self, mut round: CopyRound) -> Result<CopyRound, BackupError> {
+        let mut search = OrphanSearch::default();
+        while !search.settle(&mut round.contents.forks) {
+            round = self.copy_round().await?;
         }
-        let second = self.copy_round().await?;
-        let suspects = second.contents.forks.suspects().also_among(suspects);
-        if suspects.is_empty() {
-            return Ok(second);
-        }
-        let mut third = self.copy_round().await?;
-        third.contents.forks.keep(suspects);
-        Ok(third)
+        Ok(round)
     }
 
     async fn copy_round(&self) -> Result<CopyRound, BackupError> {

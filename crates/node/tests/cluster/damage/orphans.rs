@@ -16,7 +16,7 @@ use futures::future::join_all;
 use super::{Block, Scene};
 use crate::backups::Vault;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, create, name};
+use crate::rig::{Rig, create, name, soon};
 use crate::wal::{WalObject, wal_objects};
 
 impl Scene {
@@ -195,6 +195,49 @@ async fn a_backup_from_before_the_repair_has_the_fork() {
     assert!(scene.node.map().ref_repair().is_some());
     let (rig, node) = vault.restore(&backup).await;
     assert_eq!(Scene { rig, node, names: scene.names }.history(1).await, ["old-0", "own-1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_a_fork_that_is_orphaned_between_its_rounds() {
+    let scene = Scene::before_a_fork().await;
+    create(&scene.node, &scene.names[2]).await;
+    scene.add_run(&[2], "old").await;
+    let mut fork_refs = Vec::new();
+    for source in [2, 0] {
+        scene.fork(source + 1, source).await;
+        fork_refs.push(scene.add_run(&[source + 1], "own").await);
+    }
+    let Scene { rig, node, names } = scene;
+    drop(node);
+    // Each of these buckets has one of the forks as an orphan. The first makes the backup go into a second round.
+    let mut buckets = Vec::new();
+    for table in fork_refs {
+        let rig = rig.copy().await;
+        let (node, faults) = rig.start_faulty().await;
+        let scene = Scene { rig, node, names: names.clone() };
+        scene.flip_bit(&table.object_key(), table.offset + u64::from(table.directory)).await;
+        let _wal = faults.hold("put log/");
+        scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
+        scene.rig.until("the salvage", async || scene.node.map().ref_repair().is_some()).await;
+        scene.rig.host.sleep(Duration::from_secs(2)).await;
+        buckets.push(scene.rig.copy().await);
+    }
+
+    let vault = Vault::of(&buckets[0]);
+    let first_round = vault.own_faults.hold("put backup-cuts/");
+    let (backup, ()) = tokio::join!(vault.take(), async {
+        first_round.caught(1).await;
+        let second_round = vault.own_faults.hold("list backup-cuts/");
+        drop(first_round);
+        soon(second_round.caught(1)).await;
+        buckets[0].store.delete(&buckets[0].keys("").await).await.unwrap();
+        for key in buckets[1].keys("").await {
+            let body = buckets[1].store.get(&key, None).await.unwrap();
+            buckets[0].store.put(&key, vec![body], Put::Overwrite).await.unwrap();
+        }
+    });
+    let (rig, node) = vault.restore(&backup).await;
+    assert_eq!(Scene { rig, node, names }.history(1).await, ["old-0", "own-1"]);
 }
 
 #[tokio::test(start_paused = true)]
