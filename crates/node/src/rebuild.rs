@@ -80,6 +80,8 @@ pub enum RebuildError {
     Marker(ReadError),
     #[error("{0}. Restore the object and run this again, or add --accept-loss to go on without it")]
     Gap(String),
+    #[error("{0}. Restore the object and run this again, or add --accept-loss to go on without it")]
+    DamagedRun(ReadError),
     #[error("{0}. Its streams have gone on, so add --accept-loss to go on without those records")]
     AuditedGap(String),
     #[error(transparent)]
@@ -530,7 +532,7 @@ impl RebuiltShards<'_> {
 
     /// Repairs those of the `shards` whose runs are [out of order](RunOrder).
     async fn sort_runs(&mut self, shards: &[Shard]) -> Result<(), RebuildError> {
-        let Replayer { bucket, config, sizes, .. } = self.replayer;
+        let Replayer { bucket, config, sizes, consent, .. } = self.replayer;
         let run_reader = &RunReader::new(bucket.clone(), config.cache_sizes()).into();
         let repair = RunRepair { run_reader, seed: self.seed, sizes: *sizes, config };
         for shard in shards {
@@ -543,11 +545,13 @@ impl RebuiltShards<'_> {
                 continue;
             }
             let object_ids = ObjectIdAllocator::on_behalf_of(self.node, bucket.host().random());
-            if let Some((rows, lease)) = repair.write_run(&manifest, &object_ids).await {
-                self.tables.retain(|row| row.key.shard != shard.id());
-                self.tables.extend(rows);
-                self.repair_uploads.extend(lease.unconfirmed_keys());
-            }
+            let (rows, lease) = match repair.write_run(&manifest, &object_ids).await {
+                Err(_) if consent.accept_loss => continue,
+                written => written.map_err(RebuildError::DamagedRun)?,
+            };
+            self.tables.retain(|row| row.key.shard != shard.id());
+            self.tables.extend(rows);
+            self.repair_uploads.extend(lease.unconfirmed_keys());
         }
         Ok(())
     }
@@ -568,10 +572,11 @@ impl RebuiltShards<'_> {
             sizes: self.replayer.sizes,
             from,
             ended_era,
+            accepts_loss: self.replayer.consent.accept_loss,
         };
-        let skips = lost.write_runs(shards, &self.tables).await?;
-        self.tables.extend(skips);
-        Ok(())
+        let mut written = lost.write_runs(shards, &self.tables).await?;
+        self.tables.extend(written.rows);
+        written.damaged.pop().map_or(Ok(()), |(_, damage)| Err(RebuildError::DamagedRun(damage)))
     }
 }
 

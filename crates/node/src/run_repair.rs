@@ -8,7 +8,7 @@ use freshet_host::Backoff;
 use freshet_meta::TableRow;
 use freshet_storage::lsm::compaction::Compaction;
 use freshet_storage::lsm::{Manifest, RunOrder, RunReader, TableSizes};
-use freshet_storage::{ObjectIdAllocator, ObjectIdLease};
+use freshet_storage::{ObjectIdAllocator, ObjectIdLease, ReadError};
 
 use crate::config::NodeConfig;
 
@@ -32,12 +32,12 @@ impl RunRepair<'_> {
     }
 
     /// Writes a run that replaces all of the manifest's. Returns its rows, and the lease of its objects.
-    /// A shard with a damaged run is left as it is, for its salvage or for an owner that finds the run restored.
+    /// It fails only if a run is damaged.
     pub async fn write_run(
         &self,
         manifest: &Manifest,
         object_ids: &Arc<ObjectIdAllocator>,
-    ) -> Option<(Vec<TableRow>, Arc<ObjectIdLease>)> {
+    ) -> Result<(Vec<TableRow>, Arc<ObjectIdLease>), ReadError> {
         let Self { run_reader, seed, sizes, config } = *self;
         let shard = manifest.range.start;
         tracing::warn!(%shard, "repairing runs that an earlier release has left out of order");
@@ -58,12 +58,9 @@ impl RunRepair<'_> {
             match compaction.repair(|loss| tracing::warn!(%shard, "repair: {loss}")).await {
                 Ok(output) => {
                     let rows = output.tables.iter().map(|table| table.row(shard)).collect();
-                    return Some((rows, compaction.lease));
+                    return Ok((rows, compaction.lease));
                 }
-                Err(error) if error.is_damage() => {
-                    tracing::error!(%shard, %error, "damage is in the way of the repair; see `freshet verify`");
-                    return None;
-                }
+                Err(error) if error.is_damage() => return Err(error),
                 Err(error) => backoff.wait(error).await,
             }
         }

@@ -167,6 +167,8 @@ pub const EXPIRY_GROUP_PAUSE: Duration = Duration::from_millis(2);
 /// How long after damage is found the whole shard is first compacted again, to see whether the
 /// damage is still there. It is long because a retry rewrites the shard.
 pub const DAMAGE_FIRST_RETRY_AFTER: Duration = Duration::from_secs(60);
+/// How soon the adoption of a shard is tried again after damage has held it up.
+pub const HELD_UP_ADOPTION_PAUSE: Duration = Duration::from_secs(5);
 /// How long records count as hot after they were read again from the runs. A compaction fetches hot
 /// records into the cache before its output takes over.
 pub const HOT_READ_LIFETIME: Duration = Duration::from_secs(30);

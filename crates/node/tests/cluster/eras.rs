@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_core::Offset;
+use freshet_core::cluster::Command;
 use freshet_core::stream::{Op, Refusal};
-use freshet_node::{Adoption, Fatal, LazyLineage, Mismatch, Node};
+use freshet_node::{Adoption, Fatal, LazyLineage, Mismatch, Node, RebuildError};
+use freshet_storage::Put;
 use freshet_storage::markers::BucketLineage;
 use futures::future::join_all;
 
@@ -68,6 +71,23 @@ impl Parted {
         let mut this = Self::from(Rig::new()).await;
         this.copy.config.bucket_name = "copy".to_owned();
         this
+    }
+
+    /// An adopted copy that lacks its runs, and those objects.
+    async fn without_runs() -> (Self, Vec<(String, Bytes)>) {
+        let mut this = Self::from(Rig::new()).await;
+        let node = this.copy.start(1).await.remove(0);
+        this.copy.until_replayed(&node).await;
+        node.drain().await;
+        drop(node);
+        this.copy = this.copy.copy().await;
+        this.copy.config.bucket_name = "copy".to_owned();
+        this.copy.adopt_with_database_of(&this.copy).await.unwrap();
+        let (keys, store) = (this.copy.keys("runs/").await, &this.copy.store);
+        let read = async |key: &String| (key.clone(), store.get(key, None).await.unwrap());
+        let runs = join_all(keys.iter().map(read)).await;
+        store.delete(&keys).await.unwrap();
+        (this, runs)
     }
 
     async fn assert_told_apart(&self) {
@@ -187,4 +207,43 @@ async fn streams_keep_their_offsets_in_a_backup_during_which_a_copys_first_node_
     for (stream, &offset) in shared.iter().enumerate() {
         assert_eq!(node.call(name(stream), Op::read(offset.into())).await.err(), None);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_whose_runs_arrive_late_keeps_its_offsets() {
+    for is_rebuilt in [false, true] {
+        let (parted, runs) = Parted::without_runs().await;
+        let copy = &parted.copy;
+        let node = if is_rebuilt { None } else { copy.try_start().await.ok() };
+        match &node {
+            Some(node) => assert!(read_all(node, &name(0)).await.is_err()),
+            None => assert!(matches!(
+                try_rebuild(copy, REPLACE).await,
+                Err(RebuildError::DamagedRun(_))
+            )),
+        }
+        copy.host.sleep(Duration::from_secs(10)).await;
+        for (key, body) in runs {
+            copy.store.put(&key, vec![body], Put::Overwrite).await.unwrap();
+        }
+        match node {
+            Some(node) => {
+                let is_sound = async || node.map().shards().iter().all(|it| it.damage.is_none());
+                copy.until("the end of the damage", is_sound).await;
+            }
+            None => try_rebuild(copy, REPLACE).await.unwrap(),
+        }
+        parted.assert_told_apart().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_lacks_its_runs_is_served_once_their_loss_is_accepted() {
+    let copy = Parted::without_runs().await.0.copy;
+    let node = copy.try_start().await.unwrap();
+    let shard = || node.map().shard_of(node.seed().hash(&name(0))).clone();
+    copy.until("a report", async || shard().damage.is_some()).await;
+    node.propose(Command::AcceptLoss(shard().id())).await.unwrap();
+    copy.until("the salvage", async || shard().damage.is_none()).await;
+    create(&node, &name(0)).await;
 }

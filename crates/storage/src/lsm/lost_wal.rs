@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::cluster::Shard;
 use freshet_core::codec::DecodeError;
-use freshet_core::{BatchNo, Era, HashSeed, LogicalTime};
+use freshet_core::{BatchNo, Era, HashSeed, LogicalTime, NameHash};
 use freshet_host::Backoff;
 use freshet_meta::TableRow;
 use futures::future::try_join_all;
@@ -35,38 +35,57 @@ pub struct LostWalEnd<'a> {
     pub from: BatchNo,
     /// The era that ends here, in place of a skip of numbers.
     pub ended_era: Option<Era>,
+    /// Whether the era ends even in a shard with a damaged run, as it does once that shard's loss has been accepted.
+    pub accepts_loss: bool,
+}
+
+/// The runs that have been written for some shards.
+#[derive(Default)]
+pub struct LostEndRuns {
+    /// The rows to commit.
+    pub rows: Vec<TableRow>,
+    /// The shards whose era cannot end. Nothing could tell later how far the streams in a damaged run had got.
+    pub damaged: Vec<(NameHash, ReadError)>,
 }
 
 impl LostWalEnd<'_> {
-    /// Writes a run for each of the WAL's `shards`, and returns the rows to commit. `tables` are all
-    /// of the shards' tables, with those that the rest of the WAL was replayed into.
+    /// Writes a run for each of the WAL's `shards`. `tables` are all of the shards' tables, with those that the rest
+    /// of the WAL was replayed into.
     pub async fn write_runs(
         &self,
         shards: &[Shard],
         tables: &[TableRow],
-    ) -> Result<Vec<TableRow>, DecodeError> {
-        let mut rows = Vec::new();
+    ) -> Result<LostEndRuns, DecodeError> {
+        let mut written = LostEndRuns::default();
         for shards in shards.chunks(PARALLEL_SHARDS) {
             let runs = try_join_all(shards.iter().map(|shard| self.write_run(shard, tables)));
-            rows.extend(runs.await?.into_iter().flatten());
+            for (run, shard) in runs.await?.into_iter().zip(shards.iter().map(Shard::id)) {
+                match run {
+                    Ok(run) => written.rows.extend(run.iter().map(|table| table.row(shard))),
+                    Err(damage) => written.damaged.push((shard, damage)),
+                }
+            }
         }
-        Ok(rows)
+        Ok(written)
     }
 
-    /// Outlasts any outage of the store.
+    /// Outlasts any outage of the store, so the inner error is damage.
     async fn write_run(
         &self,
         shard: &Shard,
         tables: &[TableRow],
-    ) -> Result<Vec<TableRow>, DecodeError> {
+    ) -> Result<Result<Vec<Table>, ReadError>, DecodeError> {
+        // After a loss, damaged runs must not keep the shard stopped, since only its next owner can salvage them.
+        let skips_damage =
+            self.ended_era.is_none() || self.accepts_loss || shard.loss_accepted_in().is_some();
         let manifest = Manifest::from_rows(shard.range, tables)?;
         // The run comes after all others, and before the next owner's epoch.
         let rank = manifest.next_rank(LogicalTime { epoch: shard.epoch, batch: self.from });
         let mut backoff = Backoff::new(self.run_reader.bucket().host(), "a scan of a shard's runs");
         loop {
-            match self.try_to_write_run(&manifest, rank).await {
-                Ok(run) => return Ok(run.iter().map(|table| table.row(shard.id())).collect()),
-                Err(error) => backoff.wait(error).await,
+            match self.try_to_write_run(&manifest, rank, skips_damage).await {
+                Err(error) if !error.is_damage() || skips_damage => backoff.wait(error).await,
+                run => return Ok(run),
             }
         }
     }
@@ -75,17 +94,20 @@ impl LostWalEnd<'_> {
         &self,
         manifest: &Manifest,
         rank: LogicalTime,
+        skips_damage: bool,
     ) -> Result<Vec<Table>, ReadError> {
         let Self { run_reader, seed, sizes, .. } = *self;
         let now = run_reader.bucket().host().wall();
-        // Damaged runs must not keep the shard stopped, since only its next owner can salvage them.
-        let mut scan =
-            Scan::surviving_heads(run_reader, seed, manifest.range, &manifest.runs).await?;
+        let Manifest { range, runs } = manifest;
+        let mut scan = match skips_damage {
+            true => Scan::surviving_heads(run_reader, seed, *range, runs).await?,
+            false => Scan::open(run_reader, seed, *range, runs, false).await?,
+        };
         let mut writer = TableWriter::new(sizes);
         let mut tables = Vec::new();
         while let Some(ScannedStream { name, hash, mut head, .. }) = scan.next().await? {
-            // Nobody has accepted the loss of a copy's damaged run, so no row may contradict that run once it is
-            // restored. A stream without a row refuses all offsets of the old era.
+            // No row may contradict a damaged run that is restored after all.
+            // A stream without a row refuses all offsets of the old era.
             let is_in_doubt = scan.doubt().may_be_deleted || !head.is_fresh_start();
             if head.is_deleted() || self.ended_era.is_some() && is_in_doubt {
                 continue;

@@ -27,7 +27,7 @@ mod table;
 
 pub use disorder::RunOrder;
 pub use head_page::HeadPage;
-pub use lost_wal::LostWalEnd;
+pub use lost_wal::{LostEndRuns, LostWalEnd};
 pub use manifest::{Manifest, Run};
 pub use reader::{
     CacheSizes, ChangePage, ChangeQuery, HeadRows, HistoryKey, ListPlan, ListQuery, ListScan,

@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::cluster::{
-    ClusterMap, Heartbeats, Job, Plan, ReplayOutcome, Shard, deferred_logs,
+    ClusterMap, Command, Damage, Heartbeats, Job, Plan, ReplayOutcome, Shard, deferred_logs,
 };
 use freshet_core::{Generation, HashRange, NameHash};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
-use freshet_storage::StorePriority;
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::{DeferredShard, MarkedShard};
+use freshet_storage::{ReadError, StorePriority};
 use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -30,7 +30,10 @@ use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
 use crate::owner::wal::WalRings;
-use crate::timing::owner::READER_RECONNECT_GRACE;
+use crate::timing::owner::{HELD_UP_ADOPTION_PAUSE, READER_RECONNECT_GRACE};
+
+/// Each holds up to a table in memory.
+const PARALLEL_REPAIRS: usize = 4;
 
 pub(crate) struct Adopter {
     context: Arc<NodeContext>,
@@ -44,6 +47,8 @@ pub(crate) struct Adopter {
     replayer: WalReplayer,
     early_replays: EarlyReplays,
     order_check: OrderCheck,
+    /// The shards whose last adoption has been [held up](Self::hold_up).
+    held_up: Mutex<BTreeSet<NameHash>>,
     ready_for: Mutex<Vec<NameHash>>,
     /// Each expected shard's requests a second at its previous owner. Measured afresh, the requests
     /// that piled up during the handoff would make it look hot, and get shards moved in the middle
@@ -79,6 +84,7 @@ impl Adopter {
             early_replays: EarlyReplays::new(replayer.clone()),
             replayer,
             order_check: OrderCheck::default(),
+            held_up: Mutex::default(),
             ready_for: Mutex::default(),
             previous_loads: Mutex::default(),
         })
@@ -178,8 +184,14 @@ impl Adopter {
             let map = maps.borrow_and_update().clone();
             let is_new = |it: &&Shard| set.find(it.id()).is_none() && in_progress.insert(it.id());
             let arrived = map.shards_of(self.committer.epoch).filter(is_new).cloned();
-            for shards in in_groups(&map, arrived) {
-                adoptions.push(self.adopt(shards, map.clone()));
+            let (held_up, arrived): (Vec<_>, Vec<_>) =
+                arrived.partition(|shard| self.held_up.lock().remove(&shard.id()));
+            for shards in in_groups(&map, arrived.into_iter()) {
+                adoptions.push(self.adopt(shards, map.clone()).left_future());
+            }
+            if !held_up.is_empty() {
+                let pause = self.context.host.sleep(HELD_UP_ADOPTION_PAUSE);
+                adoptions.push(pause.map(move |()| held_up).right_future());
             }
             tokio::select! {
                 biased;
@@ -236,7 +248,8 @@ impl Adopter {
         shards
     }
 
-    /// Commits all that must be in the shards' runs before they are served. Returns `false` if they have been given up.
+    /// Commits all that must be in the shards' runs before they are served. Returns `false` if they have been given up, or
+    /// damage has held up any of them.
     async fn commit_runs(&self, shards: &[Shard], unsorted: &[HashRange]) -> bool {
         let Self { context, committer, .. } = self;
         if !shards[0].deferred.is_empty() {
@@ -246,8 +259,20 @@ impl Adopter {
                 return false;
             }
         }
-        for shard in shards.iter().filter(|shard| unsorted.contains(&shard.range)) {
-            repair_runs(context, committer, &self.shards, shard).await;
+        let repair = |shard: Shard| async move {
+            let damage = repair_runs(context, committer, &self.shards, &shard).await.err()?;
+            // A salvage sorts the runs too, and the shard takes no changes until then.
+            shard.loss_accepted_in().is_none().then_some((shard.id(), damage))
+        };
+        let unsorted =
+            Vec::from_iter(shards.iter().filter(|it| unsorted.contains(&it.range)).cloned());
+        let mut damaged = Vec::new();
+        for shards in unsorted.chunks(PARALLEL_REPAIRS) {
+            let repairs = Vec::from_iter(shards.iter().cloned().map(repair));
+            damaged.extend(join_all(repairs).await.into_iter().flatten());
+        }
+        if self.hold_up(damaged).await {
+            return false;
         }
         let map = context.map();
         for shard in shards.iter().filter(|shard| map.must_skip_numbers(shard)) {
@@ -257,11 +282,30 @@ impl Adopter {
         for shards in
             Vec::from_iter(of_one_era.flat_map(|it| it.chunks(Wanted::SHARDS_PER_STATEMENT)))
         {
-            if let Some(era) = map.unended_era(&shards[0]) {
-                end_era(context, committer, &self.shards, shards, era).await;
+            if let Some(era) = map.unended_era(&shards[0])
+                && self.hold_up(end_era(context, committer, &self.shards, shards, era).await).await
+            {
+                return false;
             }
         }
         true
+    }
+
+    /// Reports the `damaged` shards, which stay closed until their objects are back or their loss is accepted.
+    /// Returns whether there are any.
+    async fn hold_up(&self, damaged: Vec<(NameHash, ReadError)>) -> bool {
+        for (shard, error) in &damaged {
+            let (node, shard) = (self.committer.epoch, *shard);
+            self.held_up.lock().insert(shard);
+            let reason = format!("it cannot be served while {error}");
+            let known = self.context.map().shard_of(shard).damage.clone();
+            if known.is_none_or(|known| *known != Damage::Found(reason.clone())) {
+                tracing::error!(%error, %shard, "damage keeps a shard closed; see `freshet cluster status`");
+                let report = Command::ReportDamage { node, shard, damage: Some(reason) };
+                self.context.metadata.propose_and_wait(&report).await;
+            }
+        }
+        !damaged.is_empty()
     }
 
     /// Replays the deferred WALs of a [group](in_groups) of shards, up to their first gap.

@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use freshet_core::cluster::{Command, Shard};
 use freshet_core::codec::Versioned;
-use freshet_core::{BatchNo, Era, StreamEpoch};
+use freshet_core::{BatchNo, Era, NameHash, StreamEpoch};
 use freshet_host::ThreadPool;
 use freshet_meta::{Commit, Wanted};
-use freshet_storage::StorePriority;
-use freshet_storage::lsm::LostWalEnd;
+use freshet_storage::lsm::{LostEndRuns, LostWalEnd};
+use freshet_storage::{ReadError, StorePriority};
 
 use super::upload_proof::upload_and_prove;
 use crate::context::NodeContext;
@@ -27,31 +27,33 @@ pub(super) async fn skip_numbers(
     owned: &Arc<OwnedShards>,
     shard: &Shard,
 ) {
-    let command = Command::NumbersSkipped(vec![shard.range]);
+    let command = |_| Command::NumbersSkipped(vec![shard.range]);
     commit_lost_end(context, committer, owned, slice::from_ref(shard), None, command).await;
 }
 
 /// Commits runs that say how far each stream of the shards had got in `era`. The shards must not be open.
+/// Returns those that damage keeps in that era.
 pub(super) async fn end_era(
     context: &Arc<NodeContext>,
     committer: &Committer,
     owned: &Arc<OwnedShards>,
     shards: &[Shard],
     era: Era,
-) {
-    let command = Command::EraEnded(shards.iter().map(Shard::id).collect());
-    commit_lost_end(context, committer, owned, shards, Some(era), command).await;
+) -> Vec<(NameHash, ReadError)> {
+    commit_lost_end(context, committer, owned, shards, Some(era), Command::EraEnded).await
 }
 
+/// The `command` is made of the shards that have got their runs. The others are returned.
 async fn commit_lost_end(
     context: &Arc<NodeContext>,
     committer: &Committer,
     owned: &Arc<OwnedShards>,
     shards: &[Shard],
     ended_era: Option<Era>,
-    command: Command,
-) {
-    let wanted = Wanted::Shards(committer.epoch, shards.iter().map(Shard::id).collect());
+    command: impl FnOnce(Vec<NameHash>) -> Command,
+) -> Vec<(NameHash, ReadError)> {
+    let mut ids = Vec::from_iter(shards.iter().map(Shard::id));
+    let wanted = Wanted::Shards(committer.epoch, ids.clone());
     let tables = committer.checked_snapshot(wanted).await.tables;
     // The lease is held until the commit, so that the new objects are not swept before then.
     let lease = committer.object_ids.lease();
@@ -69,6 +71,7 @@ async fn commit_lost_end(
                 sizes: context.table_sizes(),
                 from: BatchNo(0),
                 ended_era,
+                accepts_loss: false,
             };
             let runs = upload_and_prove(&context, &owned, &lease, StorePriority::Recovery, || {
                 lost.write_runs(&shards, &tables)
@@ -77,9 +80,12 @@ async fn commit_lost_end(
             context.fatal.unwrap_or_stop(runs).await
         }
     };
-    let add = context.host.spawn(ThreadPool::Compute, write).await;
-    let command = Some(command.to_bytes());
-    let position =
-        committer.lock().await.commit(Commit { add, command, ..Commit::default() }).await;
-    context.map_watcher.reach(position).await;
+    let LostEndRuns { rows: add, damaged } = context.host.spawn(ThreadPool::Compute, write).await;
+    ids.retain(|id| damaged.iter().all(|(shard, _)| shard != id));
+    if !ids.is_empty() {
+        let commit = Commit { add, command: Some(command(ids).to_bytes()), ..Commit::default() };
+        let position = committer.lock().await.commit(commit).await;
+        context.map_watcher.reach(position).await;
+    }
+    damaged
 }

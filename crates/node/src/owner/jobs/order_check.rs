@@ -6,9 +6,9 @@ use freshet_core::cluster::Shard;
 use freshet_core::{Era, HashRange};
 use freshet_host::ThreadPool;
 use freshet_meta::{Commit, Wanted};
-use freshet_storage::StorePriority;
 use freshet_storage::lsm::{Manifest, RunOrder};
 use freshet_storage::sorted_notes::SortedNotes;
+use freshet_storage::{ReadError, StorePriority};
 use futures::{StreamExt, stream};
 
 use super::upload_proof::start_proof;
@@ -58,13 +58,13 @@ impl OrderCheck {
     }
 }
 
-/// Commits one sorted run in the place of all of the shard's. The shard must not be open.
+/// Commits one sorted run in the place of all of the shard's. The shard must not be open. An error is damage.
 pub(super) async fn repair_runs(
     context: &Arc<NodeContext>,
     committer: &Committer,
     owned: &OwnedShards,
     shard: &Shard,
-) {
+) -> Result<(), ReadError> {
     let wanted = Wanted::Shards(committer.epoch, vec![shard.id()]);
     let tables = committer.checked_snapshot(wanted).await.tables;
     let manifest = context.fatal.unwrap_or_stop(Manifest::from_rows(shard.range, &tables)).await;
@@ -74,11 +74,11 @@ pub(super) async fn repair_runs(
         let write = async move { run_repair(&own).write_run(&runs, &ids).await };
         let write = context.host.spawn(ThreadPool::Compute, write);
         // The lease is held until the commit, so that the new objects are not swept before then.
-        let Some((add, lease)) = context.bucket_check.check_during(write).await else { return };
+        let (add, lease) = context.bucket_check.check_during(write).await?;
         let proof = start_proof(context, owned, &lease, StorePriority::Recovery);
         if context.bucket_check.has_uploads(&lease).await && proof.await {
             committer.lock().await.commit(Commit { remove, add, ..Commit::default() }).await;
-            return;
+            return Ok(());
         }
         context.host.sleep(UPLOAD_PROOF_PATIENCE).await;
     }
