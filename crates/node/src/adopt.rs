@@ -3,6 +3,8 @@
 
 use std::sync::Arc;
 
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::ClusterMap;
 use freshet_host::Host;
 use freshet_meta::{Database, Pairing, Wanted};
 use freshet_storage::wal::{
@@ -95,6 +97,9 @@ async fn detach_from_original(context: &NodeContext, original: &Pairing, consent
 async fn end_copied_wals(context: &NodeContext, consent: CopyConsent) {
     let NodeContext { bucket, recovery_budget, .. } = context;
     let wals = copied_wals(context).await;
+    if let Some(node) = wal_in_log_buckets(&context.map()).filter(|_| !consent.of_running_cluster) {
+        context.fatal.stop_node(Mismatch::WalInLogBuckets(node)).await
+    }
     for known in &wals {
         let Some(gap) = gap_in_copied_wal(bucket, recovery_budget, known.clone()).await else {
             continue;
@@ -114,6 +119,15 @@ async fn end_copied_wals(context: &NodeContext, consent: CopyConsent) {
     for known in wals {
         end_copied_wal(bucket, recovery_budget, known).await;
     }
+}
+
+/// A node whose WAL some shard still needs, and no copy of the main bucket has.
+fn wal_in_log_buckets(map: &ClusterMap) -> Option<NodeEpoch> {
+    let owners = map.members.iter().filter(|&(&node, _)| map.shards_of(node).next().is_some());
+    let owners = owners.map(|(&node, member)| (node, &member.log_buckets));
+    let deferred = map.shards().iter().flat_map(|shard| &shard.deferred);
+    let mut wals = owners.chain(deferred.map(|log| (log.wal.node, &log.wal.log_buckets)));
+    wals.find_map(|(node, log_buckets)| (!log_buckets.is_empty()).then_some(node))
 }
 
 /// What the database knows of each WAL that is in the copied bucket, and has yet to be recovered.

@@ -112,6 +112,13 @@ pub enum Mismatch {
          ones. If the objects are gone for good, run `freshet rebuild --accept-loss` on the copy"
     )]
     IncompleteCopy(String),
+    #[error(
+        "the copy lacks the last records of node {0}, which are only in the original's log buckets. No \
+         record has been dropped. Start a node on the original, stop it once `freshet cluster status` \
+         shows every shard served, and copy the bucket again. To go on without those records, add \
+         --of-running-cluster, and then run `freshet cluster resume`"
+    )]
+    WalInLogBuckets(NodeEpoch),
 }
 
 impl Fatal {

@@ -142,3 +142,22 @@ async fn files_that_are_put_back_do_not_meet_the_wal_of_the_history_that_they_le
     append(&node, &name(0), 1, "kept").await;
     assert_eq!(after_a_crash(&put_back, node).await, ["original", "kept"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_moves_only_once_no_record_is_left_in_the_log_buckets_alone() {
+    let (rig, node) = original().await;
+    drop(node);
+    let moved = async || {
+        let mut copy = rig.copy().await;
+        copy.config.bucket_name = "moved".to_owned();
+        copy.adopt_with_database_of(&copy).await.map(|()| copy)
+    };
+    assert!(matches!(moved().await, Err(Fatal::Mismatch(_))));
+
+    let node = rig.start(1).await.remove(0);
+    rig.until_replayed(&node).await;
+    node.drain().await;
+    drop(node);
+    let node = moved().await.unwrap().start(1).await.remove(0);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["original"]);
+}
