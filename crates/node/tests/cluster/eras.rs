@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_core::Offset;
 use freshet_core::cluster::Command;
-use freshet_core::stream::{Op, Refusal};
+use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings};
 use freshet_node::{Adoption, Fatal, LazyLineage, Mismatch, Node, RebuildError};
 use freshet_storage::Put;
 use freshet_storage::markers::BucketLineage;
@@ -246,4 +246,23 @@ async fn a_copy_that_lacks_its_runs_is_served_once_their_loss_is_accepted() {
     node.propose(Command::AcceptLoss(shard().id())).await.unwrap();
     copy.until("the salvage", async || shard().damage.is_none()).await;
     create(&node, &name(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_counts_from_the_restore_however_old_the_backup_is() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let settings = Settings { expiry: Expiry::Idle { seconds: 300 }, ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    rig.until_trimmed().await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    drop(node);
+    rig.host.sleep(Duration::from_secs(3600)).await;
+
+    let (_rig, restored) = vault.restore(&backup).await;
+    for (wait, refusal) in [(280, None), (400, Some(Refusal::NotFound))] {
+        rig.host.sleep(Duration::from_secs(wait)).await;
+        assert_eq!(restored.call(name(0), Op::Inspect).await.err(), refusal);
+    }
 }

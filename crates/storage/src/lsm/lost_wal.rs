@@ -12,7 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::cluster::Shard;
 use freshet_core::codec::DecodeError;
-use freshet_core::{BatchNo, Era, HashSeed, LogicalTime, NameHash};
+use freshet_core::stream::{StreamHead, TailState};
+use freshet_core::{BatchNo, Era, HashSeed, LogicalTime, NameHash, Timestamp};
 use freshet_host::Backoff;
 use freshet_meta::TableRow;
 use futures::future::try_join_all;
@@ -103,6 +104,7 @@ impl LostWalEnd<'_> {
             true => Scan::surviving_heads(run_reader, seed, *range, runs).await?,
             false => Scan::open(run_reader, seed, *range, runs, false).await?,
         };
+        let last_change = manifest.tables().map(|it| it.changes.latest).max().unwrap_or_default();
         let mut writer = TableWriter::new(sizes);
         let mut tables = Vec::new();
         while let Some(ScannedStream { name, hash, mut head, .. }) = scan.next().await? {
@@ -117,7 +119,9 @@ impl LostWalEnd<'_> {
                 head.absorb(head.after_lost_changes(now));
             }
             let delta = match self.ended_era {
-                Some(era) => head.at_end_of(era),
+                Some(era) => {
+                    StreamHead { tailed: lost_use(&head, last_change, now), ..head.at_end_of(era) }
+                }
                 None => head.after_lost_changes(now),
             };
             if head.next < delta.next {
@@ -140,5 +144,17 @@ impl LostWalEnd<'_> {
         let bucket = self.run_reader.bucket();
         let object = bucket.upload(self.lease, keys::run_object, slice::from_ref(&object)).await;
         Table { object, ..table }
+    }
+}
+
+/// Makes a TTL count from `now`, since the original may have been in use until then. That is needless while readers are
+/// logged, and wrong if the TTL had ended by the shard's `last_change`.
+///
+/// A touch would do the same, but would also move the timestamps of later records to this machine's time.
+fn lost_use(head: &StreamHead, last_change: Timestamp, now: Timestamp) -> TailState {
+    let may_have_been_used = head.ttl().is_some() && head.deadline() > Some(last_change);
+    match may_have_been_used && !head.is_tailed() {
+        true => TailState::Until(now.max(head.last_use())),
+        false => TailState::No,
     }
 }
