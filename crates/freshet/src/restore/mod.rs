@@ -40,6 +40,9 @@ const CREATED_SINCE: &str = "a stream with the name has been created since this 
 
 const ERASED: &str = "it has been erased since the backup, and only --include-erased restores it";
 
+const NEW_NAME_ERASED: &str =
+    "the stream is not erased, but its new name has been since the backup";
+
 /// The most items of a rejected batch call that are being sent again at once, each by itself.
 const PARALLEL_SINGLE_ITEMS: usize = 16;
 
@@ -268,6 +271,7 @@ impl OutcomeTally {
             StreamOutcome::CreatedSince => ("skipped", Some(CREATED_SINCE)),
             StreamOutcome::Expired => ("expired", Some("it had expired")),
             StreamOutcome::Erased => ("erased", Some(ERASED)),
+            StreamOutcome::NewNameErased => ("left_out", Some(NEW_NAME_ERASED)),
             StreamOutcome::Failed(why) => ("failed", Some(why.as_str())),
         };
         why.inspect(|why| eprintln!("{kind}: {name}: {why}"));
@@ -304,6 +308,10 @@ impl OutcomeTally {
         ensure!(
             !self.has_failures(),
             "some streams failed; a second run tries those, and any that have been deleted by then"
+        );
+        ensure!(
+            !self.0.contains_key("left_out"),
+            "some streams are left out, since their new names have been erased; restore them with another --as"
         );
         Ok(())
     }

@@ -40,6 +40,9 @@ pub enum StreamOutcome {
     Expired,
     /// It has been erased since the backup, by its name or with an ancestor.
     Erased,
+    /// Only its new name or an ancestor's has been erased since the backup. That may have been meant for an
+    /// earlier copy of this stream.
+    NewNameErased,
     Failed(String),
 }
 

@@ -128,16 +128,26 @@ impl StreamSelection {
 /// A stream that is being restored.
 struct RestoringStream {
     copy: StreamCopy,
-    /// The names besides its old one whose erasure covers it: its new one, and its ancestors' old and new ones.
-    /// Each has its stream's ID in the backup.
-    other_names: BTreeSet<(StreamName, StreamId)>,
+    /// Its ancestors, whose erasure covers it, each with its ID in the backup.
+    ancestors: BTreeSet<(StreamName, StreamId)>,
+    /// The same under their new names, and the stream itself under its own.
+    new_names: BTreeSet<(StreamName, StreamId)>,
     /// The new names of its ancestors, until it has been linked to them with its stream in place.
     unlinked: Vec<StreamName>,
 }
 
 impl RestoringStream {
     fn is_erased(&self, erasures: Option<&ErasureWatch>) -> bool {
-        erasures.is_some_and(|watch| watch.known.cover(&self.copy.saved, &self.other_names))
+        self.erased_outcome(erasures).is_some()
+    }
+
+    /// The outcome of a stream that an erasure keeps out.
+    fn erased_outcome(&self, erasures: Option<&ErasureWatch>) -> Option<StreamOutcome> {
+        let (known, saved) = (&erasures?.known, &self.copy.saved);
+        if known.cover(saved, &self.ancestors) {
+            return Some(StreamOutcome::Erased);
+        }
+        known.cover(saved, &self.new_names).then_some(StreamOutcome::NewNameErased)
     }
 }
 
@@ -220,7 +230,7 @@ where
                 }
             }
             for group in erased.chunks_mut(MAX_ITEMS) {
-                self.report_erased(group, &report).await?;
+                self.report_erased(group, erasures, &report).await?;
             }
             while !waiting.is_empty() {
                 let mut group = self.step_group(&mut waiting, erasures).await?;
@@ -285,16 +295,20 @@ where
         let ancestors = ancestry.ancestors_of(&self.reader, &saved).await;
         let is_fork = ancestors.as_ref().is_ok_and(|it| !it.is_empty());
         let copy = self.begin(saved, taken, is_fork)?;
-        let mut other_names =
-            ancestors.map_err(|error| StreamOutcome::Failed(error.to_string()))?;
+        let ancestors = ancestors.map_err(|error| StreamOutcome::Failed(error.to_string()))?;
         let renamed = |name: &StreamName| {
             let selected = Some(name).filter(|it| it.as_str().starts_with(&self.selection.prefix));
             selected.and_then(|it| self.selection.new_name(it).ok()).unwrap_or_else(|| name.clone())
         };
-        let new_names = Vec::from_iter(other_names.iter().map(|(name, id)| (renamed(name), *id)));
+        let mut new_names = Vec::from_iter(ancestors.iter().map(|(name, id)| (renamed(name), *id)));
         let unlinked = Vec::from_iter(new_names.iter().map(|(name, _)| name.clone()));
-        other_names.extend(new_names.into_iter().chain([(copy.name.clone(), copy.saved.head.id)]));
-        Ok(RestoringStream { copy, other_names, unlinked })
+        new_names.push((copy.name.clone(), copy.saved.head.id));
+        Ok(RestoringStream {
+            copy,
+            ancestors,
+            new_names: new_names.into_iter().collect(),
+            unlinked,
+        })
     }
 
     /// Begins the copy of a stream from the backup, which was `taken` at that time.
@@ -370,13 +384,14 @@ where
     async fn report_erased(
         &self,
         group: &mut [Stepped],
+        erasures: Option<&ErasureWatch<'_>>,
         report: &impl Fn(&StreamName, StreamOutcome),
     ) -> Result<(), Error> {
         let group = Vec::from_iter(group);
         let found = self.send_to_own_copies(&group, Op::Inspect).await?;
         for ((stream, _), found) in group.into_iter().zip(found) {
             let outcome = match found {
-                Ok(None) => StreamOutcome::Erased,
+                Ok(None) => stream.erased_outcome(erasures).expect("no erasure is forgotten"),
                 Ok(Some(_)) => {
                     tracing::warn!(
                         "{} has been erased since the backup, yet an earlier run's copy is live. \
@@ -418,7 +433,7 @@ where
         let Some(watch) = erasures else { return Ok(()) };
         watch.catch_up(&self.send).await?;
         let mut erased = Vec::from_iter(group.iter_mut().filter(|(it, _)| it.is_erased(erasures)));
-        erased.iter_mut().for_each(|(_, outcome)| *outcome = Some(StreamOutcome::Erased));
+        erased.iter_mut().for_each(|(stream, outcome)| *outcome = stream.erased_outcome(erasures));
         erased.retain(|(stream, _)| stream.copy.has_new_appends());
         let deleted = self.send_to_own_copies(&erased, Op::Delete).await?;
         for ((_, outcome), deleted) in erased.into_iter().zip(deleted) {

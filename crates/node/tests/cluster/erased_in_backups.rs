@@ -605,3 +605,17 @@ async fn a_restore_that_is_too_old_to_read_a_later_backups_erasures_is_refused()
     let error = vault.restore_into(&earlier, &rig.empty_beside()).await.unwrap_err();
     assert!(error.to_string().contains("this release is too old"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_is_not_called_erased_because_its_new_name_has_been() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    write(node, &["chat"]).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    erase(node, "recovered/").await;
+    let beside = StreamSelection { new_prefix: "recovered/".into(), ..StreamSelection::default() };
+    let outcomes = restore(node, (&vault, &backup), beside).await;
+    assert_eq!(outcomes[&named("chat")], StreamOutcome::NewNameErased);
+    assert_eq!(live(node).await, ["chat"]);
+}
