@@ -112,8 +112,7 @@ fn add_ref(
     let depth = head.lineage().map_or(0, |lineage| lineage.depth).saturating_add(1);
     let ref_added = |fork_ref: ForkRef| {
         let distant = head.lineage().map(Lineage::ancestors_to_pass_on).unwrap_or_default();
-        let unnamed =
-            head.shared_ends(context.era()).skip(distant.len()).take(StreamAncestry::MAX_ORIGINALS);
+        let unnamed = head.shared_ends(context.era()).skip(distant.len());
         let originals = unnamed.map(|end| end.at_most(fork_ref.records.end)).collect();
         ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched }
     };

@@ -447,11 +447,7 @@ impl StreamHead {
     /// The [originals](StreamAncestry::originals) of a copy of all of this stream's records.
     pub fn originals_of_copy(&self, era: Era) -> Vec<Offset> {
         let own_end = StreamTag::in_era(self.id, era).at(self.next);
-        [own_end]
-            .into_iter()
-            .chain(self.shared_ends(era))
-            .take(StreamAncestry::MAX_ORIGINALS)
-            .collect()
+        [own_end].into_iter().chain(self.shared_ends(era)).collect()
     }
 }
 

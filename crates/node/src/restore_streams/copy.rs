@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use freshet_core::batch::{self, ConditionalItem, Invalid, Item};
-use freshet_core::stream::fork::copy_id;
+use freshet_core::stream::fork::{StreamAncestry, copy_id};
 use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Outcome, ProducerId, Refusal, Stamp};
 use freshet_core::{
     Bodies, Era, Headers, LogicalTime, Record, Seq, StreamId, StreamName, StreamTag,
@@ -247,8 +247,11 @@ impl StreamCopy {
             _ => matches!(op, Op::Import(_)).then_some(self.last_deletion),
         };
         let era = reader.era_of(&self.saved.name);
-        let offsets = matches!(op, Op::Import(_) | Op::Replace(_))
-            .then(|| Box::new(OffsetTerm::CopyOf(self.saved.head.originals_of_copy(era))));
+        let offsets = matches!(op, Op::Import(_) | Op::Replace(_)).then(|| {
+            let mut originals = self.saved.head.originals_of_copy(era);
+            originals.truncate(StreamAncestry::MAX_ORIGINALS);
+            Box::new(OffsetTerm::CopyOf(originals))
+        });
         Ok(ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion, offsets })
     }
 

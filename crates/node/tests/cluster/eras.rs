@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_core::Offset;
 use freshet_core::cluster::Command;
+use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings};
 use freshet_node::{Adoption, Fatal, LazyLineage, Mismatch, Node, RebuildError};
 use freshet_storage::Put;
@@ -265,4 +266,48 @@ async fn a_ttl_counts_from_the_restore_however_old_the_backup_is() {
         rig.host.sleep(Duration::from_secs(wait)).await;
         assert_eq!(restored.call(name(0), Op::Inspect).await.err(), refusal);
     }
+}
+
+/// The longest chain of forks, after three moves of its bucket. Returns each one's offset from before those.
+async fn moved_chain() -> (Rig, Node, Vec<Offset>) {
+    let mut rig = Rig::new();
+    let mut node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    let mut saved = vec![end_of(&node, name(0)).await];
+    for depth in 1..=Fork::MAX_DEPTH.into() {
+        node.fork(name(depth), Fork::of(name(depth - 1))).await.unwrap();
+        saved.push(end_of(&node, name(depth)).await);
+    }
+    for moves in 1..=3 {
+        drop(node);
+        rig = rig.copy().await;
+        rig.config.bucket_name = format!("moved-{moves}");
+        rig.adopt_with_database_of(&rig).await.unwrap();
+        node = rig.start(1).await.remove(0);
+    }
+    (rig, node, saved)
+}
+
+async fn refused_by_deepest(node: &Node, saved: &[Offset]) -> usize {
+    let reads = saved.iter().map(|&it| node.call(name(saved.len() - 1), Op::read(it.into())));
+    join_all(reads).await.iter().filter(|read| read.is_err()).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_deepest_fork_accepts_its_ancestors_offsets_after_three_moves() {
+    let (_rig, node, saved) = moved_chain().await;
+    assert_eq!(refused_by_deepest(&node, &saved).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 350")]
+async fn the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix() {
+    let (rig, node, saved) = moved_chain().await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let target = rig.empty_beside().start(1).await.remove(0);
+    drop(node);
+    restore(&target, (&vault, &backup), select("streams/", false)).await;
+    assert_eq!(read_all(&target, &name(saved.len() - 1)).await, Ok(Vec::new()));
+    assert_eq!(refused_by_deepest(&target, &saved).await, 0, "bug 350");
 }

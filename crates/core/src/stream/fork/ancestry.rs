@@ -17,7 +17,7 @@ pub struct StreamAncestry {
 }
 
 impl StreamAncestry {
-    /// The deepest fork can be restored as often again as it has ancestors before it forgets one.
+    /// The most originals that an import may bring. A head may have more, since each era adds one for every ancestor.
     pub const MAX_ORIGINALS: usize = 128;
 
     /// The last offset that the stream shares with each of the others, nearest first.
