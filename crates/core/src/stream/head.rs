@@ -415,10 +415,7 @@ impl StreamHead {
 
     /// The last offset that the stream shares with each stream of its ancestry, nearest first.
     pub(super) fn shared_ends(&self, era: Era) -> impl Iterator<Item = Offset> {
-        // A restored stream has its original's records only as far as the restore, its first producer,
-        // has got. That stops for good if another client appends meanwhile. A whole restore has applied that limit.
-        let is_limited = self.lineage().is_none() && self.id.node.era() == era;
-        let copied = self.producers.end_of_first().filter(|_| is_limited);
+        let copied = self.copied_end(era);
         let ends = self.ancestry().into_iter().flat_map(move |it| it.shared_ends(era));
         ends.map(move |end| match copied {
             None => end,
@@ -428,6 +425,22 @@ impl StreamHead {
             }
             Some(copied) => end.at_most(copied),
         })
+    }
+
+    /// How far the first producer has got, if that can be a restore by prefix. A restored stream has its original's
+    /// records only that far. The end of an era has applied that limit to the originals.
+    fn copied_end(&self, era: Era) -> Option<Seq> {
+        let may_be_copy = self.lineage().is_none() && self.id.node.era() == era;
+        self.producers.end_of_first().filter(|_| may_be_copy)
+    }
+
+    /// The producer of the restore that has begun the stream, while that has yet to append some of its records.
+    /// A copy that has grown in another way has none, since it may never be finished: it may have skipped numbers
+    /// after a loss.
+    pub(super) fn unfinished_restore(&self, era: Era) -> Option<&ProducerId> {
+        let original_end = self.ancestry()?.originals.first()?.seq;
+        let is_unfinished = self.copied_end(era)? == self.next && self.next < original_end;
+        self.producers.parts().0.map(|(producer, _)| producer).filter(|_| is_unfinished)
     }
 
     /// The delta with which the stream goes on accepting, in a later era, the offsets that it has had in this `era`.

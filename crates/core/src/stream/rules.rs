@@ -123,6 +123,11 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             }
         }
         (_, None) => refuse(Refusal::NotFound),
+        (Op::Read(_), Some(_))
+            if head.first == head.next && head.unfinished_restore(context.era()).is_some() =>
+        {
+            refuse(Refusal::Unavailable)
+        }
         (Op::Read(read), Some(info)) => Decision::Read(read, info),
         (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
         (Op::Trim { before }, Some(info)) => trim(info, before, context.timestamp(head)),
@@ -292,6 +297,11 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     }
     if has_other_end {
         return refuse(Refusal::NotNext { next });
+    }
+    // The next numbers belong to records in the backup.
+    let producer = append.stamp.as_ref().map(|stamp| &stamp.producer);
+    if head.unfinished_restore(context.era()).is_some_and(|restore| Some(restore) != producer) {
+        return refuse(Refusal::Unavailable);
     }
     let Append { bodies, stamp, writer_seq, close, trim, .. } = append;
     let at = context.timestamp(head);

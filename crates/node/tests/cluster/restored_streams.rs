@@ -27,7 +27,7 @@ use futures::future::join_all;
 
 use crate::backups::Vault;
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name, read_all};
+use crate::rig::{Rig, append, create, name, read_all, stamped};
 
 type Outcomes = BTreeMap<StreamName, StreamOutcome>;
 
@@ -746,4 +746,22 @@ async fn offsets_up_to_each_backups_end_stay_valid_through_two_whole_restores_an
         }
     }
     assert_eq!(rig.verify().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_a_killed_overwrite_has_left_empty_is_unavailable_until_the_next_run() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &renamed(0)).await;
+    append(node, &renamed(0), 0, "inherited").await;
+    node.fork(name(0), Fork::of(renamed(0))).await.unwrap();
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    kill_at_replacement(&rig, node, (&vault, &backup), true).await;
+    for op in [Op::read(Start::Oldest), stamped(0, "new")] {
+        assert_eq!(node.call(name(0), op).await, Err(Refusal::Unavailable));
+    }
+    restore(node, (&vault, &backup), select("streams/", true)).await;
+    append(node, &name(0), 0, "new").await;
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["inherited", "new"]);
 }
