@@ -670,7 +670,7 @@ async fn a_restored_stream_accepts_its_originals_offsets_up_to_the_backups_end()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_copy_that_another_client_has_cut_short_accepts_no_offset_among_that_ones_records() {
+async fn an_unfinished_copy_accepts_no_other_clients_record_and_no_offset_beyond_its_own() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     create(node, &name(0)).await;
@@ -689,7 +689,10 @@ async fn a_copy_that_another_client_has_cut_short_accepts_no_offset_among_that_o
     };
     let selection = select("again/", false);
     restore_through(until_second_append, node, (&vault, &backup), selection).await.unwrap_err();
-    append(node, &renamed(0), 0, "another client's").await;
+    assert_eq!(
+        node.call(renamed(0), stamped(0, "another client's")).await,
+        Err(Refusal::Unavailable)
+    );
     assert_eq!(accepted_up_to(node, renamed(0), end_of(node, name(0)).await).await, Some(1));
 }
 
