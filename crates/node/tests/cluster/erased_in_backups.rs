@@ -619,3 +619,34 @@ async fn a_stream_is_not_called_erased_because_its_new_name_has_been() {
     assert_eq!(outcomes[&named("chat")], StreamOutcome::NewNameErased);
     assert_eq!(live(node).await, ["chat"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 303")]
+async fn a_stream_that_an_erasure_by_ids_has_spared_is_restored() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let streams = node.streams(Tenant::DEFAULT);
+    write(node, &["users/4/old"]).await;
+    let plan = streams.plan_erasure("users/4/", None).await.unwrap();
+    write(node, &["users/4/new"]).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    streams.erase_roots(plan.streams, plan.planned.as_ref(), &|_| true).await.unwrap();
+    delete(node, &["users/4/new"]).await;
+    assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/old"], "bug 303");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 361")]
+async fn an_erasure_that_begins_after_a_name_keeps_the_deleted_streams_behind_it_out_of_a_restore()
+{
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    write(node, &["users/4/z"]).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    delete(node, &["users/4/z"]).await;
+    let streams = node.streams(Tenant::DEFAULT);
+    streams.erase_prefix("users/4/", Some(named("users/4/a")), &|_| true).await.unwrap();
+    assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/z"], "bug 361");
+}
