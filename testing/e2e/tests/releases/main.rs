@@ -2,6 +2,7 @@
 
 mod expected;
 mod frozen;
+mod joined_runs;
 mod node;
 
 use freshet_harness::programs;
