@@ -70,7 +70,7 @@ async fn a_second_adopted_copy_under_one_name_does_not_meet_the_first_ones_wal()
             log_stores.opener(),
             database.clone(),
             copy.config.clone(),
-            Adoption::Copies(CopyConsent::default()),
+            Adoption::Copies(CopyConsent { of_running_cluster: true, ..CopyConsent::default() }),
         )
         .await
         .unwrap();

@@ -573,7 +573,7 @@ async fn a_copy_of_the_cluster_never_touches_the_originals_wals() {
         log_stores.opener(),
         database.clone(),
         copy.config.clone(),
-        Adoption::Copies(CopyConsent::default()),
+        Adoption::Copies(CopyConsent { of_running_cluster: true, ..CopyConsent::default() }),
     )
     .await
     .unwrap();
