@@ -1,0 +1,11 @@
+# Bug 397: a whole restore expired the streams that had been in use
+
+**How it showed.** An independent test of the operator's tools found it. Streams were read until their cluster was lost. The restored cluster deleted all whose TTL was shorter than the backup's age.
+
+**The cause.** The uses since the backup are lost, yet that time counted as idle.
+
+**The fix.** The row that ends an era counts as a use, unless the TTL had ended by the shard's last change. It says so as a reader's departure would, so that a wrong clock moves no record's timestamp.
+
+**The cost.** A restore or a move can lengthen a TTL by its whole length. In an idle shard, it can bring back a stream that had expired unseen.
+
+**The test** is `a_ttl_counts_from_the_restore_however_old_the_backup_is`. The finder's script finds no harm.
