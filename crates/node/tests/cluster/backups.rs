@@ -4,6 +4,7 @@
 mod keeping;
 mod ranks;
 mod strays;
+mod whole_lives;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

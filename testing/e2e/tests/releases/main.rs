@@ -72,7 +72,11 @@ async fn a_second_upgrade_of_a_cluster_refuses_the_offsets_of_the_first() {
         frozen.run("adopt-database").await;
         let node = frozen.start().await;
         let stored = node.post("/v1/stream/logged/json", &json!(record)).await;
-        (stored.headers()["stream-next-offset"].to_str().unwrap().to_owned(), node, (frozen, postgres))
+        (
+            stored.headers()["stream-next-offset"].to_str().unwrap().to_owned(),
+            node,
+            (frozen, postgres),
+        )
     };
     let ((saved, ..), (_, node, _stores)) = tokio::join!(upgrade("lost"), upgrade("unread"));
     let read = node.request(Method::GET, &format!("/v1/stream/logged/json?offset={saved}"));
