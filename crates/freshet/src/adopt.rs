@@ -34,7 +34,8 @@ pub fn copy(flags: AdoptCopyFlags) -> anyhow::Result<()> {
     // No restart makes a SQLite file look like a copy, and its address may be relative.
     let is_sqlite = freshet_meta::sqlite_path(&locations.sql).is_some();
     let consent = CopyConsent {
-        same_address: flags.same_address || is_sqlite,
+        same_address: flags.same_address,
+        is_known_copy: is_sqlite,
         of_running_cluster: flags.of_running_cluster,
     };
     run(locations, Adoption::Copies(consent))

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::{ClusterMap, Shard};
 use freshet_host::Host;
 use freshet_meta::{Database, Pairing, Wanted};
 use freshet_storage::wal::{
@@ -32,6 +32,8 @@ pub enum Adoption {
 pub struct CopyConsent {
     /// The database may be at the original's address, or be the restarted original.
     pub same_address: bool,
+    /// The database cannot be the restarted original, whatever its address is.
+    pub is_known_copy: bool,
     /// The original was running while it was copied, so each WAL may end at the first batch that the copy lacks.
     pub of_running_cluster: bool,
 }
@@ -70,7 +72,7 @@ async fn refuse_original_address(context: &NodeContext) {
 }
 
 async fn adopt_copies(context: &NodeContext, consent: CopyConsent) -> Vec<String> {
-    if !consent.same_address {
+    if !consent.same_address && !consent.is_known_copy {
         refuse_original_address(context).await;
     }
     let original = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
@@ -83,6 +85,9 @@ async fn adopt_copies(context: &NodeContext, consent: CopyConsent) -> Vec<String
 
 /// Ends all that the copies hold of the running original. It may be repeated.
 async fn detach_from_original(context: &NodeContext, original: &Pairing, consent: CopyConsent) {
+    if !consent.of_running_cluster {
+        refuse_unfinished_stop(context, consent).await;
+    }
     end_copied_wals(context, consent).await;
     context.log_upgrade(original).await;
     // The nodes in the copied map are the original's. Sealing them keeps clients away from them.
@@ -97,9 +102,6 @@ async fn detach_from_original(context: &NodeContext, original: &Pairing, consent
 async fn end_copied_wals(context: &NodeContext, consent: CopyConsent) {
     let NodeContext { bucket, recovery_budget, .. } = context;
     let wals = copied_wals(context).await;
-    if let Some(node) = wal_in_log_buckets(&context.map()).filter(|_| !consent.of_running_cluster) {
-        context.fatal.stop_node(Mismatch::WalInLogBuckets(node)).await
-    }
     for known in &wals {
         let Some(gap) = gap_in_copied_wal(bucket, recovery_budget, known.clone()).await else {
             continue;
@@ -118,6 +120,20 @@ async fn end_copied_wals(context: &NodeContext, consent: CopyConsent) {
     ProgressReport::delete_all(bucket).await;
     for known in wals {
         end_copied_wal(bucket, recovery_budget, known).await;
+    }
+}
+
+/// Refuses an original that has not handed all of its records over to the main bucket, or that may add to them.
+async fn refuse_unfinished_stop(context: &NodeContext, consent: CopyConsent) {
+    let snapshot = context.metadata.snapshot(&Wanted::Epochs).await;
+    let map = context.map_watcher.reach_snapshot(&snapshot).await;
+    if let Some(node) = wal_in_log_buckets(&map) {
+        context.fatal.stop_node(Mismatch::WalInLogBuckets(node)).await
+    }
+    // Once the original's database has left the old bucket, nothing would fence a WAL there.
+    let may_be_original = consent.same_address && !consent.is_known_copy;
+    if let Some(node) = map.shards().iter().find_map(Shard::owner).filter(|_| may_be_original) {
+        context.fatal.stop_node(Mismatch::UnfencedOwner(node)).await
     }
 }
 

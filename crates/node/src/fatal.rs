@@ -119,6 +119,13 @@ pub enum Mismatch {
          --of-running-cluster, and then run `freshet cluster resume`"
     )]
     WalInLogBuckets(NodeEpoch),
+    #[error(
+        "node {0} has not left the cluster, so it may only be paused, and could acknowledge appends into \
+         the old bucket. Nothing has been changed. Start a node on the old bucket, stop it once \
+         `freshet cluster status` shows every shard served, and copy the bucket again. If this database \
+         is a copy, add --of-running-cluster instead"
+    )]
+    UnfencedOwner(NodeEpoch),
 }
 
 impl Fatal {

@@ -483,7 +483,7 @@ async fn a_restarted_database_needs_no_command_beside_running_nodes_or_at_any_ad
 async fn adopt_copy_takes_a_restarted_original_only_if_told_to() {
     let mut original = Rig::new();
     original.reach_database_at("production");
-    drop(original.start(1).await);
+    original.start(1).await[0].drain().await;
     original.restart_database();
     let (copy, pairing) = (original.copy_elsewhere().await, original.pairing().await);
 
@@ -496,6 +496,17 @@ async fn adopt_copy_takes_a_restarted_original_only_if_told_to() {
     )
     .await
     .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_does_not_leave_a_bucket_in_which_an_owner_is_unfenced() {
+    let original = Rig::new();
+    drop(original.start(1).await);
+    original.restart_database();
+    let (copy, pairing) = (original.copy_elsewhere().await, original.pairing().await);
+    let adoption = Adoption::Copies(CopyConsent { same_address: true, ..CopyConsent::default() });
+    assert!(matches!(refusal(copy.adopt(&original, adoption).await), Mismatch::UnfencedOwner(_)));
+    assert_eq!(original.pairing().await, pairing);
 }
 
 #[tokio::test(start_paused = true)]
