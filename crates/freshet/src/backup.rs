@@ -115,6 +115,10 @@ impl BackupPlaceFlags {
 }
 
 impl BackupChoiceFlags {
+    pub fn is_given(&self) -> bool {
+        self.at.is_some()
+    }
+
     pub async fn find(&self, backups: &BackupStore) -> anyhow::Result<Backup> {
         let at = self.at.map(|at| Timestamp(at.as_millisecond().max(0) as u64));
         let backup = BackupHold::find_listed_or_held(backups, at).await?;

@@ -11,11 +11,12 @@ use clap::{ArgMatches, Args};
 use freshet_client::{Client, ConditionalItem, Error, StreamName};
 use freshet_host::Host;
 use freshet_node::{
-    ItemOutcome, NodeConfig, Rejection, StreamOutcome, StreamRestore, StreamSelection,
-    finish_spooled,
+    ItemOutcome, NodeConfig, Rejection, RestoreError, StreamOutcome, StreamRestore,
+    StreamSelection, finish_spooled,
 };
 use freshet_storage::backup::{
-    Backup, BackupHold, BackupProgress, BackupReader, BackupStore, ErasedStreams, LeftOut,
+    Backup, BackupError, BackupHold, BackupProgress, BackupReader, BackupStore, ErasedStreams,
+    LeftOut,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -154,7 +155,14 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         );
     }
     let new_id = overwrite.then(|| host.random());
-    let mut note = UnfinishedRestore::begin(&client, &new_prefix, backup.time, new_id).await?;
+    let mut note = UnfinishedRestore::begin(
+        &client,
+        &new_prefix,
+        backup.time,
+        flags.choice.is_given(),
+        new_id,
+    )
+    .await?;
     let restore_id = note.restore_id.unwrap_or_default();
     let hold = |prefix: &str| BackupHold::new(backup.clone(), restore_id, prefix, host.wall());
     // This run also finishes those of narrower prefixes.
@@ -233,7 +241,14 @@ async fn restore_cluster(
         config,
         progress.clone(),
     );
-    Ok(with_progress(restoring, || describe_copy(progress.counts())).await?)
+    match with_progress(restoring, || describe_copy(progress.counts())).await {
+        Err(RestoreError::Backup(error @ BackupError::NotEmpty(_))) => {
+            bail!(
+                "{error}. To finish an interrupted restore there, give --at the time of the backup that it used"
+            )
+        }
+        restored => Ok(restored?),
+    }
 }
 
 /// Makes a batch call. A stream's own refusal or an item's rejection concerns only that stream, and

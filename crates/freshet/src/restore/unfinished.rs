@@ -76,10 +76,13 @@ impl UnfinishedRestore {
     /// Notes that streams under `prefix` are being restored from the backup of this `time`. Fails if a
     /// restore of some of them from another is unfinished. An `--overwrite` has a `new_id`, which
     /// the restore gets only if this is its first run.
+    ///
+    /// An `--overwrite` that has only skipped streams is given up for a backup that the operator `has_chosen`.
     pub async fn begin(
         client: &Client,
         prefix: &str,
         time: Timestamp,
+        has_chosen: bool,
         new_id: Option<u64>,
     ) -> anyhow::Result<Self> {
         let time = show_time(time);
@@ -97,8 +100,15 @@ impl UnfinishedRestore {
             let mut lines = skipped.unwrap_or(&text).lines();
             let heading = lines.next().unwrap_or_default();
             let (noted, id) = heading.split_once(' ').unwrap_or((heading, ""));
-            let id = id.parse().ok();
+            let id = id.parse::<u64>().ok();
             let is_covered = note.prefix.starts_with(prefix);
+            let repeats_overwrite = skipped.is_some() && id.is_some() && new_id.is_some();
+            ensure!(
+                !repeats_overwrite || noted == time || has_chosen,
+                "an --overwrite of '{}' from the backup of {noted} has skipped streams. Finish it with --at {noted}. \
+                 To replace every stream again, with all that has been appended since, give --at {time}",
+                note.prefix
+            );
             let is_over = skipped.is_some() && !(is_covered && noted == time);
             ensure!(
                 is_over || noted == time,

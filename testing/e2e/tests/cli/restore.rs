@@ -555,3 +555,36 @@ async fn a_prune_refuses_an_age_that_could_be_minutes_or_months() {
         shell.refuses(&format!("{prune} {age}"), 1, "no backup was found").await;
     }
 }
+
+#[tokio::test]
+async fn the_repeat_of_an_overwrite_that_has_skipped_a_stream_takes_no_newer_backup_unasked() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for stream in ["orders/1", "orders/2"] {
+        succeeded(shell.feed(&format!("append {stream} --create"), "1\n").await);
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let overwrite = "restore --prefix orders/ --overwrite";
+    shell.text("create shared/1 --fork-of orders/1").await;
+    shell.refuses(overwrite, 1, "some streams failed").await;
+    shell.text("erase shared/1").await;
+    shell.text("rm orders/1").await;
+    shell.text("create orders/1").await;
+    let skipping = shell.feed(overwrite, "").await;
+    assert!(
+        String::from_utf8_lossy(&skipping.stderr).contains("skipped: orders/1"),
+        "{skipping:?}"
+    );
+
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    succeeded(shell.feed("append orders/2", "2\n").await);
+    shell.refuses(overwrite, 1, "has skipped streams. Finish it with --at").await;
+    assert_eq!(shell.text("read orders/2").await, "1\n2\n");
+    assert!(
+        shell.feed(&format!("{overwrite} --at 2999-01-01T00:00:00Z"), "").await.status.success()
+    );
+    assert_eq!(shell.text("read orders/2").await, "1\n");
+    cluster.stop().await.unwrap();
+}
