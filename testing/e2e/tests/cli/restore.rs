@@ -444,7 +444,8 @@ async fn keeps_a_later_note(calls: usize, other_skips: bool) -> bool {
     assert!(shell.feed(overwrite, "").await.status.success());
     assert!(cluster.back_up(backups).await.unwrap().status.success());
     shell.text("create shared/1 --fork-of orders/1").await;
-    shell.refuses(overwrite, 1, "some streams failed").await;
+    let latest = format!("{overwrite} --at 2999-01-01T00:00:00Z");
+    shell.refuses(&latest, 1, "some streams failed").await;
     resume.send(true).unwrap();
     assert!(finish(run).await.status.success());
     let has_note = !shell.text("ls _freshet/restores/").await.is_empty();
