@@ -61,6 +61,7 @@ An [overloaded run](an-eighth-of-the-target.md) found a stream with a TTL of a m
 
 The second case is fixed: a repeat that waits for a batch puts a touch into it. A call ends within 10 s, so that case cannot explain a minute. The third can, and is as promised.
 `a_ttl_counts_from_the_late_acknowledgement_of_a_creation_an_append_or_a_repeat` tests the first two. A recovery renews only writes, so a repeat's renewal is lost if its owner dies before the next batch is durable.
+Both were later fixed, as [bug 311](bug-311-ttl-ends-in-an-outage.md) and [bug 315](bug-315-ttl-after-a-slow-repeat.md).
 
 **An independent check** paused the store for 4.5 s under 720 repeated creates, appends and closes of streams with a TTL of 3 s. Each stream was there 2 s after its answer, and gone 5 s after that.
 Repeats in one batch with a deletion brought back none of 800 streams, through four kills.

@@ -264,7 +264,7 @@ impl Database for MemoryDatabase {
                 (all(), state.tables_where(|key| objects.contains(&key.object)))
             }
             Wanted::Epochs => (all(), Vec::new()),
-            Wanted::Everything => (all(), state.tables_where(|_| true)),
+            Wanted::Everything => (all(), state.tables_where(|key| !key.is_of_outage())),
         };
         let MemoryRows { incarnation, fingerprint, .. } = *state;
         let (pairing, end) = (state.pairing.clone(), state.end());

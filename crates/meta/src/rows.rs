@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::{BatchNo, Generation, LogPosition, NameHash, NodeEpoch, ObjectId};
+use freshet_core::{
+    BatchNo, Generation, HashRange, LogPosition, NameHash, NodeEpoch, ObjectId, Timestamp,
+};
 
 use crate::{Incarnation, Pairing};
 
@@ -69,6 +71,18 @@ pub struct TableKey {
     pub object: ObjectId,
 }
 
+impl TableKey {
+    /// The key of a row that holds no table, but [an outage](freshet_core::stream::ShardOutage) of the shard with this
+    /// range. Its `shard` is the range's last hash, so that no manifest has the row. Its object is of no node epoch.
+    pub fn of_outage(range: HashRange, start: Timestamp) -> Self {
+        Self { shard: range.last, object: ObjectId { node: NodeEpoch(0), serial: start.0 } }
+    }
+
+    pub fn is_of_outage(&self) -> bool {
+        self.object.node == NodeEpoch(0)
+    }
+}
+
 /// Which rows a [`MetadataSnapshot`] is to include.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Wanted {
@@ -80,7 +94,7 @@ pub enum Wanted {
     References(Vec<ObjectId>),
     /// Every epoch, and no tables.
     Epochs,
-    /// Every epoch and every table. It grows with the bytes stored, so it is only for tests.
+    /// Every epoch and every table, but no outages. It grows with the bytes stored, so it is only for tests.
     Everything,
 }
 

@@ -21,6 +21,7 @@ mod memory;
 mod metadata;
 mod new_owners;
 mod node;
+mod outage_log;
 mod owner;
 mod pause_detector;
 mod peer;

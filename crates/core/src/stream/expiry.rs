@@ -3,15 +3,18 @@
 //! A TTL counts from the last use, and a stream is in use for as long as it is tailed. So the owner
 //! logs one entry when the first reader arrives and one when the last has left. A new owner that
 //! finds the first entry without the second gives the readers a fixed time to reconnect.
+//! Clients that could not reach the shard at all are left to [`ShardOutages`].
 
 use super::rules::deletion;
-use super::{Change, Context, Expiry, StreamHead, TailState};
+use super::{Change, Context, Expiry, ShardOutages, StreamHead, TailState};
 
 /// What the owner knows of a stream's use, beyond what it has logged.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct StreamUsage {
     pub call: Use,
     pub tailed: TailState,
+    /// When clients may have tried in vain. It matters only to a head with a deadline that has passed.
+    pub outages: ShardOutages,
 }
 
 /// How the call that is being decided uses the stream.
@@ -44,7 +47,9 @@ pub fn due_expiry_change(
     }
     let Some(ttl) = head.ttl() else { return is_overdue.then(|| deletion(head, context)) };
 
-    let has_lapsed = |used| ttl.deadline(used) <= context.skipped.discount(now, ttl.lifetime());
+    let lifetime = ttl.lifetime();
+    let judged_at = context.skipped.discount(usage.outages.rewind(now, lifetime), lifetime);
+    let has_lapsed = |used| ttl.deadline(used) <= judged_at;
     let has_expired = match usage.tailed {
         TailState::No => has_lapsed(head.last_use()),
         TailState::Now => false,

@@ -31,7 +31,7 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
             // Its cohorts replace the renewals of the writes before it, whose calls may not have ended.
             Change::Configure(change) => {
                 let Reconfiguration { settings, cohorts, at, .. } = &**change;
-                let began = Timestamp(at.0.saturating_sub(CALL_ENDS_WITHIN.as_millis() as u64));
+                let began = *at - CALL_ENDS_WITHIN;
                 let retain = settings.retention.and_then(|retention| {
                     let from = cohorts.first_after(began, retention)?;
                     Some(Change::Retain { from, at: call_end(*at), retention })
@@ -41,7 +41,19 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
             // As the owner logged them, these two would undo the renewals of the writes before them.
             Change::Retain { at, .. } => *at = call_end(*at),
             Change::Tailed { tailed, .. } => *tailed = TailState::Now,
-            _ => {}
+            // A repeated write logs only a touch, and that cannot be told from a read's.
+            &mut Change::Touch { at } => {
+                renewals[0] = Some(Change::Tailed { at, tailed: TailState::Now });
+            }
+            // After these a TTL counts from the decision, with or without a failover.
+            Change::Trim { .. } | Change::Claim { .. } | Change::Skip { .. } => {}
+            // These are no uses.
+            Change::Delete { .. }
+            | Change::SoftDelete { .. }
+            | Change::AddRef { .. }
+            | Change::DropRef { .. }
+            | Change::NarrowRef { .. }
+            | Change::ExtendLineage(_) => {}
         }
         let of_stream = |change| Entry { name: entry.name.clone(), change, ..entry };
         let renewals = renewals.map(|change| change.map(of_stream));

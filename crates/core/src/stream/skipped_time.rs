@@ -24,6 +24,6 @@ impl SkippedTime {
         if self.until + lifetime <= now {
             return now;
         }
-        Timestamp(now.since(Timestamp(0) + self.total).as_millis() as u64)
+        now - self.total
     }
 }

@@ -59,7 +59,7 @@ impl Owner {
 
     pub fn resend(&mut self, op: Op, first_sent: Option<LogicalTime>) -> Outcome {
         let call = if matches!(op, Op::Read(_)) { Use::Once } else { Use::None };
-        let usage = StreamUsage { call, tailed: self.tailed };
+        let usage = StreamUsage { call, tailed: self.tailed, ..StreamUsage::default() };
         if let Some(change) = due_expiry_change(&self.head, usage, &self.context(None)) {
             self.log(self.head.id, change);
         }

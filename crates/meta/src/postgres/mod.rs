@@ -265,6 +265,7 @@ impl Database for Postgres {
                 _ => return Err(malformed()),
             }
         }
+        snapshot.tables.retain(|row| !(all_tables && row.key.is_of_outage()));
         Ok(snapshot)
     }
 

@@ -252,7 +252,7 @@ impl Database for Sqlite {
                     }
                 }
                 Wanted::Epochs => {}
-                Wanted::Everything => found = tables(sql, "true", [])?,
+                Wanted::Everything => found = tables(sql, "node != 0", [])?,
             }
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
             let (incarnation, epochs) = (incarnation(sql, file_id)?, epochs(sql, only)?);

@@ -125,8 +125,9 @@ impl Controller {
             let is_cut_off = |(&node, heartbeat): (_, &Heartbeat)| {
                 map.is_live(node) && heartbeat.report.unreachable.contains(&self.owner.epoch)
             };
+            let has_peers = map.live().any(|(node, _)| node != self.owner.epoch);
             if self.heartbeats().iter().any(is_cut_off)
-                || self.context.database_silence() > HEARTBEATS_UNKNOWN_AFTER
+                || has_peers && self.context.database_silence() > HEARTBEATS_UNKNOWN_AFTER
             {
                 self.owner.server.note_relay_cut_off();
             }

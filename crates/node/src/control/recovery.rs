@@ -8,10 +8,11 @@
 use std::sync::Arc;
 
 use freshet_core::cluster::{
-    ClusterMap, Command, FencedLog, Heartbeats, Job, RecoveryOutcome, Shard, WalGap,
+    ClusterMap, Command, FencedLog, Heartbeats, Job, NodeReport, RecoveryOutcome, Shard, WalGap,
 };
+use freshet_core::stream::ShardOutage;
 use freshet_core::timing::late_after;
-use freshet_core::{BatchNo, NodeEpoch};
+use freshet_core::{BatchNo, NodeEpoch, Timestamp};
 use freshet_host::{Event, ThreadPool};
 use freshet_meta::{EpochRow, TableRow, Wanted};
 use freshet_storage::StorePriority;
@@ -25,6 +26,7 @@ use crate::context::NodeContext;
 use crate::known_log::known_to_database;
 use crate::metadata::retry_until_answered;
 use crate::new_owners;
+use crate::outage_log::outage_row;
 
 /// Returns once the recovery of `node` has been committed, by this node or by another.
 pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
@@ -58,7 +60,10 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
         post_seal_notice(&context.bucket, node);
         let buckets = context.log_stores.buckets(&map.members[&node].log_buckets);
         let recovery = Recovery { context, map: &map, row, heartbeats: &heartbeats, buckets };
-        let (tables, fenced) = recovery.end_wal(&shards).await?;
+        let (mut tables, fenced) = recovery.end_wal(&shards).await?;
+        if let Some(outage) = heartbeats.get(&node).and_then(|it| outage_after(&it.report)) {
+            tables.extend(shards.iter().map(|shard| outage_row(shard.range, outage)));
+        }
         (tables, RecoveryOutcome::Fenced(fenced))
     };
 
@@ -84,6 +89,11 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
     }
     context.map_watcher.refresh_soon();
     Ok(())
+}
+
+/// The outage of the shards of a node whose last report this is. `None` if the report has no time.
+fn outage_after(report: &NodeReport) -> Option<ShardOutage> {
+    (report.time > Timestamp(0)).then(|| ShardOutage::since(report.time - report.stalled))
 }
 
 async fn read_heartbeats(context: &NodeContext) -> Heartbeats {

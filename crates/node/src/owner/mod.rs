@@ -33,8 +33,8 @@ use futures::future::select_all;
 
 pub(crate) use self::jobs::ForkRefTask;
 use self::jobs::{
-    Adopter, Checkpointer, Compactor, ForkRefWalker, GarbageCollector, Handoff, ProgressReporter,
-    Purger, RefRepairer, RingUpkeep, RunForkRefTask, ShardRefuser,
+    Adopter, Checkpointer, Compactor, ForkRefWalker, GarbageCollector, Handoff, OutageWatch,
+    ProgressReporter, Purger, RefRepairer, RingUpkeep, RunForkRefTask, ShardRefuser,
 };
 pub(crate) use self::lanes::lane_bits;
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
@@ -139,6 +139,11 @@ impl Owner {
             shards: self.shards.clone(),
             gc: gc.clone(),
         };
+        let outage_watch = OutageWatch {
+            context: context.clone(),
+            committer: self.committer.clone(),
+            shards: self.shards.clone(),
+        };
         // The writer's end shows as the acknowledger's, which first sends the answers that are due.
         let (acknowledger, durable) = Acknowledger::new(context, wal);
         let _writer = host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), durable));
@@ -146,6 +151,7 @@ impl Owner {
             host.spawn(Helpers, acknowledger.run(on_durable)),
             host.spawn(Requests, wal.rings.clone().make_keys_forever()),
             host.spawn(Requests, ring_upkeep.run()),
+            host.spawn(Requests, outage_watch.run()),
             host.spawn(Requests, ProgressReporter::new(context, wal, checkpointer).run()),
             host.spawn(Requests, self.barrier.clone().run()),
             host.spawn(Requests, serve::run_reorder_timeouts(server.clone())),

@@ -104,6 +104,12 @@ pub const READER_RECONNECT_GRACE: Duration = Duration::from_secs(10);
 /// How long a new owner serves a shard before it commits the end of that grace. Relays have
 /// subscribed again by then, so their readers lose nothing if the next failover outlasts the grace.
 pub const COMMIT_GRACE_AFTER: Duration = Duration::from_secs(2);
+/// How often an owner checks whether its shards are in an outage, and whether the database knows of all outages.
+pub const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long an owner must have been paused, stalled or saturated for that to be an outage. Calls wait out a shorter one.
+pub const SHORTEST_OWN_OUTAGE: Duration = Duration::from_secs(2);
+/// The pause after a commit of outages, which bounds the commits of an outage that goes on.
+pub const OUTAGE_COMMIT_PAUSE: Duration = Duration::from_secs(1);
 /// How often the presence timers are polled, and so how late one can fire.
 pub const PRESENCE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -312,8 +312,10 @@ impl Database for Faults {
     }
 
     async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
+        let mut keys = commit.add.iter().map(|row| &row.key).chain(&commit.remove);
         let call = match commit {
             Commit { command: Some(_), .. } => "sql commit command",
+            _ if keys.any(|key| key.is_of_outage()) => "sql commit outages",
             Commit { remove, .. } if remove.is_empty() => "sql commit checkpoint",
             _ => "sql commit compaction",
         };
@@ -343,7 +345,10 @@ impl Database for Faults {
     async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let call = match wanted {
             Wanted::References(objects) => format!("sql snapshot references {}", objects.len()),
-            Wanted::Shards(_, shards) => format!("sql snapshot shards {}", shards.len()),
+            Wanted::Shards(_, shards) => {
+                // An odd hash ends a shard's range, and asks for its outages.
+                format!("sql snapshot shards {}", shards.iter().filter(|it| it.0 % 2 == 0).count())
+            }
             Wanted::Everything => "sql snapshot everything".to_owned(),
             _ => "sql snapshot".to_owned(),
         };

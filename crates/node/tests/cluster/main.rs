@@ -68,6 +68,7 @@ mod takeover;
 mod tenants;
 mod three_zones;
 mod ttl;
+mod ttl_in_outages;
 mod versions;
 mod wal;
 mod wal_damage;

@@ -38,7 +38,7 @@ async fn tail(node: &Node, name: &StreamName) -> Tail {
 }
 
 /// An inspection does not count as a use of the stream, and deletes the stream if it has expired.
-async fn exists(node: &Node, name: &StreamName) -> bool {
+pub async fn exists(node: &Node, name: &StreamName) -> bool {
     match node.call(name.clone(), Op::Inspect).await {
         Ok(Answer::Found(_)) => true,
         Err(Refusal::NotFound) => false,
@@ -138,7 +138,7 @@ async fn a_stream_expires_if_its_readers_die_with_their_relay_or_with_the_owner(
     }
 }
 
-async fn move_to(rig: &Rig, node: &Node, name: &StreamName) {
+pub async fn move_to(rig: &Rig, node: &Node, name: &StreamName) {
     plan_shard(node, name, Plan::Move(node.epoch().unwrap())).await;
     rig.until("the move", async || owns(node, name)).await;
 }

@@ -151,7 +151,7 @@ impl Audit {
     /// A commit of these tables has reached the database, which may have refused it.
     pub(super) fn committed(&self, tables: &[TableRow]) {
         let objects = self.objects.lock();
-        let added = tables.iter().map(|row| row.key.object);
+        let added = tables.iter().filter(|row| !row.key.is_of_outage()).map(|row| row.key.object);
         let missing = added.filter(|&object| !objects.contains_key(&keys::run_object(object)));
         let wanted = Wanted::Objects(NodeEpoch(0), missing.collect());
         if let Some(row) = at_once(self.memory.metadata_snapshot(&wanted)).tables.first() {
@@ -173,7 +173,8 @@ impl Audit {
         state.stale.committed(commit, before);
         // A replay is committed with a command, and may be so before its shard is marked.
         if let (Some(roots), None) = (&state.roots, &commit.command) {
-            commit.add.iter().for_each(|row| roots.checkpointed(commit.node, row.key.shard));
+            let tables = commit.add.iter().filter(|row| !row.key.is_of_outage());
+            tables.for_each(|row| roots.checkpointed(commit.node, row.key.shard));
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use freshet_core::cluster::{
     ClusterMap, Command, Damage, Heartbeats, Job, Plan, ReplayOutcome, Shard, deferred_logs,
 };
+use freshet_core::stream::ShardOutage;
 use freshet_core::{Generation, HashRange, NameHash};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
@@ -27,6 +28,7 @@ use super::order_check::{OrderCheck, repair_runs};
 use super::refusal::ShardRefuser;
 use super::replay::{ReplayedRuns, WalReplayer};
 use crate::context::NodeContext;
+use crate::outage_log::{OutageLog, outages_in};
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
 use crate::owner::wal::WalRings;
@@ -126,7 +128,7 @@ impl Adopter {
 
     async fn prefetch(&self, shards: &[Shard]) {
         let NodeContext { host, metadata, run_reader, .. } = &*self.context;
-        let (manifests, _) = self.read_manifests(shards).await;
+        let manifests = self.read_manifests(shards).await.manifests;
         let loads = async {
             // Reading every node's heartbeat is not worth it for idle shards.
             if manifests.iter().any(|manifest| manifest.is_active(host.wall()))
@@ -218,22 +220,22 @@ impl Adopter {
         let declared = context.quarantine.declare(jobs);
         // The marker below covers this commit, so no database that lacks it can recover the WAL.
         let named = committer.name_first_ring(|| self.rings.current());
-        let (Some(attempt), mut manifests, ()) =
+        let (Some(attempt), mut stored, ()) =
             join3(declared, self.read_manifests(&shards), named).await
         else {
             // Either this epoch is sealed, or it must be so that the shard can be suspended.
             committer.end_epoch_and_hang().await
         };
 
-        let unsorted = self.order_check.find_unsorted(context, &manifests.0).await;
+        let unsorted = self.order_check.find_unsorted(context, &stored.manifests).await;
         if !unsorted.is_empty() || shards.iter().any(|it| needs_committed_runs(&assigned_by, it)) {
             if !self.commit_runs(&shards, &unsorted).await {
                 return shards;
             }
             shards.iter_mut().for_each(|shard| shard.deferred.clear());
-            manifests = self.read_manifests(&shards).await;
+            stored = self.read_manifests(&shards).await;
         }
-        match self.mark_and_open(&shards, manifests, &assigned_by).await {
+        match self.mark_and_open(&shards, stored, &assigned_by).await {
             Some((runs, outcome)) if !shards[0].deferred.is_empty() => {
                 if !self.commit_replay(runs, &shards, outcome, StorePriority::Checkpoint).await {
                     return shards;
@@ -364,7 +366,7 @@ impl Adopter {
     async fn mark_and_open(
         &self,
         shards: &[Shard],
-        (manifests, snapshot): (Vec<Arc<Manifest>>, MetadataSnapshot),
+        StoredShards { manifests, outages, snapshot }: StoredShards,
         assigned_by: &ClusterMap,
     ) -> Option<(ReplayedRuns, ReplayOutcome)> {
         let Self { context, server, .. } = self;
@@ -411,7 +413,7 @@ impl Adopter {
             set.arriving.retain(|manifest| shards.iter().all(|it| it.range != manifest.range));
             if is_covered && outcome == ReplayOutcome::Whole {
                 let manifests = manifests.iter().map(|manifest| runs.added_to(manifest));
-                self.open_shards(set, shards, manifests.collect(), generation);
+                self.open_shards(set, shards, manifests.collect(), outages, generation);
                 tracing::info!(shards = shards.len(), ?marker, ?replay, ?filters, "adopted shards");
             }
         });
@@ -424,16 +426,18 @@ impl Adopter {
         set: &mut ShardSet,
         shards: &[Shard],
         manifests: Vec<Manifest>,
+        outages: Vec<Vec<ShardOutage>>,
         adopted_under: Generation,
     ) {
         let host = &self.context.host;
-        for (shard, mut manifest) in shards.iter().zip(manifests) {
+        for ((shard, mut manifest), outages) in shards.iter().zip(manifests).zip(outages) {
+            let outage_log = OutageLog::opening(outages, host);
             host.note(Event::ShardAdopted);
             let had_readers = manifest.await_readers(host.wall() + READER_RECONNECT_GRACE);
             let owned = OwnedShard {
                 uncommitted_grace: had_readers.then(|| host.now()),
                 is_read_only: shard.loss_accepted_in().is_some(),
-                ..OwnedShard::new(manifest, shard.epoch, adopted_under, host)
+                ..OwnedShard::new(manifest, shard.epoch, adopted_under, outage_log, host)
             };
             if let Some(ops_per_s) = self.previous_loads.lock().remove(&shard.id()) {
                 owned.meter.start_from(ops_per_s);
@@ -444,24 +448,24 @@ impl Adopter {
         set.shards.sort_by_key(OwnedShard::id);
     }
 
-    /// The manifests of these shards, and the first snapshot that they were read from.
-    ///
     /// Only this epoch can change the manifests of its shards, so they need not be of one snapshot.
     /// If the database becomes another incarnation between two, the first one's claim is not held.
-    async fn read_manifests(&self, shards: &[Shard]) -> (Vec<Arc<Manifest>>, MetadataSnapshot) {
-        let mut manifests = Vec::new();
+    async fn read_manifests(&self, shards: &[Shard]) -> StoredShards {
+        let (mut manifests, mut outages) = (Vec::new(), Vec::new());
         let mut first = None;
         for shards in shards.chunks(Wanted::SHARDS_PER_STATEMENT) {
-            let ids = shards.iter().map(Shard::id).collect();
+            let ids = shards.iter().flat_map(|shard| [shard.id(), shard.range.last]).collect();
             let wanted = Wanted::Shards(self.committer.epoch, ids);
             let snapshot = self.committer.checked_snapshot(wanted).await;
             for shard in shards {
                 let manifest = Manifest::from_rows(shard.range, &snapshot.tables);
                 manifests.push(Arc::new(self.context.fatal.unwrap_or_stop(manifest).await));
+                let stored = outages_in(&snapshot.tables, shard.range);
+                outages.push(self.context.fatal.unwrap_or_stop(stored).await);
             }
             first.get_or_insert(snapshot);
         }
-        (manifests, first.expect("there is at least one shard"))
+        StoredShards { manifests, outages, snapshot: first.expect("there is at least one shard") }
     }
 
     /// Nothing waits for the older filters or the directories. A call that needs one before it is there fetches it.
@@ -469,6 +473,14 @@ impl Adopter {
         let run_reader = self.context.run_reader.clone();
         self.context.host.detach(async move { run_reader.warm(&manifests).await });
     }
+}
+
+/// What the database has of some shards, in their order.
+struct StoredShards {
+    manifests: Vec<Arc<Manifest>>,
+    outages: Vec<Vec<ShardOutage>>,
+    /// The first snapshot that they were read from.
+    snapshot: MetadataSnapshot,
 }
 
 /// Divides the shards that have arrived into those that are adopted together. A group has the same deferred WALs.

@@ -264,13 +264,17 @@ impl Checkpointer {
             kept_rooms.extend(kept_room);
         }
         let trim_point = *guard.trim_point;
+        let bytes = command.as_ref().map(Command::to_bytes);
+        let mut commit = Commit { add, command: bytes, ..Commit::default() };
         if matches!(command, Some(Command::Release { .. })) {
+            for shard in self.shards.current().shards.iter().filter(|it| it.is_closing) {
+                shard.outage_log.lock().store_with(&mut commit, shard.range());
+            }
             // Once a release is sent, the next owner may be taking appends, so reads must stop
             // here.
             server.change_shards(|set| set.shards.iter_mut().for_each(|it| it.is_closing = false));
         }
-        let command = command.as_ref().map(Command::to_bytes);
-        let position = guard.commit(Commit { add, command, ..Commit::default() }).await;
+        let position = guard.commit(commit).await;
         // Calls are decided without these two fields, so the server's copies need not change.
         let show_commit = |set: &mut ShardSet| {
             set.trim_point = trim_point;

@@ -85,11 +85,13 @@ impl Handoff {
         pipeline.flush().await;
         let mut guard = self.committer.lock().await;
         let set = self.shards.current();
-        let manifest = |id| &set.find(id).expect("only this task takes shards away").manifest;
-        let add = splits
-            .iter()
-            .flat_map(|[low, high]| manifest(low.start).tables().map(|table| table.row(high.start)))
-            .collect();
+        let mut add = Vec::new();
+        // The parent's rows of tables pass to the lower half, and those of outages to the upper half.
+        for &[low, high] in &splits {
+            let parent = set.find(low.start).expect("only this task takes shards away");
+            add.extend(parent.manifest.tables().map(|table| table.row(high.start)));
+            add.extend(parent.outage_log.lock().stored_rows(low));
+        }
         let shards = splits.iter().map(|[low, _]| low.start).collect();
         let command = Some(Command::Split { node: self.committer.epoch, shards }.to_bytes());
         let position = guard.commit(Commit { add, command, ..Commit::default() }).await;
@@ -101,11 +103,12 @@ impl Handoff {
                 let parent = set.get_mut(ranges[0].start);
                 let [low, high] = ranges.map(|range| {
                     let manifest = Manifest { range, runs: parent.manifest.runs.clone() };
+                    let log = parent.outage_log.lock().clone();
                     OwnedShard {
                         is_read_only: parent.is_read_only,
                         meter: Arc::new(parent.meter.for_half(host.now())),
                         uncommitted_grace: parent.uncommitted_grace,
-                        ..OwnedShard::new(manifest, parent.epoch, parent.adopted_under, host)
+                        ..OwnedShard::new(manifest, parent.epoch, parent.adopted_under, log, host)
                     }
                 });
                 *parent = low;
@@ -176,6 +179,7 @@ impl Handoff {
                 let shard = set.get_mut(id);
                 shard.is_open = false;
                 shard.is_closing = true;
+                shard.outage_log.lock().close(context.host.wall());
             }
         });
         log_departed_readers(server);

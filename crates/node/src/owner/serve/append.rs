@@ -101,6 +101,12 @@ impl Sequencer {
         }
         pending.responder.waits.begin(CallWait::Wal, turn.now);
         if let Err(shortage) = Self::admit(turn, shard, stream, &pending) {
+            // A refused call counts as a use too. That takes one small entry in each sixteenth of the TTL.
+            if stream.head.ttl().is_some() {
+                let (now, batch) = (turn.wall, turn.batch(pending.hash()));
+                let context = self.context_of(&pending.call, shard, &stream.head, batch, now);
+                self.apply_expiry_and_retention(shard, stream, batch, &pending.call.kind, &context);
+            }
             pending.responder.send_overloaded(shortage, &self.context.host);
             return None;
         }
@@ -110,7 +116,7 @@ impl Sequencer {
         let batch = turn.batch(pending.hash());
         let mut context = self.context_of(&pending.call, shard, &stream.head, batch, now);
         if stream.head.next_deadline().is_some() {
-            self.apply_expiry_and_retention(stream, batch, &kind, &context);
+            self.apply_expiry_and_retention(shard, stream, batch, &kind, &context);
         }
         // The map is read under the batch's lock. So a flush that follows a fence covers all that has missed the fence.
         if stream.head.is_free() || matches!(kind, CallKind::Do(Op::Replace(_))) {
@@ -451,14 +457,18 @@ impl Sequencer {
     /// renewal of its TTL, and the trim that its retention asks for.
     fn apply_expiry_and_retention(
         &self,
+        shard: &OwnedShard,
         stream: &mut ResidentStream,
         batch: &mut OpenBatch,
         kind: &CallKind,
         context: &Context,
     ) {
         let acknowledged = self.wal.acknowledged();
-        if stream.head.deadline().is_some() {
+        if let Some(deadline) = stream.head.deadline() {
             let mut usage = usage(stream, kind, &self.relay_outage, context.now);
+            if deadline <= context.now {
+                usage.outages = shard.outage_log.lock().observe(&self.context).clone();
+            }
             // A write uses its stream until it is acknowledged.
             if stream.writes_end > acknowledged && usage.tailed != TailState::Now {
                 usage.tailed = TailState::Until(context.now);

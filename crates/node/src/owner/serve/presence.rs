@@ -59,7 +59,11 @@ pub(super) fn usage(
         // A relay is renewing its subscription. Its reader was there all along, however long the
         // relay was cut off.
         CallKind::Subscribe(read, _) if read.stream == Some(stream.head.id) => {
-            return StreamUsage { call: Use::Tail, tailed: TailState::Now };
+            return StreamUsage {
+                call: Use::Tail,
+                tailed: TailState::Now,
+                ..StreamUsage::default()
+            };
         }
         CallKind::Subscribe(..) => Use::Tail,
         CallKind::Do(Op::Inspect | Op::LookUp | Op::LookUpName | Op::LookUpToReplace)
@@ -67,7 +71,7 @@ pub(super) fn usage(
         | CallKind::Unsubscribe => Use::None,
         CallKind::Do(_) => Use::Once,
     };
-    StreamUsage { call, tailed: outage.tailed(stream, now) }
+    StreamUsage { call, tailed: outage.tailed(stream, now), ..StreamUsage::default() }
 }
 
 /// When to check again each stream that has a [`TailPresence`].

@@ -12,9 +12,11 @@ use freshet_host::{Host, Instant};
 use freshet_storage::lsm::Manifest;
 use freshet_storage::lsm::compaction::PurgeGoal;
 use freshet_storage::markers::{DeferredShard, MarkedShard};
+use parking_lot::Mutex;
 
 use super::load_meter::LoadMeter;
 use super::recent_reads::RecentReads;
+use crate::outage_log::OutageLog;
 use crate::peer::wire::Call;
 
 #[derive(Clone, Default)]
@@ -59,6 +61,7 @@ pub(crate) struct OwnedShard {
     pub uncommitted_grace: Option<Instant>,
     /// What the purge with this ID waits for compaction to drop.
     pub purge_goal: Option<(LogPosition, PurgeGoal)>,
+    pub outage_log: Arc<Mutex<OutageLog>>,
     pub meter: Arc<LoadMeter>,
     pub recent_reads: Arc<RecentReads>,
 }
@@ -68,6 +71,7 @@ impl OwnedShard {
         manifest: Manifest,
         epoch: StreamEpoch,
         adopted_under: Generation,
+        outage_log: OutageLog,
         host: &Host,
     ) -> Self {
         Self {
@@ -79,6 +83,7 @@ impl OwnedShard {
             is_read_only: false,
             uncommitted_grace: None,
             purge_goal: None,
+            outage_log: Arc::new(outage_log.into()),
             meter: Arc::new(LoadMeter::new(host.now())),
             recent_reads: Arc::default(),
         }

@@ -1,0 +1,81 @@
+//! Notices a shard's [outages](ShardOutages), and hands them from owner to owner.
+//!
+//! Each outage is a row beside the shard's manifest. The commit that takes a shard from its owner, a release or the
+//! end of a recovery, adds an outage without an end. The next owner reads the rows with the manifest, and ends that
+//! outage when it opens the shard. So no handoff waits for a further request.
+
+use freshet_core::codec::{DecodeError, Versioned};
+use freshet_core::stream::{ShardOutage, ShardOutages};
+use freshet_core::{HashRange, Timestamp};
+use freshet_host::{Host, Instant};
+use freshet_meta::{Commit, TableKey, TableRow};
+
+use crate::context::NodeContext;
+use crate::timing::owner::SHORTEST_OWN_OUTAGE;
+
+pub(crate) fn outage_row(range: HashRange, outage: ShardOutage) -> TableRow {
+    TableRow { key: TableKey::of_outage(range, outage.start), table: outage.to_bytes() }
+}
+
+/// The outages that `rows` have for the shard with this range.
+pub(crate) fn outages_in(
+    rows: &[TableRow],
+    range: HashRange,
+) -> Result<Vec<ShardOutage>, DecodeError> {
+    let own = rows.iter().filter(|row| row.key.is_of_outage() && row.key.shard == range.last);
+    own.map(|row| ShardOutage::from_bytes(&row.table)).collect()
+}
+
+/// What a shard's owner knows of its outages.
+#[derive(Clone)]
+pub(crate) struct OutageLog {
+    outages: ShardOutages,
+    /// What the database has, or gets with the commit that is under way.
+    stored: Vec<ShardOutage>,
+    observed_at: Instant,
+}
+
+impl OutageLog {
+    /// The log of a shard that opens now.
+    pub fn opening(stored: Vec<ShardOutage>, host: &Host) -> Self {
+        let mut outages = ShardOutages::default();
+        stored.iter().for_each(|outage| outages.add(outage.ended_by(host.wall())));
+        Self { outages, stored, observed_at: host.now() }
+    }
+
+    /// The outages up to now. The shard is out while the store answers nothing, or while requests queue for the node's
+    /// threads. This is called at short intervals, so a long one shows that the node was paused, which counts too.
+    pub fn observe(&mut self, context: &NodeContext) -> &ShardOutages {
+        let (now, wall) = (context.host.now(), context.host.wall());
+        let paused = now - std::mem::replace(&mut self.observed_at, now);
+        let stalled = context.bucket.stalled().max(context.bucket.half_stalled());
+        let length = paused.max(stalled).max(context.admission.scheduler.saturated_for());
+        if length >= SHORTEST_OWN_OUTAGE {
+            self.outages.add(ShardOutage { start: wall - length, end: wall });
+        }
+        self.outages.forget_past(wall);
+        &self.outages
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.stored == self.outages.as_slice()
+    }
+
+    /// Has `commit` bring the shard's rows up to date. The caller must hold the commit lock.
+    pub fn store_with(&mut self, commit: &mut Commit, range: HashRange) {
+        let earlier = std::mem::replace(&mut self.stored, self.outages.as_slice().to_vec());
+        let gone = earlier.iter().filter(|old| self.stored.iter().all(|it| it.start != old.start));
+        commit.remove.extend(gone.map(|outage| TableKey::of_outage(range, outage.start)));
+        commit.add.extend(self.stored_rows(range));
+    }
+
+    /// The stored outages, as rows of the shard with this range.
+    pub fn stored_rows(&self, range: HashRange) -> impl Iterator<Item = TableRow> {
+        self.stored.iter().map(move |&outage| outage_row(range, outage))
+    }
+
+    /// Notes that the shard closes for its release.
+    pub fn close(&mut self, now: Timestamp) {
+        self.outages.add(ShardOutage::since(now));
+    }
+}

@@ -1,0 +1,218 @@
+//! No TTL ends before its stream's clients have had a chance to renew it.
+
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::cluster::Plan;
+use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings, Shortage};
+use freshet_core::{NodeEpoch, StreamName};
+use freshet_meta::{Database, Wanted};
+use freshet_node::Node;
+use futures::FutureExt;
+use futures::future::join;
+
+use crate::rig::{Rig, append, create, impatient, name, owns, plan_shard, read_all, stamped};
+use crate::ttl::{exists, move_to};
+
+const TTL: Duration = Duration::from_secs(60);
+const OUTAGE: Duration = Duration::from_secs(100);
+
+/// The stream whose client comes back after the outage.
+fn wanted() -> StreamName {
+    name(0)
+}
+
+/// The stream whose client does not.
+fn abandoned() -> StreamName {
+    name(1)
+}
+
+/// The stream whose TTL had lapsed before the outage, though no call had met it.
+fn lapsed() -> StreamName {
+    name(2)
+}
+
+async fn create_with_ttl(node: &Node, name: &StreamName) {
+    let expiry = Expiry::Idle { seconds: TTL.as_secs() };
+    let settings = Settings { expiry, ..Settings::default() };
+    node.call(name.clone(), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    append(node, name, 0, "kept").await;
+}
+
+/// Leaves the three streams in runs, so that no replay renews them.
+async fn create_streams(rig: &Rig, node: &Node) {
+    create_with_ttl(node, &lapsed()).await;
+    rig.host.sleep(TTL + TTL / 8).await;
+    create_with_ttl(node, &wanted()).await;
+    create_with_ttl(node, &abandoned()).await;
+    rig.until_trimmed().await;
+}
+
+/// Checks each stream's fate, from the end of an outage on.
+async fn assert_one_grace(rig: &Rig, node: &Node) {
+    assert_eq!(read_all(node, &lapsed()).await, Err(Refusal::NotFound));
+    let end_of_grace = rig.host.sleep(TTL + TTL / 8);
+    assert!(exists(node, &wanted()).await, "the outage has ended the TTL");
+    rig.host.sleep(TTL / 2).await;
+    assert_eq!(read_all(node, &wanted()).await.unwrap(), ["kept"]);
+    end_of_grace.await;
+    assert!(exists(node, &wanted()).await);
+    assert!(!exists(node, &abandoned()).await);
+}
+
+/// A node that has just started, long after the only other one was killed.
+async fn restarted(rig: &Rig) -> Node {
+    create_streams(rig, &rig.start(1).await[0]).await;
+    rig.host.sleep(OUTAGE).await;
+    rig.start(1).await.remove(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_the_death_of_all_nodes_and_the_database_then_forgets_the_outage() {
+    let rig = Rig::new();
+    let node = restarted(&rig).await;
+    let ends = node.map().shards().iter().map(|shard| shard.range.last).collect();
+    let outages = Wanted::Shards(NodeEpoch(0), ends);
+    assert_ne!(rig.database.metadata_snapshot(&outages).await.unwrap().tables, []);
+    assert_one_grace(&rig, &node).await;
+    rig.host.sleep(OUTAGE).await;
+    assert_eq!(rig.database.metadata_snapshot(&outages).await.unwrap().tables, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_planned_stop() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create_streams(&rig, &node).await;
+    node.drain().await;
+    drop(node);
+    rig.host.sleep(OUTAGE).await;
+    assert_one_grace(&rig, &rig.start(1).await[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_pause_of_its_owner() {
+    for is_killed_next in [false, true] {
+        let rig = Rig::new();
+        let mut node = rig.start(1).await.remove(0);
+        create_streams(&rig, &node).await;
+        tokio::time::advance(OUTAGE).await;
+        if is_killed_next {
+            rig.host.sleep(Duration::from_secs(1)).await;
+            drop(node);
+            node = rig.start(1).await.remove(0);
+        }
+        assert_one_grace(&rig, &node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ttl_of_a_cold_stream_outlasts_an_outage_of_the_store() {
+    let mut rig = Rig::new();
+    rig.config.idle_after = Duration::from_millis(100);
+    let (node, faults) = rig.start_faulty().await;
+    create_streams(&rig, &node).await;
+    rig.until("eviction", async || node.gauges().warm_streams == 0).await;
+    let outage = [faults.hold("get"), faults.hold("put"), faults.hold("list")];
+    node.call(name(3), Op::Create(Create::default())).await.unwrap_err();
+    rig.host.sleep(OUTAGE).await;
+    drop(outage);
+    assert_one_grace(&rig, &node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grace_outlasts_a_loop_of_crashes() {
+    for uptime_ms in [0, 3000] {
+        let rig = Rig::new();
+        let mut node = restarted(&rig).await;
+        for _ in 0..12 {
+            rig.until_replayed(&node).await;
+            rig.host.sleep(Duration::from_millis(uptime_ms)).await;
+            drop(node);
+            rig.host.sleep(Duration::from_secs(40)).await;
+            node = rig.start(1).await.remove(0);
+        }
+        assert_one_grace(&rig, &node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grace_is_neither_lost_nor_renewed_by_splits_and_moves() {
+    let rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    let shard_of = |name: &_| first.map().shard_of(first.seed().hash(name)).id();
+    let neighbours = (0..).map(name).filter(|name| shard_of(name) == shard_of(&wanted()));
+    let names = Vec::from_iter(neighbours.take(20));
+    for name in &names {
+        create_with_ttl(&first, name).await;
+    }
+    rig.until_trimmed().await;
+    drop(first);
+    rig.host.sleep(OUTAGE).await;
+    let mut nodes = rig.start(2).await;
+    rig.until_replayed(&nodes[0]).await;
+    let end_of_grace = rig.host.sleep(TTL + TTL / 8);
+
+    let shards = nodes[0].map().shards().len();
+    plan_shard(&nodes[0], &wanted(), Plan::Split).await;
+    rig.until("the split", async || nodes[0].map().shards().len() > shards).await;
+    for name in &names {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        nodes.sort_by_key(|node| owns(node, name));
+        move_to(&rig, &nodes[0], name).await;
+        assert!(exists(&nodes[0], name).await);
+    }
+    end_of_grace.await;
+    for name in &names {
+        assert!(!exists(&nodes[0], name).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_that_a_full_wal_refuses_renews_the_ttl() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create_with_ttl(&node, &wanted()).await;
+    create(&node, &name(3)).await;
+    rig.host.sleep(TTL / 2).await;
+    let stall = faults.hold("put log/");
+    let mut appends = Vec::new();
+    for counter in 0..20 {
+        appends.push(node.call(name(3), stamped(counter, &"x".repeat(64 << 10))));
+        rig.host.sleep(Duration::from_millis(100)).await;
+    }
+    let refused = node.streams(impatient(Tenant::DEFAULT)).call(wanted(), stamped(1, "refused"));
+    assert_eq!(refused.await, Err(Refusal::Overloaded(Shortage::Log)));
+    drop(stall);
+    rig.host.sleep(TTL).await;
+    assert!(exists(&node, &wanted()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_counts_from_the_late_answer_to_a_repeat_though_its_owner_dies_at_once() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create_with_ttl(&node, &wanted()).await;
+    rig.host.sleep(TTL / 4).await;
+    faults.delay_writes(Duration::from_millis(100));
+    let stall = faults.hold("put log/");
+    let mend = rig.host.sleep(Duration::from_secs(5)).map(|()| drop(stall));
+    assert!(join(append(&node, &wanted(), 0, "kept"), mend).await.0.duplicate);
+    let nearly_expired = rig.host.sleep(TTL);
+    drop(node);
+    let node = rig.start(1).await.remove(0);
+    nearly_expired.await;
+    assert!(exists(&node, &wanted()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_node_waits_for_no_relays_readers_while_the_database_is_down() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = OUTAGE;
+    create_with_ttl(&rig.start(1).await[0], &abandoned()).await;
+    let (node, faults) = rig.start_faulty().await;
+    rig.until_replayed(&node).await;
+    let _silence = faults.hold("sql");
+    rig.host.sleep(TTL + TTL / 3).await;
+    assert!(!exists(&node, &abandoned()).await);
+}

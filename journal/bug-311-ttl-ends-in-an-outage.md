@@ -1,0 +1,42 @@
+# Bug 311: an outage that outlasts a TTL deletes the stream
+
+**Found by** the review of `72a49042`. Streams with a TTL of 60 s were gone after all nodes had been down or paused for 105 s, though their clients never stopped asking.
+
+**The cause.** A TTL ran on while its shard could serve nobody, and a refused call was no use.
+
+**The rule** is now that no TTL ends before its clients have had a chance to renew it. [`ShardOutages::rewind`](../crates/core/src/stream/outages.rs) is all of it:
+during an outage and the grace after it, a TTL is judged as of the outage's start. The grace is as long as the outage or the TTL, whichever is shorter.
+
+| An outage begins | Who notes it |
+|---|---|
+| At a dead owner's last heartbeat, or at the stall that the heartbeat reports | The recovery, in its one commit |
+| When a shard closes for a release | The release's commit |
+| When an owner is paused, saturated or cut from the store for 2 s | That owner, at the first decision or within 0.5 s |
+
+A call that an owner refuses for a full WAL renews the TTL as any other call does.
+
+| Option | Why not |
+|---|---|
+| No expiry for a while after a shard opens | Expiry is lazy, so a stream that had lapsed a day before could be read and renewed. |
+| A fixed grace of 10 s | Failovers every few seconds would end all expiry, and a device that writes every half hour would still lose its stream. |
+| A whole TTL after every outage | With one move a week, a TTL of a month never ends. |
+| Outages in memory only | After a restart the first node takes all shards and hands most on. A loop of crashes loses them too. |
+| Outages in the cluster map | A new format, which works only once an upgrade is finalised |
+| An object in the bucket | A GET in every adoption, and one key that all recoveries write |
+
+So outages are rows of `tables` in SQL, under a hash at which no shard begins. They are written by commits that exist anyway, and read with the manifests. Release 0.2.0 never asks for them.
+
+**The costs.**
+
+- A TTL that lapses in an outage or just after it ends late, by at most the outage and its grace. While a node stays saturated, no TTL of its shards ends.
+- An adoption reads one more row for each shard. One or two small commits follow it, for which no call waits. Appends and failovers have no further round trip.
+- A stream whose deadline has not passed costs what it did.
+
+**What is left.**
+
+- An owner that wakes from a pause, sends a heartbeat, and is sealed before it has committed that pause, leaves an outage that begins at the heartbeat. The window is half a second, unless the database takes heartbeats but no commits.
+- A rebuild has no rows of outages, and a node of 0.2.0 writes none.
+- A client that cannot reach a healthy owner, or that a relay or a tenant's limit refuses, is not known to the owner.
+
+**The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.
+

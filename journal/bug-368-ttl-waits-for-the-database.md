@@ -1,0 +1,11 @@
+# Bug 368: a TTL lasts through an outage of the database
+
+**Found by** the review of `72a49042`. A lone node was killed, and the database then failed for 40 s. A TTL of 4 s lasted 54.
+
+**The cause.** A replay counts the clients of its writes as cut off. While the database is silent, an owner cannot learn that a relay is failing to reach it, so it waits for such clients. It did that even without any relay.
+
+**The fix.** An owner that is the only live member does not wait. It costs nothing.
+
+With several nodes the wait stays. A client may be retrying through a relay that is cut from the owner, and the owner cannot tell. To keep the stream is safe in both cases. docs/protocol.md says so.
+
+**The test** is `a_lone_node_waits_for_no_relays_readers_while_the_database_is_down`.
