@@ -569,7 +569,7 @@ async fn a_correction_during_a_stop_is_not_taken_for_time_that_has_passed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stop_counts_towards_ttls_and_retentions_even_if_the_next_nodes_clock_is_far_off() {
+async fn a_stop_counts_towards_retentions_and_gives_ttls_one_grace_even_if_the_next_nodes_clock_is_far_off() {
     for skew in [0, DAY_MS, -DAY_MS] {
         let mut rig = Rig::new();
         let first = Skewed::by(0, &rig).start(&mut rig).await;
@@ -577,7 +577,10 @@ async fn a_stop_counts_towards_ttls_and_retentions_even_if_the_next_nodes_clock_
         first.drain().await;
         first.leave().await;
         rig.host.sleep(Duration::from_secs(35)).await;
-        assert_have_expired(&Skewed::by(skew, &rig).start(&mut rig).await, &names).await;
+        let next = Skewed::by(skew, &rig).start(&mut rig).await;
+        assert_have_expired(&next, &[names[1].clone(), names[3].clone()]).await;
+        rig.host.sleep(Duration::from_secs(35)).await;
+        assert_have_expired(&next, &names).await;
     }
 }
 
@@ -827,6 +830,9 @@ async fn a_stop_counts_in_full_and_a_jump_during_it_does_not() {
     rig.host.sleep(Duration::from_secs(15)).await;
     assert_are_kept(&node, &names[..2]).await;
     rig.host.sleep(Duration::from_secs(20)).await;
+    assert_have_expired(&node, &names[3..]).await;
+    // The stop was an outage, so the TTL that nobody has renewed lasts once more.
+    rig.host.sleep(Duration::from_secs(45)).await;
     assert_have_expired(&node, &names[2..]).await;
 }
 
@@ -839,8 +845,10 @@ async fn a_jump_of_every_clock_across_a_reboot_expires_nothing() {
     let names = write_streams(&machine.start(&mut rig).await).await;
     machine.wall.set(DAY_MS);
     let rebooted = Skewed { boot_id: Some(2), ..machine };
-    let read = read_all(&rebooted.start(&mut rig).await, &names[0]).await;
-    assert!(read.is_ok(), "bug 1: {read:?}");
+    let node = rebooted.start(&mut rig).await;
+    for name in &names {
+        assert_eq!(read_all(&node, name).await.unwrap_or_default(), ["precious"], "bug 1: {name}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
