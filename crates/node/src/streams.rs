@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
-use crate::relay::{self, CallFuture, Erasure, Feed, OrderedCalls, Relay, Tail};
+use crate::relay::{self, CallFuture, Erasure, FanOut, Feed, OrderedCalls, Relay, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
 #[derive(Clone, Copy)]
@@ -123,12 +123,14 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
+        let _memory = FanOut::new(&self.relay.context, self.requester).reserve(roots.len()).await?;
         erasure.within_deadline(erasure.erase(roots, planned)).await
     }
 
     /// Makes each of these streams go with any later erasure of its ancestor's name. It may be repeated.
     pub async fn link_restored_forks(self, forks: Vec<RestoredFork>) -> Result<(), Refusal> {
         let requester = self.for_steps().requester;
+        let _memory = FanOut::new(&self.relay.context, requester).reserve(forks.len()).await?;
         let link = |fork| relay::link_restored_fork(&self.relay.calls, requester, fork);
         try_join_all(forks.into_iter().map(link)).await.map(drop)
     }

@@ -193,6 +193,7 @@ impl BatchCall {
                 let status = node.streams(context.requester()).group_status(&name).await?;
                 access.check_unexpired()?;
                 let status = serde_json::to_vec(&status).expect("it is plain data");
+                context.room_for(status.len())?;
                 response(json::MEDIA_TYPE).body(status)
             }
             Self::Map => {

@@ -119,6 +119,11 @@ async fn write_streams_lasting(node: &Node, seconds: u64) -> Vec<StreamName> {
     names
 }
 
+/// Those of the names from [`write_streams_lasting`] whose streams have a retention, and no TTL.
+fn with_retention(names: &[StreamName]) -> Vec<StreamName> {
+    names.iter().skip(1).step_by(2).cloned().collect()
+}
+
 async fn assert_are_kept(node: &Node, names: &[StreamName]) {
     for name in names {
         assert_eq!(read_all(node, name).await, Ok(vec!["precious".to_owned()]), "{name}");
@@ -569,7 +574,8 @@ async fn a_correction_during_a_stop_is_not_taken_for_time_that_has_passed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stop_counts_towards_retentions_and_gives_ttls_one_grace_even_if_the_next_nodes_clock_is_far_off() {
+async fn a_stop_counts_towards_retentions_and_gives_ttls_one_grace_even_if_the_next_nodes_clock_is_far_off()
+ {
     for skew in [0, DAY_MS, -DAY_MS] {
         let mut rig = Rig::new();
         let first = Skewed::by(0, &rig).start(&mut rig).await;
@@ -578,7 +584,7 @@ async fn a_stop_counts_towards_retentions_and_gives_ttls_one_grace_even_if_the_n
         first.leave().await;
         rig.host.sleep(Duration::from_secs(35)).await;
         let next = Skewed::by(skew, &rig).start(&mut rig).await;
-        assert_have_expired(&next, &[names[1].clone(), names[3].clone()]).await;
+        assert_have_expired(&next, &with_retention(&names)).await;
         rig.host.sleep(Duration::from_secs(35)).await;
         assert_have_expired(&next, &names).await;
     }
@@ -830,7 +836,7 @@ async fn a_stop_counts_in_full_and_a_jump_during_it_does_not() {
     rig.host.sleep(Duration::from_secs(15)).await;
     assert_are_kept(&node, &names[..2]).await;
     rig.host.sleep(Duration::from_secs(20)).await;
-    assert_have_expired(&node, &names[3..]).await;
+    assert_have_expired(&node, &with_retention(&names)).await;
     // The stop was an outage, so the TTL that nobody has renewed lasts once more.
     rig.host.sleep(Duration::from_secs(45)).await;
     assert_have_expired(&node, &names[2..]).await;

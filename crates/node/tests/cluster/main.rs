@@ -17,6 +17,7 @@ mod deadlines;
 mod eras;
 mod erased_in_backups;
 mod erasure;
+mod erasure_floods;
 mod faults;
 mod feed;
 mod fingerprints;

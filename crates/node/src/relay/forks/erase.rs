@@ -17,6 +17,7 @@ use freshet_core::stream::{Answer, Append, Expiry, Op, Refusal, Start};
 use freshet_core::{Bodies, Seq, StreamId, StreamName, stand_in};
 use futures::future::{join_all, try_join_all};
 
+use super::fan_out::{BYTES_PER_STREAM, FanOut};
 use super::prefix_fence::fence_prefix;
 use super::ref_checks::drop_ref_unless_alive;
 use super::requests::{find_orphans, fork_step, relatives};
@@ -26,8 +27,8 @@ use crate::relay::calls::CallTable;
 use crate::relay::list::ListClient;
 use crate::timing::relay::ERASURE_RETRY_PAUSE;
 
-/// Roughly the memory that a stream takes while it is erased, besides that of its calls.
-const BYTES_PER_STREAM: usize = 1 << 10;
+/// The most forks that a pass takes on in one generation while memory is short.
+const FEW_FORKS: usize = 32;
 
 /// One request's erasure of some streams, its *roots*.
 pub(crate) struct Erasure<'a> {
@@ -101,6 +102,9 @@ impl Erasure<'_> {
             next_after = next_after.into_iter().chain([found[MAX_LIMIT - 2].0.clone()]).min();
         }
         found.retain(|(name, _)| next_after.as_ref().is_none_or(|last| name <= last));
+        // The listing has just given back about as much, for which it had waited.
+        let _memory =
+            self.calls.memory().charge(self.requester.tenant, found.len() * BYTES_PER_STREAM);
         let roots = try_join_all(found.iter().map(|(name, stored)| self.find_root(name, stored)));
         let streams = roots.await?.into_iter().flatten().collect();
         // A later page must not log the prefix, which would cover the streams that are created behind that page.
@@ -328,12 +332,15 @@ impl Erasure<'_> {
     ) -> Result<BTreeSet<StreamName>, Refusal> {
         let cursor_bytes = cursors.len() * BYTES_PER_STREAM;
         let mut memory = self.calls.memory().charge(self.requester.tenant, cursor_bytes);
+        let fan_out = FanOut::new(&self.calls.context, self.requester);
         let mut refs_to_roots = Vec::new();
         let mut generations = Vec::new();
         let mut generation = roots;
         while !generation.is_empty() {
             let are_roots = generations.is_empty();
-            let limit = Relatives::MAX_FORK_REFS.div_ceil(generation.len());
+            let room = fan_out.try_reserve_spare(Relatives::MAX_FORK_REFS);
+            let forks = if room.is_some() { Relatives::MAX_FORK_REFS } else { FEW_FORKS };
+            let limit = forks.div_ceil(generation.len());
             let deleted = generation.iter_mut().map(|stream| {
                 let after = cursors.get(&(stream.root.clone(), stream.id)).copied();
                 self.delete(stream, are_roots, after, limit)

@@ -3,6 +3,7 @@
 
 mod create;
 mod erase;
+mod fan_out;
 mod inherited;
 mod prefix_fence;
 mod ref_checks;
@@ -11,6 +12,7 @@ mod restore;
 
 pub(super) use create::ForkCreator;
 pub(crate) use erase::Erasure;
+pub(crate) use fan_out::FanOut;
 pub(super) use inherited::InheritedReader;
 pub(super) use ref_checks::{ForkRefChecker, settle_ref};
 pub(crate) use requests::relatives;
