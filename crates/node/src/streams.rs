@@ -220,6 +220,7 @@ impl<'a> Streams<'a> {
     }
 
     fn erasure(self, may_delete: &'a (dyn Fn(&StreamName) -> bool + Sync)) -> Erasure<'a> {
-        Erasure { calls: &self.relay.calls, requester: self.for_steps().requester, may_delete }
+        let Relay { calls, fencer, .. } = self.relay;
+        Erasure { calls, fencer, requester: self.for_steps().requester, may_delete }
     }
 }

@@ -37,7 +37,7 @@ use self::feed::FeedClient;
 pub use self::feed::{Feed, FeedPage, PageRest};
 pub(crate) use self::feed::{commit, group_status};
 pub(crate) use self::forks::{Erasure, FanOut, link_restored_fork, relatives};
-use self::forks::{ForkCreator, ForkRefChecker, InheritedReader};
+use self::forks::{ForkCreator, ForkRefChecker, InheritedReader, PrefixFencer};
 use self::list::ListClient;
 use self::maintenance::Maintenance;
 pub(crate) use self::peers::PeerTable;
@@ -59,12 +59,14 @@ pub(crate) struct Relay {
     pub lists: ListClient,
     pub feeds: Arc<FeedClient>,
     pub forks: ForkCreator,
+    pub fencer: Arc<PrefixFencer>,
     inherited_reader: Arc<InheritedReader>,
 }
 
 /// The relay's background tasks, which stop when this is dropped.
 pub(crate) struct RelayTasks {
     _fork_ref_checker: Task<Infallible>,
+    _fencer: Task<Infallible>,
     _deferred_calls: Task<Infallible>,
     _maintenance: Task<Infallible>,
 }
@@ -81,6 +83,7 @@ impl Relay {
                 lists: ListClient::new(calls.clone()),
                 feeds: FeedClient::new(calls.clone()),
                 forks: ForkCreator::new(calls.clone()),
+                fencer: PrefixFencer::new(calls.clone()),
                 inherited_reader: Arc::new(InheritedReader::new(calls.clone())),
                 context,
                 peers,
@@ -104,6 +107,7 @@ impl Relay {
             _maintenance: host.spawn(ThreadPool::Requests, maintenance.run_forever()),
             _deferred_calls: host.spawn(ThreadPool::Requests, deferred_calls.send_forever()),
             _fork_ref_checker: host.spawn(ThreadPool::Requests, fork_ref_checker.run_forever()),
+            _fencer: host.spawn(ThreadPool::Requests, self.fencer.clone().run_forever()),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 
 use freshet_admission::Tenant;
-use freshet_core::erasure::{ErasureRoot, PlannedPrefix, RestoredFork};
+use freshet_core::erasure::{ErasureRoot, ErasureScope, PlannedErasure, RestoredFork};
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::Fork;
 use freshet_core::{Seq, StreamId};
@@ -64,8 +64,8 @@ async fn erasures_of_a_stream_with_many_forks_take_few_at_a_time_while_memory_is
 async fn fences_share_their_commands_and_another_tenants_does_not_wait_behind_them() {
     let (rig, node) = small_node().await;
     let fence = async |tenant, number| {
-        let planned =
-            PlannedPrefix { prefix: format!("{tenant}/{number}/"), log_end: Seq(1 << 20) };
+        let scope = ErasureScope::Prefix(format!("{tenant}/{number}/"));
+        let planned = PlannedErasure { scope, log_end: Seq(1 << 20) };
         let streams = node.streams(Tenant::from_hash(tenant));
         streams.erase_roots(Vec::new(), Some(&planned), &|_| true).await.unwrap();
         (rig.host.now(), node.map().position)

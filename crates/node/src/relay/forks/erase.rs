@@ -18,7 +18,7 @@ use freshet_core::{Bodies, Seq, StreamId, StreamName, stand_in};
 use futures::future::{join_all, try_join_all};
 
 use super::fan_out::{BYTES_PER_STREAM, FanOut};
-use super::prefix_fence::fence_prefix;
+use super::prefix_fence::PrefixFencer;
 use super::ref_checks::drop_ref_unless_alive;
 use super::requests::{find_orphans, fork_step, relatives};
 use crate::admission::Requester;
@@ -33,6 +33,7 @@ const FEW_FORKS: usize = 32;
 /// One request's erasure of some streams, its *roots*.
 pub(crate) struct Erasure<'a> {
     pub calls: &'a Arc<CallTable>,
+    pub fencer: &'a PrefixFencer,
     pub requester: Requester,
     /// Whether the client may delete the fork with this name.
     pub may_delete: &'a (dyn Fn(&StreamName) -> bool + Sync),
@@ -195,7 +196,7 @@ impl Erasure<'_> {
             match planned.map(|it| &it.scope) {
                 Some(ErasureScope::Name(name)) => self.fence_name(name).await?,
                 Some(ErasureScope::Prefix(prefix)) => {
-                    fence_prefix(self.calls, self.requester, prefix).await?
+                    self.fencer.fence(self.requester.tenant, prefix).await?
                 }
                 None => {}
             }

@@ -14,6 +14,7 @@ pub(super) use create::ForkCreator;
 pub(crate) use erase::Erasure;
 pub(crate) use fan_out::FanOut;
 pub(super) use inherited::InheritedReader;
+pub(super) use prefix_fence::PrefixFencer;
 pub(super) use ref_checks::{ForkRefChecker, settle_ref};
 pub(crate) use requests::relatives;
 pub(crate) use restore::link_restored_fork;
