@@ -21,9 +21,9 @@ const AUDIENCE: &str = "freshet";
 /// The claims of a JWT that one of the cluster's own keys has signed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokenClaims {
-    #[serde(rename = "iat", default, deserialize_with = "whole_seconds")]
+    #[serde(rename = "iat", default, deserialize_with = "whole_seconds_if_any")]
     pub issued_unix_s: Option<u64>,
-    #[serde(rename = "exp")]
+    #[serde(rename = "exp", deserialize_with = "whole_seconds")]
     pub expires_unix_s: u64,
     /// Names the tenant. Tokens with the same subject share one fair part of a busy node.
     #[serde(rename = "sub", default, skip_serializing_if = "Option::is_none")]
@@ -34,9 +34,16 @@ pub struct TokenClaims {
     pub grant: Grant,
 }
 
-/// Reads a time that may have a fraction, as RFC 7519 allows. Anything but a number counts as absent.
-fn whole_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
-    Ok(serde_json::Value::deserialize(deserializer)?.as_f64().map(|seconds| seconds as u64))
+/// Reads a time that may have a fraction, as RFC 7519 allows.
+fn whole_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    f64::deserialize(deserializer).map(|seconds| seconds as u64)
+}
+
+/// Like [`whole_seconds`], but anything other than a number counts as absent.
+fn whole_seconds_if_any<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<u64>, D::Error> {
+    Ok(whole_seconds(serde_json::Value::deserialize(deserializer)?).ok())
 }
 
 /// What a token with a good signature says, whoever has issued it.

@@ -12,16 +12,17 @@ use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
 use crate::clocked_store::ClockedStore;
 use crate::clocks::{Skewed, rig_with_database_clock};
 use crate::http::{json_of, send_over};
+use crate::rig::Rig;
 
 /// A keyring, and a function that makes an admin's token from its `nbf` and `exp`.
-fn keyring_and_issuer() -> (Arc<Keyring>, impl Fn(u64, u64) -> String) {
+fn keyring_and_issuer<T: Into<Value>>() -> (Arc<Keyring>, impl Fn(T, T) -> String) {
     let pair = Ed25519KeyPair::generate().unwrap().to_pkcs8v1().unwrap();
     let key = EncodingKey::from_ed_der(pair.as_ref());
     let mut public = Jwk::from_encoding_key(&key, Algorithm::EdDSA).unwrap();
@@ -29,7 +30,8 @@ fn keyring_and_issuer() -> (Arc<Keyring>, impl Fn(u64, u64) -> String) {
     let keyring = Keyring::new(None, None, Tenants::new(false));
     keyring.trust(json!({ "keys": [public] }).to_string().as_bytes()).unwrap();
     let header = Header { kid: public.common.key_id, ..Header::new(Algorithm::EdDSA) };
-    (Arc::new(keyring), move |begins, expires| {
+    (Arc::new(keyring), move |begins: T, expires: T| {
+        let (begins, expires) = (begins.into(), expires.into());
         let claims = json!({ "nbf": begins, "exp": expires, "freshet": { "admin": true } });
         jsonwebtoken::encode(&header, &claims, &key).unwrap()
     })
@@ -62,7 +64,7 @@ async fn a_revocation_at_a_node_whose_time_is_behind_ends_the_tokens_of_this_sec
     assert!(rig.host.machine_wall().since(node.host().wall()).as_secs() > 3000);
 
     let (keyring, issue) = keyring_and_issuer();
-    let token = issue(0, u32::MAX.into());
+    let token = issue(0, u32::MAX);
     let clients_port = open_port(&keyring).await;
     let closing = CancellationToken::new();
     let clients = freshet_http::serve(clients_port, node.clone(), WebhookTargets::Public, closing);
@@ -105,5 +107,19 @@ async fn a_machine_whose_clock_is_slow_judges_tokens_by_the_clusters_time() {
     {
         let answer = ask(address, &issue(begins, expires), "GET", "/v1/map").await;
         assert_eq!(answer.status(), status, "from {begins} to {expires}, at {now}");
+    }
+}
+
+#[tokio::test]
+async fn a_tokens_expiry_may_have_a_fraction() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let (keyring, issue) = keyring_and_issuer();
+    let port = open_port(&keyring).await;
+    let address = port.listener.local_addr().unwrap();
+    let serving = freshet_http::serve(port, node, WebhookTargets::Public, CancellationToken::new());
+    let _serving = rig.host.spawn(ThreadPool::Requests, serving);
+    for (expires, status) in [(1e10 + 0.5, 200), (1e9 + 0.5, 401)] {
+        assert_eq!(ask(address, &issue(0.5, expires), "GET", "/v1/map").await.status(), status);
     }
 }
