@@ -7,7 +7,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_metrics::Metered;
 use freshet_storage::wal::StoreOpener;
-use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
+use freshet_storage::{
+    ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged, VersionCursor,
+    VersionSearch,
+};
 use tokio::sync::OnceCell;
 
 use crate::{stall, store};
@@ -49,8 +52,12 @@ impl Store for LazyBucket {
         self.backend().await?.list(folder, keys).await
     }
 
-    async fn find_old_version(&self, folder: &str) -> Result<Option<String>, StoreError> {
-        self.backend().await?.find_old_version(folder).await
+    async fn find_old_version(
+        &self,
+        folder: &str,
+        from: VersionCursor,
+    ) -> Result<VersionSearch, StoreError> {
+        self.backend().await?.find_old_version(folder, from).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -7,7 +7,9 @@ use std::time::Instant;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
-use freshet_storage::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged, keys};
+use freshet_storage::{
+    ListedObject, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch, keys,
+};
 use prometheus::{
     Histogram, HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec,
 };
@@ -55,8 +57,12 @@ impl<S: Store> Store for Metered<S> {
         attempt("list", folder, self.0.list_first(folder, keys, limit)).await
     }
 
-    async fn find_old_version(&self, folder: &str) -> Result<Option<String>, StoreError> {
-        attempt("list", folder, self.0.find_old_version(folder)).await
+    async fn find_old_version(
+        &self,
+        folder: &str,
+        from: VersionCursor,
+    ) -> Result<VersionSearch, StoreError> {
+        attempt("list", folder, self.0.find_old_version(folder, from)).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

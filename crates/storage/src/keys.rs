@@ -51,6 +51,8 @@ pub const RUNS: &str = "runs/";
 pub const SEALS: &str = "seals/";
 pub(crate) const SORTED: &str = "sorted/";
 pub const STREAMS: &str = "streams/";
+/// The folders whose objects can hold records. In [`PROGRESS`] those are the copies of WALs' last batches.
+pub const FOLDERS_WITH_RECORDS: [&str; 5] = [LOG, PROGRESS, RUNS, STREAMS, PACKS];
 pub const MARKERS: &str = "marks/";
 pub const RECEIPTS: &str = "receipts/";
 /// It sorts before [`LOG`], so a copy in the order of the keys has no receipt without its batch.

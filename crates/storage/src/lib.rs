@@ -30,7 +30,9 @@ pub use object_ids::{ObjectIdAllocator, ObjectIdLease};
 pub use store::backend::ObjectStoreBackend;
 pub use store::contract;
 pub use store::directory::DirectoryStore;
-pub use store::interface::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged};
+pub use store::interface::{
+    ListedObject, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch,
+};
 pub use store::retrying::{
     ListingPages, LogCapacity, ReadError, RetryingStore, StorePriority, Unreadable,
 };

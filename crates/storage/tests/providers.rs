@@ -5,11 +5,14 @@
 mod tags;
 
 use std::mem::discriminant;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_host::{Host, RealMachine};
-use freshet_storage::{ObjectStoreBackend, Put, RetryingStore, Store, StoreError, Tag, timing};
+use freshet_storage::{
+    ObjectStoreBackend, Put, RetryingStore, Store, StoreError, Tag, VersionSearch, timing,
+};
 use futures::{FutureExt, TryFutureExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::azure::MicrosoftAzureBuilder;
@@ -31,6 +34,13 @@ impl Provider {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let store = open(format!("http://{}", listener.local_addr().unwrap())).unwrap();
         Self { store, listener }
+    }
+
+    fn retrying(&self) -> RetryingStore {
+        RetryingStore::new(
+            Arc::new(self.store.clone()),
+            Host::new(RealMachine::on_current_runtime()),
+        )
     }
 
     async fn s3() -> Self {
@@ -258,7 +268,7 @@ async fn only_the_keys_that_failed_in_a_bulk_delete_are_sent_again() {
     for code in ["InternalError", "SlowDown"] {
         let s3 = Provider::s3().await;
         let host = Host::new(RealMachine::on_current_runtime());
-        let bucket = RetryingStore::new(std::sync::Arc::new(s3.store.clone()), host);
+        let bucket = RetryingStore::new(Arc::new(s3.store.clone()), host);
         let failure =
             format!("<Error><Key>p/b</Key><Code>{code}</Code><Message>-</Message></Error>");
         let answer = async |result: &str| {
@@ -322,11 +332,34 @@ async fn an_old_version_is_found_on_a_later_page_and_a_current_one_is_passed_ove
     ] {
         let pages = async {
             provider.answer_with(200, "", first).await;
+            // A page that fails is asked for again, and not the first.
+            provider.answer(500).await;
             provider.answer_with(200, "", &second).await
         };
-        let (sent, found) = tokio::join!(pages, provider.store.find_old_version("runs/"));
-        assert_eq!(found, Ok(Some("old".to_owned())));
-        assert!(sent.contains("prefix=p%2Fruns%2F") && sent.contains("=more"), "{sent}");
+        let bucket = provider.retrying();
+        let (sent, found) = tokio::join!(pages, bucket.find_old_version());
+        assert_eq!(found.as_deref(), Some("old"));
+        assert!(sent.contains("prefix=p%2Flog%2F") && sent.contains("=more"), "{sent}");
+    }
+}
+
+#[tokio::test]
+async fn old_versions_are_sought_in_every_folder_that_holds_records() {
+    let none = "<ListVersionsResult><IsTruncated>false</IsTruncated></ListVersionsResult>";
+    let s3 = Provider::s3().await;
+    let (bucket, mut sent) = (s3.retrying(), String::new());
+    let answer_all = async {
+        loop {
+            sent += &s3.answer_with(200, "", none).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = answer_all => {}
+        found = bucket.find_old_version() => assert_eq!(found, None),
+    }
+    for folder in ["log", "progress", "runs", "streams", "packs"] {
+        assert!(sent.contains(&format!("prefix=p%2F{folder}%2F")), "{folder} was not searched");
     }
 }
 
@@ -338,8 +371,8 @@ async fn without_the_right_to_list_versions_only_a_bucket_without_versioning_pas
             s3.answer_with(403, "", "<Code>AccessDenied</Code>").await;
             s3.answer_with(200, &format!("etag: \"1\"\r\n{version}"), "").await
         };
-        let found = tokio::join!(answers, s3.store.find_old_version("runs/")).1;
-        assert_eq!(found.ok(), passes.then_some(None));
+        let found = tokio::join!(answers, s3.store.find_old_version("runs/", <_>::default())).1;
+        assert_eq!(found.ok(), passes.then_some(VersionSearch::Ended(None)));
     }
 }
 

@@ -61,10 +61,14 @@ pub trait Store: Send + Sync + 'static {
         Ok(())
     }
 
-    /// The key of an object in `folder` that has been deleted or replaced, and whose bytes the bucket
+    /// Searches one page of `folder` for an object that has been deleted or replaced, and whose bytes the bucket
     /// still keeps, as it does with versioning or soft deletion.
-    async fn find_old_version(&self, _folder: &str) -> Result<Option<String>, StoreError> {
-        Ok(None)
+    async fn find_old_version(
+        &self,
+        _folder: &str,
+        _from: VersionCursor,
+    ) -> Result<VersionSearch, StoreError> {
+        Ok(VersionSearch::Ended(None))
     }
 
     /// Whether the store is a directory on this machine.
@@ -177,4 +181,21 @@ impl StoreError {
     pub fn is_failure(&self) -> bool {
         !matches!(self, Self::Exists | Self::NotFound)
     }
+}
+
+/// Where a search for old versions goes on. The default is its beginning.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VersionCursor {
+    /// The number of the listing, for a provider that needs several.
+    pub(super) listing: usize,
+    /// The parameters that ask for the page.
+    pub(super) page: Vec<(&'static str, String)>,
+}
+
+/// The outcome of one page of a search for old versions.
+#[derive(Debug, PartialEq, Eq)]
+pub enum VersionSearch {
+    /// With the key of an old version, if there is any.
+    Ended(Option<String>),
+    GoesOn(VersionCursor),
 }

@@ -97,6 +97,7 @@ fn with_prefix<T: ObjectStore>(
 ) -> (PrefixStore<T>, VersionListing) {
     let prefix = Path::from(prefix);
     let versions = VersionListing {
+        client: Default::default(),
         api,
         url,
         prefix: prefix.to_string(),

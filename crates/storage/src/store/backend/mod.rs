@@ -28,10 +28,12 @@ use object_store::{
 };
 use tokio::runtime::Handle;
 
-use self::old_versions::{VersionListing, VersionSearch};
+use self::old_versions::VersionListing;
 use self::tags::{ETagForm, TagKind};
 use self::uploads::{AnswerDate, ObjectUpload};
-use crate::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
+use crate::{
+    ListedObject, Put, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch, keys,
+};
 
 /// A [`Store`] on top of an `object_store` client.
 #[derive(Clone)]
@@ -275,18 +277,22 @@ impl Store for ObjectStoreBackend {
         self.run(head).await
     }
 
-    async fn find_old_version(&self, folder: &str) -> Result<Option<String>, StoreError> {
-        let Some(versions) = self.versions.clone() else { return Ok(None) };
+    async fn find_old_version(
+        &self,
+        folder: &str,
+        from: VersionCursor,
+    ) -> Result<VersionSearch, StoreError> {
+        let Some(versions) = self.versions.clone() else { return Ok(VersionSearch::Ended(None)) };
         let (objects, folder) = (self.objects.clone(), folder.to_owned());
         self.run(async move {
             let failed = |error| StoreError::Failed(format!("cannot list old versions: {error}"));
-            if let VersionSearch::Found(key) = versions.search(&folder).await.map_err(failed)? {
-                return Ok(key);
+            if let Some(search) = versions.search(&folder, from).await.map_err(failed)? {
+                return Ok(search);
             }
             // A bucket with versioning gives each new object a version.
             let probe = objects.put(&keys::probe(0).into(), PutPayload::new()).await;
             match probe.map_err(errors::of_put)?.version {
-                None => Ok(None),
+                None => Ok(VersionSearch::Ended(None)),
                 Some(_) => Err(StoreError::Denied(
                     "the bucket has versioning; allow s3:ListBucketVersions, so that a purge can \
                      look for old versions"

@@ -4,14 +4,17 @@
 use object_store::ClientOptions;
 use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
-use object_store::client::{HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector,
+};
 use object_store::gcp::GcpCredentialProvider;
 use serde::Deserialize;
+use tokio::sync::OnceCell;
 use url::Url;
 
 use super::errors::{NO_BUCKET, gist};
 use super::uploads::BoxError;
-use crate::timing;
+use crate::{VersionCursor, VersionSearch, timing};
 
 /// How to list the versions in one bucket.
 pub struct VersionListing {
@@ -21,6 +24,8 @@ pub struct VersionListing {
     /// The folder of the bucket that is the store, without a slash at its end.
     pub prefix: String,
     pub is_anonymous: bool,
+    /// Made for the first search.
+    pub client: OnceCell<HttpClient>,
 }
 
 pub enum VersionApi {
@@ -29,18 +34,16 @@ pub enum VersionApi {
     Azure { credentials: AzureCredentialProvider, account: String },
 }
 
-pub enum VersionSearch {
-    /// The key of an old version, if there is any.
-    Found(Option<String>),
-    /// The credentials do not allow the listing.
-    Refused,
-}
-
 /// The key of an old version on one page, if it has any, and the parameters that lead to the next page.
 type VersionPage = (Option<String>, Vec<(&'static str, String)>);
 
 impl VersionListing {
-    pub async fn search(&self, folder: &str) -> Result<VersionSearch, BoxError> {
+    /// Searches one page. Returns `None` if the credentials do not allow the listing.
+    pub async fn search(
+        &self,
+        folder: &str,
+        from: VersionCursor,
+    ) -> Result<Option<VersionSearch>, BoxError> {
         let listings: &[&[(&str, &str)]] = match self.api {
             VersionApi::S3 { .. } => &[&[("versions", "")]],
             VersionApi::Gcs { .. } => &[&[("versions", "true")], &[("softDeleted", "true")]],
@@ -50,45 +53,46 @@ impl VersionListing {
                 ("include", "deleted,snapshots,versions"),
             ]],
         };
+        let VersionCursor { listing, page } = from;
+        let prefix = format!("{}/{folder}", self.prefix);
+        let mut url = Url::parse_with_params(&self.url, listings[listing])?;
+        url.query_pairs_mut()
+            .append_pair("prefix", prefix.trim_start_matches('/'))
+            .extend_pairs(page);
+        let response = self.client().await?.execute(self.request(&url).await?).await?;
+        let (status, body) = (response.status(), response.into_body().bytes().await?);
+        let text = String::from_utf8_lossy(&body);
+        let (found, mut page) = match (&self.api, status.as_u16()) {
+            (_, 200) => self.parse(&body)?,
+            // A log bucket that has been deleted.
+            (_, 404) if NO_BUCKET.iter().any(|code| text.contains(code)) => VersionPage::default(),
+            (VersionApi::Gcs { .. }, 404) if text.contains("notFound") => VersionPage::default(),
+            // Google lists soft-deleted objects only while soft deletion is on.
+            (VersionApi::Gcs { .. }, 400) if listings[listing][0].0 == "softDeleted" => {
+                VersionPage::default()
+            }
+            // A store without versioning, such as R2.
+            (VersionApi::S3 { .. }, 501) if text.contains("NotImplemented") => {
+                VersionPage::default()
+            }
+            (VersionApi::S3 { .. }, 403) if text.contains("AccessDenied") => {
+                return Ok(None);
+            }
+            _ => return Err(format!("{status}: {}", gist(&text)).into()),
+        };
+        page.retain(|(_, value)| !value.is_empty());
+        let listing = listing + usize::from(page.is_empty());
+        Ok(Some(if found.is_some() || listing == listings.len() {
+            VersionSearch::Ended(found)
+        } else {
+            VersionSearch::GoesOn(VersionCursor { listing, page })
+        }))
+    }
+
+    async fn client(&self) -> object_store::Result<&HttpClient> {
         let options =
             ClientOptions::new().with_allow_http(true).with_timeout(timing::LONGEST_STORE_REQUEST);
-        let client = ReqwestConnector::default().connect(&options)?;
-        let prefix = format!("{}/{folder}", self.prefix);
-        for &parameters in listings {
-            let mut next = Vec::new();
-            loop {
-                let mut url = Url::parse_with_params(&self.url, parameters)?;
-                url.query_pairs_mut()
-                    .append_pair("prefix", prefix.trim_start_matches('/'))
-                    .extend_pairs(next);
-                let response = client.execute(self.request(&url).await?).await?;
-                let (status, body) = (response.status(), response.into_body().bytes().await?);
-                let text = String::from_utf8_lossy(&body);
-                match (&self.api, status.as_u16()) {
-                    (_, 200) => {}
-                    // A log bucket that has been deleted.
-                    (_, 404) if NO_BUCKET.iter().any(|code| text.contains(code)) => break,
-                    (VersionApi::Gcs { .. }, 404) if text.contains("notFound") => break,
-                    // Google lists soft-deleted objects only while soft deletion is on.
-                    (VersionApi::Gcs { .. }, 400) if parameters[0].0 == "softDeleted" => break,
-                    // A store without versioning, such as R2.
-                    (VersionApi::S3 { .. }, 501) if text.contains("NotImplemented") => break,
-                    (VersionApi::S3 { .. }, 403) if text.contains("AccessDenied") => {
-                        return Ok(VersionSearch::Refused);
-                    }
-                    _ => return Err(format!("{status}: {}", gist(&text)).into()),
-                }
-                let found;
-                (found, next) = self.parse(&body)?;
-                next.retain(|(_, value)| !value.is_empty());
-                if found.is_some() {
-                    return Ok(VersionSearch::Found(found));
-                } else if next.is_empty() {
-                    break;
-                }
-            }
-        }
-        Ok(VersionSearch::Found(None))
+        self.client.get_or_try_init(async || ReqwestConnector::default().connect(&options)).await
     }
 
     async fn request(&self, url: &Url) -> Result<HttpRequest, BoxError> {

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_core::cluster::BilledRequests;
 
-use crate::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged};
+use crate::{
+    ListedObject, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch,
+};
 
 /// How many keys S3 lists for the price of one request.
 const KEYS_PER_REQUEST: u64 = 1000;
@@ -64,8 +66,12 @@ impl Store for BilledStore {
         self.counting(&self.puts_and_lists).list_first(folder, keys, limit).await
     }
 
-    async fn find_old_version(&self, folder: &str) -> Result<Option<String>, StoreError> {
-        self.counting(&self.puts_and_lists).find_old_version(folder).await
+    async fn find_old_version(
+        &self,
+        folder: &str,
+        from: VersionCursor,
+    ) -> Result<VersionSearch, StoreError> {
+        self.counting(&self.puts_and_lists).find_old_version(folder, from).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -12,7 +12,7 @@ use freshet_host::Event;
 use super::congestion::StoreRequest;
 use super::unreadable::get_if_present;
 use super::{ReadError, RetryingStore, Unreadable};
-use crate::{ListedObject, Store, StoreError, Tagged, keys, timing};
+use crate::{ListedObject, Store, StoreError, Tagged, VersionCursor, VersionSearch, keys, timing};
 
 /// How many reads must return wrong bytes before the object counts as damaged. Bits can also flip
 /// in transit.
@@ -154,11 +154,19 @@ impl RetryingStore {
         self.confirm_listing(|| self.retry_forever(folder, StoreRequest::Bulk, &call)).await
     }
 
-    /// [`Store::find_old_version`] in every folder that holds records, retrying for ever.
-    pub(crate) async fn find_old_version(&self) -> Option<String> {
-        for folder in [keys::LOG, keys::RUNS, keys::STREAMS, keys::PACKS] {
-            let call = |store: Arc<dyn Store>| async move { store.find_old_version(folder).await };
-            if let Some(key) = self.retry_forever(folder, StoreRequest::Bulk, call).await {
+    /// The key of an [old version](Store::find_old_version) in any folder that holds records. Each page is retried
+    /// by itself, for ever.
+    pub async fn find_old_version(&self) -> Option<String> {
+        for folder in keys::FOLDERS_WITH_RECORDS {
+            let mut search = VersionSearch::GoesOn(VersionCursor::default());
+            while let VersionSearch::GoesOn(from) = search {
+                let call = |store: Arc<dyn Store>| {
+                    let from = from.clone();
+                    async move { store.find_old_version(folder, from).await }
+                };
+                search = self.retry_forever(folder, StoreRequest::Bulk, call).await;
+            }
+            if let VersionSearch::Ended(Some(key)) = search {
                 return Some(key);
             }
         }
