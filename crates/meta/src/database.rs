@@ -98,6 +98,11 @@ pub trait Database: Send + Sync + 'static {
     /// The time of day by the database's clock, rounded down. It needs no schema.
     async fn time(&self) -> Answered<Timestamp>;
 
+    /// Clears the database's files of the rows that have been deleted, if Freshet is in charge of those files.
+    async fn scrub(&self) -> Answered<()> {
+        Ok(())
+    }
+
     /// The latest heartbeat of every unfinished epoch.
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>>;
 }

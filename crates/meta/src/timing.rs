@@ -19,5 +19,8 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// even on a slow disk.
 pub const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a scrub waits for SQLite's readers. It keeps all writers out meanwhile, and so holds up heartbeats.
+pub const SCRUB_BUSY_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// The wait between attempts to switch a new SQLite file to WAL mode: about one transaction.
 pub const WAL_MODE_RETRY_INTERVAL: Duration = Duration::from_millis(5);

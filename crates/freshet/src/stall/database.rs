@@ -150,6 +150,10 @@ impl Database for WatchedDatabase {
         self.watch("time", self.database.time()).await
     }
 
+    async fn scrub(&self) -> Answered<()> {
+        self.watch("scrub", self.database.scrub()).await
+    }
+
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
         self.watch("read_heartbeats", self.database.read_heartbeats()).await
     }

@@ -284,6 +284,10 @@ impl Database for Sqlite {
         Ok(Timestamp(now_us().cast_unsigned() / 1000))
     }
 
+    async fn scrub(&self) -> Answered<()> {
+        self.writer.scrub().await
+    }
+
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
         let query = "select node, abs(? - beat_at_us), report from epochs order by node";
         let heartbeat = |row: &rusqlite::Row| {

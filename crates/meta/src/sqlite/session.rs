@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
-use rusqlite::{Connection, ErrorCode, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, TransactionBehavior, ffi};
 use tokio::sync::Mutex;
 
-use crate::timing::{BUSY_TIMEOUT, WAL_MODE_RETRY_INTERVAL};
+use crate::timing::{BUSY_TIMEOUT, SCRUB_BUSY_TIMEOUT, WAL_MODE_RETRY_INTERVAL};
 use crate::{Answered, Unavailable};
 
 const SCHEMA_VERSION: u32 = 4;
@@ -54,10 +54,38 @@ impl SqliteSession {
         kind: TransactionKind,
         work: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Answered<T> {
+        self.with_connection(move |connection| transact(connection, kind, work)).await
+    }
+
+    /// Rewrites the file without its deleted rows, and empties the write-ahead file.
+    pub async fn scrub(&self) -> Answered<()> {
+        self.with_connection(|connection| {
+            // Without this, each attempt that a reader defeats would add the whole database to the write-ahead file.
+            empty_write_ahead_file(connection)?;
+            connection.execute_batch("pragma temp_store = memory; vacuum")?;
+            empty_write_ahead_file(connection)
+        })
+        .await
+    }
+
+    async fn with_connection<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Answered<T> {
         let mut connection = self.0.clone().lock_owned().await;
-        let done = tokio::task::spawn_blocking(move || transact(&mut connection, kind, work));
+        let done = tokio::task::spawn_blocking(move || work(&mut connection));
         done.await.map_err(Unavailable::because)?.map_err(Unavailable::because)
     }
+}
+
+fn empty_write_ahead_file(connection: &Connection) -> rusqlite::Result<()> {
+    connection.busy_timeout(SCRUB_BUSY_TIMEOUT)?;
+    let is_busy = connection.query_one("pragma wal_checkpoint(truncate)", [], |row| row.get(0));
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    if is_busy? {
+        return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), None));
+    }
+    Ok(())
 }
 
 /// Makes the folder and those above it, durably, and for this user alone.

@@ -110,6 +110,8 @@ impl BucketSweeper {
                 }
                 if suspects.as_ref().is_some_and(BTreeSet::is_empty) {
                     bucket.sync_deletions().await;
+                    // The row of a table has the name of its first stream.
+                    self.context.metadata.scrub().await;
                     self.confirm_purge(id, |map| due_purge(map) != Some(id)).await;
                     break;
                 }

@@ -93,6 +93,11 @@ impl MetadataClient {
         since.into_iter().flatten().min().map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
+    /// [`Database::scrub`], retrying for ever. It has no timeout, since its time grows with the database.
+    pub async fn scrub(&self) {
+        retry(&self.host, || self.database.scrub()).await
+    }
+
     /// How far this node has read the command log. Every write carries this position, so that a
     /// database that has lost part of the log refuses the write.
     fn seen(&self) -> LogPosition {

@@ -1,7 +1,7 @@
-//! No secret reaches a log, an error or the help, however much is logged.
+//! No secret reaches a log, an error or the help, however much is logged, and no erased name stays in a file.
 
 use crate::expect::Expect;
-use crate::node::{AUTH, Node, TLS, eventually};
+use crate::node::{ADMIN, AUTH, Node, TLS, eventually};
 use crate::vault::{ALL_RIGHTS, Vault};
 
 const PASSWORD: &str = "hunter2hunter2";
@@ -68,4 +68,21 @@ fn no_help_shows_a_secret_from_the_environment() {
         let names = names.filter(|name| !["", "help"].contains(name));
         commands.extend(names.map(|name| format!("{command} {name}")));
     }
+}
+
+#[tokio::test]
+async fn an_erased_name_has_left_sqlites_files_once_a_purge_is_confirmed() {
+    let node = Node::start("").await;
+    node.ask("PUT /v1/stream/alice.example 1").expect(201).await;
+    let node = node.restart("").await;
+    let is_stored = || {
+        ["meta.db", "meta.db-wal"].iter().any(|file| {
+            let bytes = std::fs::read(node.vault.path(&format!("freshet-data/{file}"))).unwrap();
+            String::from_utf8_lossy(&bytes).contains("alice.example")
+        })
+    };
+    assert!(is_stored());
+    node.ask("POST /v1/erase?stream=alice.example").expect(200).await;
+    node.vault.freshet(&format!("cluster purge --admin http://{}", node.address(ADMIN)));
+    assert!(!is_stored());
 }
