@@ -141,6 +141,9 @@ impl SubscriptionHandler<'_> {
             {
                 state.creator = caller;
                 state.tenant = self.context.requester().tenant;
+            } else if let Some(Principal { own_key: key @ None, .. }) = &mut state.creator {
+                // Anybody's `PUT` ties a subscription that has no key to the caller's. It stays its creator's.
+                *key = caller.and_then(|caller| caller.own_key);
             }
             if is_restored {
                 self.resume_restored(&mut loaded, root_url).await?;

@@ -394,3 +394,31 @@ async fn a_retired_key_pauses_its_subscriptions_unless_their_creator_has_moved_t
     let (wake, _) = timeout(PATIENCE, left.recv()).await.unwrap().unwrap();
     assert_eq!(wake["streams"][0]["path"], "a/new");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operators_put_ties_a_subscription_without_a_key_to_the_operators_key() {
+    let node = Node::start(&format!("{AUTH} --allow-loopback-webhooks")).await;
+    let [tenant, operator] =
+        ["acme", "operator"].map(|it| node.vault.token(&format!("{ALL_RIGHTS} --subject {it}")));
+    let (url, _webhooks) = receive_webhooks().await;
+    let config = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
+    let put = format!("PUT /v1/{SUBSCRIPTION} {config}");
+    node.ask(&put).bearer_auth(&tenant).expect(201).await;
+    let stream = "/v1/stream/_freshet/subscriptions/a/billing";
+    let stored = async || {
+        let read = node.ask(&format!("GET {stream}?last=1")).bearer_auth(&operator);
+        read.expect(200).await.json::<Value>().await.unwrap()[0].take()
+    };
+
+    // As 0.1.0 has stored it.
+    let mut state = stored().await;
+    let creator = state["creator"].clone();
+    assert!(state["creator"].as_object_mut().unwrap().remove("own_key").unwrap().is_string());
+    let head = node.ask(&format!("HEAD {stream}")).bearer_auth(&operator).expect(200).await;
+    let replace =
+        node.ask(&format!("POST {stream}")).bearer_auth(&operator).body(state.to_string());
+    replace.header("content-type", &head.headers()["content-type"]).expect(204).await;
+
+    node.ask(&put).bearer_auth(&operator).expect(200).await;
+    assert_eq!(stored().await["creator"], creator);
+}
