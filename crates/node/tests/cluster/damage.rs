@@ -207,6 +207,18 @@ async fn a_stream_that_was_created_in_a_damaged_run_stays_deleted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_does_not_wait_for_the_next_look_at_damage_that_has_been_repaired() {
+    let scene = Scene::new(|config| config.reclaim_within = Duration::from_secs(86_400)).await;
+    let middle = scene.add_three_runs().await;
+    let scene = scene.damage(&middle, Block::FirstRecord).await;
+    assert!(matches!(read_all(&scene.node, &scene.names[0]).await, Err(Refusal::Damaged(_))));
+    // The first look fails, and puts the second off for minutes.
+    scene.rig.host.sleep(Duration::from_secs(80)).await;
+    scene.flip_bit(&middle.object_key(), middle.offset).await;
+    crate::erasure::purge(&scene.rig, &scene.node).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_goes_away_once_the_object_is_restored_or_its_streams_are_deleted() {
     for restores in [true, false] {
         let (scene, middle) = Scene::with_three_runs().await;

@@ -96,6 +96,7 @@ impl Compactor {
                 .damage
                 .lock()
                 .retain(|id, epoch| set.find(id).is_some_and(|it| it.epoch == epoch));
+            shards.damage.lock().hasten_for(context.map().purges(), host.now());
             self.end_futile_salvages(&set.shards);
             let mut due: Vec<_> =
                 set.open_shards().map(|shard| (shard, self.candidates(shard, &reserved))).collect();

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_core::cluster::Shard;
-use freshet_core::{LogicalTime, NameHash, StreamEpoch};
+use freshet_core::cluster::{Purges, Shard};
+use freshet_core::{LogPosition, LogicalTime, NameHash, StreamEpoch};
 use freshet_host::Instant;
 
 use crate::timing::owner::DAMAGE_FIRST_RETRY_AFTER;
@@ -22,6 +22,8 @@ pub(crate) struct DamageTracker {
     /// The longest wait between retries, which are also what reclaims a damaged shard's deleted
     /// data.
     max_wait: Duration,
+    /// The latest request for a purge that has brought the retries forward.
+    last_purge: Option<LogPosition>,
 }
 
 struct KnownDamage {
@@ -29,6 +31,13 @@ struct KnownDamage {
     through: Option<LogicalTime>,
     wait: Duration,
     retry_at: Instant,
+}
+
+impl KnownDamage {
+    /// Damage whose retry is due `now`, and whose next wait is the shortest.
+    fn due(through: Option<LogicalTime>, now: Instant) -> Self {
+        Self { through, wait: DAMAGE_FIRST_RETRY_AFTER / RETRY_BACKOFF, retry_at: now }
+    }
 }
 
 /// How a shard is to be compacted.
@@ -44,7 +53,7 @@ pub(crate) enum CompactionStrategy {
 
 impl DamageTracker {
     pub fn new(reclaim_within: Duration) -> Self {
-        Self { shards: BTreeMap::new(), max_wait: reclaim_within / 3 }
+        Self { shards: BTreeMap::new(), max_wait: reclaim_within / 3, last_purge: None }
     }
 
     pub fn contains(&self, shard: NameHash, epoch: StreamEpoch) -> bool {
@@ -68,6 +77,18 @@ impl DamageTracker {
         }
     }
 
+    /// Has the retries begin afresh for each request for a purge, which would otherwise wait hours for damage that
+    /// has been repaired.
+    pub fn hasten_for(&mut self, purges: &Purges, now: Instant) {
+        let latest = purges.queued.or(purges.running.as_ref().map(|it| it.request));
+        let Some(id) = latest.map(|request| request.id) else { return };
+        if self.last_purge.replace(id) != Some(id) {
+            for damage in self.shards.values_mut() {
+                *damage = KnownDamage::due(damage.through, now);
+            }
+        }
+    }
+
     /// Records damage, the newest of it in the run of rank `through`, and schedules a retry.
     pub fn record(
         &mut self,
@@ -76,9 +97,7 @@ impl DamageTracker {
         through: Option<LogicalTime>,
         now: Instant,
     ) {
-        let wait = DAMAGE_FIRST_RETRY_AFTER / RETRY_BACKOFF;
-        let first = KnownDamage { through, wait, retry_at: now };
-        let damage = self.shards.entry((shard, epoch)).or_insert(first);
+        let damage = self.shards.entry((shard, epoch)).or_insert(KnownDamage::due(through, now));
         damage.through = damage.through.max(through);
         if damage.retry_at <= now {
             damage.wait = (damage.wait * RETRY_BACKOFF).min(self.max_wait);
