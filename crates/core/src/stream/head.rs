@@ -231,7 +231,8 @@ impl StreamHead {
     }
 
     fn add_cohorts(&mut self, newer: Cohorts) {
-        self.cohorts.absorb(newer, self.is_fresh_start());
+        // A delta with settings has all of the stream's cohorts, since they replace the earlier ones.
+        self.cohorts.absorb(newer, self.latest_settings().is_some());
         self.cohorts.trim(self.first);
         self.cohorts.merge_overdue(self.touched);
     }
