@@ -15,6 +15,13 @@ fn changed(settings: &Settings, change: Configure) -> Result<Settings, Refusal> 
     Ok(Settings { expiry: change.expiry.unwrap_or(settings.expiry), retention, ..settings.clone() })
 }
 
+/// The new retention, if the `change` shortens one under which the stream has records. The owner must then look up
+/// their [ages](Context::ages) before it decides the change.
+pub fn shortened_retention(head: &StreamHead, change: &Configure) -> Option<Retention> {
+    let (old, new) = (head.settings()?.retention?, change.retention??);
+    (new < old.seconds() && head.first < head.next).then(|| new.into())
+}
+
 pub(super) fn configure(
     head: &StreamHead,
     info: Info,
@@ -37,7 +44,11 @@ pub(super) fn configure(
         match (info.settings.retention, settings.retention.filter(|_| head.first < head.next)) {
             (_, None) => Cohorts::default(),
             (None, Some(new)) => Cohorts::one(head.first, at, new),
-            (Some(old), Some(new)) => head.cohorts.rescheduled(old, new, at),
+            (Some(old), Some(new)) => head.cohorts.rescheduled(old, new, at).aged(
+                head.first..head.next,
+                context.ages,
+                new,
+            ),
         };
     // Nobody has tracked the readers of a stream without a TTL, so what its head says of them is void.
     let tailed = if head.ttl().is_none() { TailState::Until(at) } else { TailState::No };

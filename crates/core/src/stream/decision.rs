@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    Answer, Append, Change, Info, OffsetTerm, Outcome, ProducerState, Read, Refusal, SkippedTime,
-    StreamHead,
+    AgeBound, Answer, Append, Change, Info, OffsetTerm, Outcome, ProducerState, Read, Refusal,
+    SkippedTime, StreamHead,
 };
 use crate::{BatchNo, Era, LogPosition, LogicalTime, Offset, StreamId, Timestamp};
 
@@ -41,6 +41,8 @@ pub struct Context<'a> {
     /// The row of the append's producer, if it has one. The caller must have looked for it wherever
     /// [`StreamHead::may_have_row_for`] says so.
     pub producer_row: Option<&'a ProducerState>,
+    /// For an op that [shortens a retention](super::shortened_retention): how old the records are, oldest first.
+    pub ages: &'a [AgeBound],
 }
 
 impl Context<'_> {

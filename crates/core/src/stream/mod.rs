@@ -34,6 +34,7 @@ mod terms;
 mod ttl;
 
 pub use answer::{Ack, Answer, Chunk, Outcome, Page, Refusal, Shortage};
+pub use configure::shortened_retention;
 pub use decision::{Context, Decision};
 pub use entry::{Change, Creation, Entry, Reconfiguration, Write};
 pub use expiry::{StreamUsage, Use, due_expiry_change};
@@ -44,7 +45,7 @@ pub use op::{Append, Configure, Create, Op, Paging, Read, Start};
 pub use outages::{ShardOutage, ShardOutages};
 pub use producer::{ProducerState, Producers, Stamp};
 pub use replay::renew_replayed;
-pub use retention::{BadRetention, CohortChoice, Cohorts, Retention};
+pub use retention::{AgeBound, BadRetention, CohortChoice, Cohorts, Retention};
 pub use rules::{decide, due_renewals, due_retention_trim, import};
 pub use selection::{PageBudget, Selection, read_after};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};

@@ -1,16 +1,23 @@
 //! Retention by age. The head records when each group of records is due to be trimmed, so trimming
 //! reads no records.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::skips::skips_before;
+use crate::timing::CALL_ENDS_WITHIN;
 use crate::{Seq, Timestamp};
 
 /// The number of cohorts beyond which those that are overdue are merged.
 const MANY_COHORTS: usize = 32;
+/// The number of parts into which a shortened retention is divided, to tell its records' ages.
+const AGE_STEPS: u32 = 32;
+/// The most cohorts into which records are divided by their ages, however often a retention is shortened a little.
+const MAX_AGED_COHORTS: usize = 128;
 
 /// How long a stream keeps its records, in seconds. A record may stay readable for up to a
 /// sixteenth longer.
@@ -69,9 +76,22 @@ impl Retention {
         self.seconds.get().into()
     }
 
+    /// The times whose [`AgeBound`]s tell which records leave when, if this retention is set `now`. Oldest first.
+    pub fn age_steps(self, now: Timestamp) -> impl Iterator<Item = Timestamp> {
+        let step = self.duration() / AGE_STEPS;
+        (0..=AGE_STEPS).rev().map(move |steps| now - CALL_ENDS_WITHIN - step * steps)
+    }
+
     pub(super) fn duration(self) -> Duration {
         Duration::from_secs(self.as_secs())
     }
+}
+
+/// Says that all of a stream's records before `end` have timestamps before `time`.
+#[derive(Clone, Copy, Debug)]
+pub struct AgeBound {
+    pub end: Seq,
+    pub time: Timestamp,
 }
 
 /// How the records of a write enter their stream's [`Cohorts`].
@@ -119,8 +139,11 @@ impl Cohorts {
 
     /// Whether the record `seq` is kept for the whole retention after `time`.
     pub(super) fn keeps(&self, seq: Seq, time: Timestamp, retention: Retention) -> bool {
-        let cohort = self.0.iter().rfind(|cohort| cohort.first <= seq).or(self.0.first());
-        cohort.is_none_or(|cohort| time + retention.duration() <= cohort.due)
+        self.due_of(seq).is_none_or(|due| time + retention.duration() <= due)
+    }
+
+    fn due_of(&self, seq: Seq) -> Option<Timestamp> {
+        self.0.iter().rfind(|cohort| cohort.first <= seq).or(self.0.first()).map(|it| it.due)
     }
 
     /// One cohort, which begins with the record `first` at `time`.
@@ -138,6 +161,23 @@ impl Cohorts {
             Cohort { due: Timestamp(due).min(latest), ..*cohort }
         };
         Self(self.0.iter().map(reschedule).collect())
+    }
+
+    /// The cohorts of these `records`, divided so that each record is due as soon as the `ages`, oldest first, allow.
+    /// A cohort of a longer retention spans too much time for a shorter one.
+    pub(super) fn aged(self, records: Range<Seq>, ages: &[AgeBound], retention: Retention) -> Self {
+        let firsts = self.0.iter().map(|cohort| cohort.first).chain(ages.iter().map(|it| it.end));
+        let firsts = firsts.chain([records.start]).filter(|first| records.contains(first));
+        let cohort_at = |first| {
+            // A retention counts from the acknowledgement, which can be later than the timestamp.
+            let bound = ages.iter().find(|bound| first < bound.end);
+            let by_age = bound.map(|bound| bound.time + CALL_ENDS_WITHIN + retention.duration());
+            Some(Cohort { first, due: by_age.into_iter().fold(self.due_of(first)?, Ord::min) })
+        };
+        let mut aged =
+            Vec::from_iter(BTreeSet::from_iter(firsts).into_iter().filter_map(cohort_at));
+        aged.dedup_by_key(|cohort| (cohort.due, skips_before(cohort.first)));
+        if ages.is_empty() || aged.len() > MAX_AGED_COHORTS { self } else { Self(aged) }
     }
 
     /// The first record of the oldest cohort that may hold a record from after this time.

@@ -124,6 +124,7 @@ impl Owner {
             clock_lag: Default::default(),
             inline_producers: INLINE_PRODUCERS,
             producer_row: None,
+            ages: &[],
         }
     }
 

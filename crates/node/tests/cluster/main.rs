@@ -60,6 +60,7 @@ mod roots;
 mod rows;
 mod seeded;
 mod short_store;
+mod shortened_retention;
 mod skipped_numbers;
 mod slow_partition;
 mod spills;

@@ -115,6 +115,7 @@ impl Sequencer {
         let now = turn.wall;
         let batch = turn.batch(pending.hash());
         let mut context = self.context_of(&pending.call, shard, &stream.head, batch, now);
+        context.ages = pending.ages.as_deref().unwrap_or_default();
         if stream.head.next_deadline().is_some() {
             self.apply_expiry_and_retention(shard, stream, batch, &kind, &context);
         }
@@ -226,6 +227,7 @@ impl Sequencer {
             offsets: call.terms.offsets.as_deref(),
             inline_producers: self.context.config.tuning.inline_producers,
             producer_row: None,
+            ages: &[],
         }
     }
 

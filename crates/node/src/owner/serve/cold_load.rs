@@ -1,4 +1,4 @@
-//! Loads a cold stream's head, or some of a stream's producer rows, from the runs.
+//! Loads a cold stream's head, some of a stream's producer rows, or its records' ages, from the runs.
 //!
 //! The stream's calls wait in order meanwhile, so what is being loaded cannot change. The calls of
 //! other streams do not wait.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{ProducerId, ProducerState, Refusal, StreamHead};
+use freshet_core::stream::{AgeBound, ProducerId, ProducerState, Refusal, StreamHead};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_storage::ReadError;
@@ -17,6 +17,7 @@ use futures::future::join_all;
 use tokio::sync::Semaphore;
 
 use super::fork_ref_memory::{ForkRefMemory, ForkRefPermit};
+use super::record_ages::AgeLookup;
 use crate::context::NodeContext;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 use crate::table_hash::StreamKey;
@@ -48,6 +49,8 @@ pub(super) enum Loaded {
     /// The head has more fork references than its tenant has memory for just now.
     NoRoomForHead,
     UnreadableHead(Refusal),
+    /// For the first of the calls. `None` if the manifest was outdated, so that the next round must ask again.
+    Ages(Result<Option<Box<[AgeBound]>>, Refusal>),
     Producers {
         /// The rows that were looked up, with `None` for a producer that has none.
         rows: BTreeMap<ProducerId, Option<ProducerState>>,
@@ -148,6 +151,26 @@ impl ColdLoader {
             }
         }
         Loaded::Producers { rows, unreadable }
+    }
+
+    pub async fn load_ages(
+        &self,
+        tenant: Tenant,
+        shard: &OwnedShard,
+        stream: StreamRef<'_>,
+        lookup: AgeLookup,
+    ) -> Loaded {
+        let error =
+            match lookup.finish(&self.context.run_reader, tenant, &shard.manifest, stream).await {
+                Ok(ages) => return Loaded::Ages(Ok(Some(ages.into()))),
+                Err(error) => error,
+            };
+        Loaded::Ages(match self.shards.diagnose_read_error(shard, stream.hash, error).await {
+            // A shorter retention is one way to be rid of damaged records. Without ages they leave late.
+            Some(Refusal::Damaged(_)) => Ok(Some(Box::default())),
+            Some(refusal) => Err(refusal),
+            None => Ok(None),
+        })
     }
 
     /// Starts to fetch a stream's head into the cache, if its shard is being adopted and there is room

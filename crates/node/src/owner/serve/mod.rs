@@ -20,6 +20,7 @@ mod producer_cache;
 mod read;
 mod read_barrier;
 mod recent_records;
+mod record_ages;
 mod reorder;
 mod resident;
 mod server;

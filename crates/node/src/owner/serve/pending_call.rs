@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPool, Tenant};
 use freshet_core::NameHash;
-use freshet_core::stream::{Op, ProducerId, Shortage};
+use freshet_core::stream::{
+    AgeBound, Op, ProducerId, Retention, Shortage, StreamHead, shortened_retention,
+};
 use freshet_host::Host;
 
 use crate::owner::responder::Responder;
@@ -21,6 +23,8 @@ pub(crate) struct PendingCall {
     pub reorder_waits_left: u8,
     /// Whether its stream's head has been prefetched, while the call waited for its shard to arrive.
     pub has_prefetched: bool,
+    /// The ages of the stream's records, once they have been looked up for this call.
+    pub ages: Option<Box<[AgeBound]>>,
 }
 
 impl PendingCall {
@@ -36,6 +40,16 @@ impl PendingCall {
     pub fn producer(&self) -> Option<&ProducerId> {
         match &self.call.kind {
             CallKind::Do(op) => op.producer(),
+            _ => None,
+        }
+    }
+
+    /// The shorter retention that the call sets, if it has yet to learn the ages of the stream's records.
+    pub fn lacks_ages_for(&self, head: &StreamHead) -> Option<Retention> {
+        match &self.call.kind {
+            CallKind::Do(Op::Configure(change)) if self.ages.is_none() => {
+                shortened_retention(head, change)
+            }
             _ => None,
         }
     }

@@ -107,6 +107,7 @@ impl StreamReader {
             responder,
             reorder_waits_left: 0,
             has_prefetched: false,
+            ages: None,
         };
         let host = &self.context.host;
         Some(RunRead {

@@ -24,6 +24,7 @@ use super::presence::{PresenceTimers, RelayOutage};
 use super::producer_cache::ProducerCache;
 use super::read::{RunRead, StreamReader};
 use super::read_barrier::ReadBarrier;
+use super::record_ages::AgeLookup;
 use super::reorder::{MAX_WAITS_PER_APPEND, ReorderDeadlines};
 use super::resident::{KEYS_PER_LOCK, ResidentStreams, StreamStripe};
 use super::stream::{ResidentStream, StripeEntry};
@@ -160,6 +161,7 @@ impl StreamServer {
             responder,
             reorder_waits_left: MAX_WAITS_PER_APPEND,
             has_prefetched: false,
+            ages: None,
         }
     }
 
@@ -332,7 +334,9 @@ impl StreamServer {
             };
             let producer =
                 pending.producer().filter(|_| !stream.reorder_buffer.is_empty()).cloned();
-            if !pending.producer().is_some_and(needs_load) {
+            if !pending.producer().is_some_and(needs_load)
+                && pending.lacks_ages_for(&stream.head).is_none()
+            {
                 if let Some(read) = self.sequencer.decide(turn, shard, stream, pending) {
                     self.start_run_read(read);
                 }
@@ -388,14 +392,16 @@ impl StreamServer {
         self.context.admission.run_reads.spawn(tenant, resume);
     }
 
-    /// If calls are waiting on the stream, loads the producer rows that the next round of them
-    /// needs. No other load of the stream may be in progress.
+    /// If calls are waiting on the stream, loads the ages that the first of them needs, or else the producer rows that the
+    /// next round needs. No other load of the stream may be in progress.
     fn start_next_round(self: &Arc<Self>, shard: &OwnedShard, stream: &ResidentStream) {
         let Some(waiting) = &stream.awaiting_load else { return };
         let tenant = waiting.front().map_or(Tenant::DEFAULT, PendingCall::tenant);
         let producers = waiting.iter().take(CALLS_PER_ROUND).filter_map(PendingCall::producer);
         let missing: BTreeSet<_> =
             producers.filter(|it| stream.lacks_producer(it)).cloned().collect();
+        let retention = waiting.front().and_then(|first| first.lacks_ages_for(&stream.head));
+        let ages = retention.map(|it| AgeLookup::begin(stream, it, self.context.host.wall()));
         let this = self.clone();
         let shard = shard.clone();
         let name = stream.name.clone();
@@ -403,7 +409,11 @@ impl StreamServer {
         let id = stream.head.id;
         self.context.admission.run_reads.spawn(tenant, async move {
             let stream = StreamRef { name: &name, hash: key.hash, id };
-            let loaded = this.loader.load_producers(tenant, &shard, stream, missing).await;
+            let loaded = match ages {
+                // Boxed, so that the many loads of producers carry no room for it.
+                Some(ages) => Box::pin(this.loader.load_ages(tenant, &shard, stream, ages)).await,
+                None => this.loader.load_producers(tenant, &shard, stream, missing).await,
+            };
             this.resume_together(vec![(ColdStream { name, key, tenant, shard }, loaded)]);
         });
     }
@@ -462,6 +472,16 @@ impl StreamServer {
                     self.barrier.send_after_check(pending.responder, Err(refusal.clone()));
                 }
                 return;
+            }
+            Loaded::Ages(ages) => {
+                let mut first = waiting.pop_front().expect("the ages are for the first call");
+                match ages {
+                    Ok(ages) => {
+                        first.ages = ages;
+                        waiting.push_front(first);
+                    }
+                    Err(refusal) => self.barrier.send_after_check(first.responder, Err(refusal)),
+                }
             }
             Loaded::Producers { rows, unreadable } => {
                 unreadable_producers = unreadable;

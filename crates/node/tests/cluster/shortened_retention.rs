@@ -1,0 +1,90 @@
+//! Records leave by their own age, after a retention has been shortened or a failover has renewed an earlier record.
+
+use std::time::Duration;
+
+use freshet_core::Seq;
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Answer, Configure, Create, Expiry, Info, Op, Retention, Settings};
+use freshet_node::Node;
+
+use crate::rig::{Rig, append, name};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn create_with_retention(node: &Node, seconds: u64) {
+    let retention = Some(Retention::from_secs(seconds).unwrap());
+    let settings = Settings { retention, ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+}
+
+async fn inspect(node: &Node, stream: usize) -> Info {
+    match node.call(name(stream), Op::Inspect).await {
+        Ok(Answer::Found(info)) => info,
+        other => panic!("{other:?}"),
+    }
+}
+
+async fn configure(node: &Node, stream: usize, change: Configure) {
+    let change = Configure { stream: Some(inspect(node, stream).await.id), ..change };
+    node.call(name(stream), Op::Configure(change)).await.unwrap();
+}
+
+fn retention(seconds: u32) -> Configure {
+    Configure { retention: Some(seconds.try_into().ok()), ..Configure::default() }
+}
+
+/// There is a record every 20 s, and the new retention may keep one for 15 s longer.
+#[tokio::test(start_paused = true)]
+async fn records_keep_their_ages_under_a_far_shorter_retention() {
+    for checkpoint_every in [SECOND, SECOND * 70, SECOND * 1000] {
+        let mut rig = Rig::new();
+        (rig.config.checkpoint_every, rig.config.idle_after) = (checkpoint_every, SECOND);
+        let node = &rig.start(1).await[0];
+        create_with_retention(node, 86_400).await;
+        for counter in 0..12 {
+            append(node, &name(0), counter, "record").await;
+            rig.host.sleep(SECOND * 20).await;
+        }
+        rig.host.sleep(SECOND * 16).await;
+        configure(node, 0, retention(160)).await;
+        for first in 5..=12 {
+            assert_eq!(inspect(node, 0).await.first, Seq(first), "a record of 176 s is kept");
+            rig.host.sleep(SECOND * 3).await;
+            assert_eq!(inspect(node, 0).await.first, Seq(first), "a record of 159 s is gone");
+            rig.host.sleep(SECOND * 17).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn inherited_records_are_as_old_as_their_fork_after_a_change_of_settings_and_an_eviction() {
+    let mut rig = Rig::new();
+    (rig.config.checkpoint_every, rig.config.idle_after) = (SECOND * 2, SECOND);
+    let node = &rig.start(1).await[0];
+    create_with_retention(node, 64).await;
+    append(node, &name(0), 0, "inherited").await;
+    node.fork(name(1), Fork::of(name(0))).await.unwrap();
+    let due = rig.host.sleep(SECOND * 69);
+    rig.host.sleep(SECOND * 30).await;
+    let expiry = Some(Expiry::Idle { seconds: 3600 });
+    configure(node, 1, Configure { expiry, ..Configure::default() }).await;
+    append(node, &name(1), 0, "own").await;
+    rig.until("eviction", async || node.gauges().warm_streams == 0).await;
+    assert_eq!(inspect(node, 1).await.first, Seq(0));
+    due.await;
+    assert_eq!(inspect(node, 1).await.first, Seq(1));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 367")]
+async fn a_record_from_just_after_a_failover_does_not_outlast_its_retention() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create_with_retention(&node, 4).await;
+    append(&node, &name(0), 0, "before").await;
+    drop(node);
+    let node = &rig.start(1).await[0];
+    append(node, &name(0), 1, "after").await;
+    rig.host.sleep(SECOND * 5).await;
+    assert_eq!(inspect(node, 0).await.first, Seq(2), "bug 367");
+}
