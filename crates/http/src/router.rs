@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use freshet_core::stream::Refusal;
 use freshet_host::{Duplex, Event};
 use freshet_node::{Node, Timeline};
 use http::header::{
@@ -257,6 +258,10 @@ impl RequestHandler for ClientRouter {
                 if let Err(error) = Box::pin(paying).await.and_then(|()| access.check_unexpired()) {
                     route = Err(error);
                 }
+            }
+            // A proxy need not pass on that its client has hung up, and a late deletion could hit a later stream.
+            if !is_read && route.is_ok() && node.may_have_held(context.received_at()) {
+                route = Err(Refusal::Unavailable.into());
             }
             let response = match route {
                 Ok(ParsedRequest::Stream(parsed)) => {

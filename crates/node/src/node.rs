@@ -250,6 +250,12 @@ impl Node {
             && !self.supervisor.relay.isolation.is_isolated()
     }
 
+    /// Whether a request that was received at this time may have waited out a long pause of this node. Its client may
+    /// since have made it again elsewhere, and gone on to use the stream's name.
+    pub fn may_have_held(&self, received_at: freshet_host::Instant) -> bool {
+        self.supervisor.context.pause_detector.may_have_held(received_at)
+    }
+
     /// For how long the database has not answered this node's reads, heartbeats or commits. It does
     /// not affect readiness: appends go on without the database, and an outage affects every node.
     pub fn database_silence(&self) -> Duration {

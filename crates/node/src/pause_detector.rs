@@ -10,7 +10,8 @@ use freshet_host::{Host, Instant, Task, ThreadPool};
 use parking_lot::Mutex;
 
 use crate::timing::control::{
-    BUSY_TICK_DELAY, HUNG_TICK_DELAY, PAUSE_DETECTOR_TICK, PAUSED_TICK_GAP,
+    BUSY_TICK_DELAY, HELD_REQUESTS_READ_WITHIN, HUNG_TICK_DELAY, LONG_PAUSE, PAUSE_DETECTOR_TICK,
+    PAUSED_TICK_GAP,
 };
 
 pub(crate) struct PauseDetector {
@@ -25,6 +26,8 @@ struct Ticker {
     host: Host,
     /// The time of the last tick, and the gap between that tick and the one before.
     last: Mutex<(Instant, Duration)>,
+    /// The time of the first tick after the last [`LONG_PAUSE`].
+    woke_at: Mutex<Option<Instant>>,
 }
 
 impl PauseDetector {
@@ -48,6 +51,16 @@ impl PauseDetector {
         self.control.gap() >= PAUSED_TICK_GAP
     }
 
+    /// Whether a request that was received at this time may have waited out a long pause, in a socket or in a queue.
+    pub fn may_have_held(&self, received_at: Instant) -> bool {
+        self.control.gap() >= LONG_PAUSE
+            || self
+                .control
+                .woke_at
+                .lock()
+                .is_some_and(|at| received_at < at + HELD_REQUESTS_READ_WITHIN)
+    }
+
     pub fn is_busy(&self) -> bool {
         self.requests.gap() >= PAUSE_DETECTOR_TICK + BUSY_TICK_DELAY
     }
@@ -59,7 +72,8 @@ impl PauseDetector {
 
 impl Ticker {
     fn new(host: &Host) -> Arc<Self> {
-        Arc::new(Self { host: host.clone(), last: Mutex::new((host.now(), PAUSE_DETECTOR_TICK)) })
+        let last = Mutex::new((host.now(), PAUSE_DETECTOR_TICK));
+        Arc::new(Self { host: host.clone(), last, woke_at: Mutex::default() })
     }
 
     /// The time between the last two ticks, or since the last one if that is longer.
@@ -76,6 +90,9 @@ impl Ticker {
             let now = self.host.now();
             let mut last = self.last.lock();
             *last = (now, now - last.0);
+            if last.1 >= LONG_PAUSE {
+                *self.woke_at.lock() = Some(now);
+            }
         }
     }
 }

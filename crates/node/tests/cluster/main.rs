@@ -25,6 +25,7 @@ mod forks;
 mod gathering;
 mod growth;
 mod handoffs;
+mod held_requests;
 mod histories;
 mod http;
 mod http_reads;

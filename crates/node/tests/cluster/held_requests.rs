@@ -1,0 +1,28 @@
+//! A node that wakes from a long pause does not carry out the changes that lay in its sockets.
+
+use std::time::Duration;
+
+use hyper::Request;
+
+use crate::http::{get, send};
+use crate::rig::{Rig, create, name};
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_may_have_waited_out_a_long_pause_is_refused() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let stream = format!("/v1/stream/{}", name(0));
+    let status = async |method, target: &str| {
+        let request = Request::builder().method(method).uri(target).body(String::new());
+        send(node, request.unwrap()).await.status()
+    };
+
+    tokio::time::advance(Duration::from_secs(20)).await;
+    assert_eq!(status("DELETE", &stream).await, 503);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(status("POST", &format!("/v1/erase?stream={}", name(0))).await, 503);
+    assert_eq!(get(node, &stream).await.status(), 200);
+    rig.host.sleep(Duration::from_secs(2)).await;
+    assert_eq!(status("DELETE", &stream).await, 204);
+}
