@@ -34,6 +34,7 @@ mod index_memory;
 mod joining;
 mod lanes;
 mod large_records;
+mod late_uploads;
 mod links;
 mod listing;
 mod liveness;

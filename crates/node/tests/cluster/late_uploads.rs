@@ -1,0 +1,28 @@
+//! What a sealed node's uploads do to a purge.
+
+use freshet_core::stream::Op;
+use freshet_storage::Put;
+
+use crate::erasure::purge;
+use crate::rig::{Rig, append, create, name_at, owns};
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 314")]
+async fn no_upload_lands_after_a_confirmed_purge() {
+    let rig = Rig::new();
+    let (survivor, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    let upload = faults.hold("put runs/");
+    create(&owner, &name).await;
+    append(&owner, &name, 0, "secret").await;
+    upload.caught(1).await;
+    let key = faults.calls("put runs/").pop().unwrap().replace("put ", "");
+    drop(owner);
+    rig.until("the failover", async || owns(&survivor, &name)).await;
+    survivor.call(name, Op::Delete).await.unwrap();
+    purge(&rig, &survivor).await;
+
+    // The request was on its way all along. Like every upload of a run, it has no condition.
+    let landed = rig.store.put(&key, vec!["secret".into()], Put::Overwrite).await;
+    assert!(landed.is_err(), "bug 314");
+}
