@@ -1,0 +1,11 @@
+# Bug 313: an operator's repeated `PUT` ties a subscription to no key
+
+**Found by** the review of `72a49042`. An operator repeated the `PUT` of a tenant's subscription from 0.1.0, as the upgrade says. It got 200, and the webhook went on after the key was retired.
+
+**The cause.** Only a `PUT` with the creator's subject recorded a key.
+
+**The fix.** A subscription without a key takes that of any caller who may repeat its `PUT`. Its subject and tenant stay, so a revocation of the creator still pauses it. It costs nothing.
+
+An identity provider's keys are [still not recorded](bug-234-retired-keys-subscription.md): a node cannot tell a routine rotation from a leak. A revocation of the subject ends such a subscription.
+
+**The test** is `an_operators_put_ties_a_subscription_without_a_key_to_the_operators_key`.

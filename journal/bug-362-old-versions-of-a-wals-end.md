@@ -1,0 +1,9 @@
+# Bug 362: a purge overlooks old versions of a WAL's end
+
+**Found by** the review of `72a49042`. With versioning on, a purge was confirmed while an old version under `progress/` held erased records.
+
+**The cause.** The search had a list of folders of its own, from before recoveries copied a WAL's last batches there.
+
+**The fix.** The list is `keys::FOLDERS_WITH_RECORDS`, beside the folders' names, and has `progress/`. It costs a purge one more listing for each bucket.
+
+**The test** is `old_versions_are_sought_in_every_folder_that_holds_records`.
