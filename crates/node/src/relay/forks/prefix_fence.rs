@@ -40,7 +40,7 @@ struct FenceRequest {
 }
 
 impl PrefixFencer {
-    pub(in crate::relay) fn new(calls: Arc<CallTable>) -> Arc<Self> {
+    pub fn new(calls: Arc<CallTable>) -> Arc<Self> {
         Arc::new(Self { calls, waiting: Mutex::default(), arrived: Notify::new() })
     }
 
@@ -68,7 +68,7 @@ impl PrefixFencer {
         self.arrived.notify_one();
     }
 
-    pub(in crate::relay) async fn run_forever(self: Arc<Self>) -> Infallible {
+    pub async fn run_forever(self: Arc<Self>) -> Infallible {
         loop {
             let mut requests = self.take_turns();
             if requests.is_empty() {
