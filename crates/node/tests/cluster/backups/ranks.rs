@@ -49,6 +49,8 @@ async fn streams_and_offsets_outlast_the_restore_and_the_move_of_a_backup_that_l
     let restored = rig.empty_beside();
     vault.restore_into(&backup, &restored).await.unwrap();
     assert_whole(&restored, &ends, &fork).await;
+    // The last deletions of the nodes that have just been dropped may still be on their way.
+    rig.host.sleep(std::time::Duration::from_secs(1)).await;
     let mut moved = restored.copy().await;
     moved.config.bucket_name = "moved".to_owned();
     moved.adopt_with_database_of(&moved).await.unwrap();
