@@ -405,15 +405,21 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     assert.deepEqual((await open("stale")).texts, ["A", "a", "B", "b"]);
   });
 
-  await t.test("a regeneration replaces an answer that follows another answer", async () => {
-    answers.push(
-      say("a"),
-      [{ type: "start", messageId: "b" }],
-      [{ type: "start", messageId: "c" }],
-    );
-    const chat = await open("two-answers");
+  /** Opens a chat in which release 0.2.0 has stored a continued answer under a new ID. */
+  async function openWithTwoAnswers(id) {
+    answers.push(say("a"));
+    const chat = await open(id);
     await chat.sendMessage({ text: "Q" });
-    await chat.sendMessage();
+    const message = { ...JSON.parse(JSON.stringify(chat.lastMessage)), repeats: true };
+    const turn = await producer.append(`chats/${id}`, { message, tokens: "b".repeat(24) });
+    const answer = { id: "b", role: "assistant", parts: [] };
+    await producer.append(`chats/${id}`, { turn, done: true, answer });
+    return open(id);
+  }
+
+  await t.test("a regeneration replaces an answer that follows another answer", async () => {
+    const chat = await openWithTwoAnswers("two-answers");
+    answers.push([{ type: "start", messageId: "c" }]);
     await chat.regenerate();
     const ids = ({ messages }) => messages.slice(2).map(({ id }) => id);
     assert.deepEqual(ids(await open("two-answers")), ["c"]);
@@ -421,11 +427,8 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
 
   await t.test("a regeneration leaves the answer before it alone", async () => {
     let mayFinish = false;
-    answers.push(say("a"), [{ type: "start", messageId: "b" }]);
+    const chat = await openWithTwoAnswers("answer-before");
     answers.push(say("before ", () => until(() => mayFinish && "after")));
-    const chat = await open("answer-before");
-    await chat.sendMessage({ text: "Q" });
-    await chat.sendMessage();
     const sent = chat.regenerate();
     await until(() => chat.texts.includes("before "));
     const resumed = await open("answer-before");
