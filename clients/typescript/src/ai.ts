@@ -9,21 +9,24 @@ import {
   type ChatTransport,
   HttpChatTransport,
   type HttpChatTransportInitOptions,
-  isToolUIPart,
   type UIMessage,
   type UIMessageChunk,
 } from "ai";
 
-import { ChatHistory, progressOf, type Turn } from "./chat-history.js";
+import { ChatHistory } from "./chat-history.js";
 import { AnswerReader } from "./chat-reader.js";
 import {
   continuedBy,
   MAX_STOPPED_TURNS,
   type PostedMessage,
+  type TokenRecord,
+  tokenStream,
   type TurnAddress,
 } from "./chat-records.js";
+import { ChatState, type FollowedTurn, type SendOptions } from "./chat-state.js";
 import type { Freshet } from "./client.js";
-import { messageChunks, withoutApproval } from "./message-chunks.js";
+import { hasCode } from "./error.js";
+import { messageChunks, withEachCallOnce, withoutApproval } from "./message-chunks.js";
 import { checkOptions } from "./options.js";
 import { DEFAULT_STALL_MS } from "./timing.js";
 
@@ -51,22 +54,9 @@ export interface ChatPage<Message> {
   older?: () => Promise<ChatPage<Message>>;
 }
 
-/** What a transport remembers of a chat. */
-class ChatState<Message> {
-  /** The turn whose answer the last load left out. It may have finished since. */
-  leftOut: Turn<Message> | undefined;
-  /** How far the messages' calls are known to have got in the stream, by message ID. */
-  storedProgress = new Map<string, string>();
-  /** The token streams of the answers that the page has, and has not seen finished, by message ID. */
-  readonly unfinished = new Map<string, string>();
-  /** Settles once the last message has been posted, and the last stop has found its turns. Neither overtakes the other. */
-  posting: Promise<unknown> | undefined;
-  stopping: Promise<unknown> | undefined;
-}
-
-type SendOptions<Message extends UIMessage> = Parameters<ChatTransport<Message>["sendMessages"]>[0];
-
 const DEFAULT_PAGE_MESSAGES = 20;
+/** How often a continuation is posted, if other records keep overtaking it. */
+const MAX_POSTS = 8;
 
 /** A transport for `useChat`. It posts messages as the default one does, and reads from Freshet. */
 export class FreshetChatTransport<
@@ -107,19 +97,9 @@ export class FreshetChatTransport<
     const history = new ChatHistory<Message>(this.#client, this.#streamOf(chatId));
     const load = async (given: ReadonlySet<string>): Promise<ChatPage<Message>> => {
       const { messages, hasOlder, turns } = await history.messagesBefore(given, size);
-      if (given.size === 0) {
-        chat.leftOut = turns.at(-1)?.isDone ? undefined : turns.at(-1);
-        chat.storedProgress.clear();
-        chat.unfinished.clear();
-      }
-      progressById(messages).forEach((progress, id) => chat.storedProgress.set(id, progress));
-      const ids = new Set(messages.map(({ id }) => id));
-      for (const { answer, isDone, tokens, posted } of turns) {
-        if (answer && ids.has(answer.id) && !isDone && tokens)
-          chat.unfinished.set(answer.id, tokens);
-        for (const { answer } of posted.rescues ?? [])
-          if (ids.has(answer.id)) chat.unfinished.delete(answer.id);
-      }
+      if (given.size === 0) chat.reset(turns.at(-1));
+      chat.noteLoaded(messages, turns);
+      const ids = messages.map(({ id }) => id);
       if (!hasOlder) return { messages };
       // Calls take turns, since they share what has been read.
       let page: Promise<ChatPage<Message>> | undefined;
@@ -135,10 +115,9 @@ export class FreshetChatTransport<
    */
   async stop(chatId: string, options: Omit<ChatRequestOptions, "metadata"> = {}): Promise<void> {
     const chat = this.#stateOf(chatId);
-    const history = new ChatHistory(this.#client, this.#streamOf(chatId));
-    const found = Promise.resolve(chat.posting).then(() => history.newestTurns());
+    const found = Promise.resolve(chat.posting).then(() => this.#runningTurns(chatId));
     chat.stopping = Promise.allSettled([chat.stopping, found]).then(() => {});
-    const running = (await found).flatMap(({ isDone, tokens }) => (!isDone && tokens) || []);
+    const running = await found;
     if (running.length === 0) return;
 
     const headers = new Headers({ "content-type": "application/json" });
@@ -164,21 +143,18 @@ export class FreshetChatTransport<
 
   override async sendMessages({ abortSignal, ...options }: SendOptions<Message>) {
     const chat = this.#stateOf(options.chatId);
-    chat.leftOut = undefined;
-    const progress = progressById(options.messages);
-    const messages = withMarks(options, chat, progress);
-    const rescued = [...chat.unfinished.keys()];
+    const { messages, confirm } = chat.prepare(options);
     // An abort leaves the request alone: the route may begin the answer anyway, and a stop must find that.
     const posted = Promise.resolve(chat.stopping).then(async () => {
       await this.#dropNeedlessRescues(options.chatId, messages.at(-1));
-      const response = await super.sendMessages({ ...options, messages, abortSignal: undefined });
-      const address: TurnAddress = await new Response(response as ReadableStream).json();
-      chat.storedProgress = progress;
-      rescued.forEach((id) => chat.unfinished.delete(id));
-      return address;
+      const { stream, turn: number, tokens } = await this.#post({ ...options, messages });
+      confirm();
+      chat.unread = { number, tokens, posted: messages.at(-1)! };
+      return { stream, turn: chat.unread };
     });
     chat.posting = Promise.allSettled([chat.posting, posted]).then(() => {});
-    return this.#answerStream(chat, await unlessAborted(posted, abortSignal));
+    const { stream, turn } = await unlessAborted(posted, abortSignal);
+    return this.#answerStream(chat, stream, turn, { isReplay: false });
   }
 
   override async reconnectToStream({
@@ -186,15 +162,54 @@ export class FreshetChatTransport<
   }: Parameters<ChatTransport<Message>["reconnectToStream"]>[0]) {
     const chat = this.#stateOf(chatId);
     const stream = this.#streamOf(chatId);
-    const turn =
-      chat.leftOut ?? (await new ChatHistory<Message>(this.#client, stream).newestTurns()).at(-1);
-    if (!turn || turn.isDone) return null;
-    return this.#answerStream(chat, { stream, turn: turn.number, tokens: turn.tokens }, turn);
+    await chat.posting;
+    let turn = chat.unread;
+    if (!turn) {
+      const newest = (await new ChatHistory<Message>(this.#client, stream).newestTurns()).at(-1);
+      if (!newest || !chat.adopt(newest)) return null;
+      turn = newest;
+    }
+    return this.#answerStream(chat, stream, turn, { isReplay: true });
   }
 
   /** The response has no chunks, but the address that `sendMessages` reads them from. */
   protected override processResponseStream(body: ReadableStream<Uint8Array>) {
     return body as ReadableStream as ReadableStream<UIMessageChunk>;
+  }
+
+  /** Posts the messages. It refuses to continue an answer of which the page's copy is out of date. */
+  async #post(options: Omit<SendOptions<Message>, "abortSignal">): Promise<TurnAddress> {
+    const last: PostedMessage<Message> | undefined = options.messages.at(-1);
+    const continued = last && continuedBy(last);
+    for (let posts = 0; posts < MAX_POSTS; posts++) {
+      if (continued) {
+        const history = new ChatHistory<Message>(this.#client, this.#streamOf(options.chatId));
+        const followed = this.#stateOf(options.chatId).unfinished.get(continued.id);
+        last.ifNext = await history.checkContinuation(continued, followed);
+      }
+      const response = await super.sendMessages({ ...options, abortSignal: undefined });
+      const address: TurnAddress = await new Response(response as ReadableStream).json();
+      if (!address.isOvertaken) return address;
+    }
+    throw new Error("The chat keeps changing, so the answer has not been continued. Try again.");
+  }
+
+  /** The token streams on which pages may be waiting. */
+  async #runningTurns(chatId: string): Promise<string[]> {
+    const stream = this.#streamOf(chatId);
+    const turns = await new ChatHistory(this.#client, stream).newestTurns();
+    const running = turns.flatMap(({ isDone, tokens }) => (!isDone && tokens) || []);
+    // A writer may have died between storing its answer and saying so in the tokens.
+    for (const tokens of new Set([this.#stateOf(chatId).unread?.tokens, turns.at(-1)?.tokens])) {
+      if (!tokens || running.includes(tokens)) continue;
+      try {
+        const end = await this.#client.page<TokenRecord>(tokenStream(stream, tokens), { last: 1 });
+        if (!end.closed && !end.records[0]?.value.done) running.push(tokens);
+      } catch (error) {
+        if (!hasCode(error, "not_found", "lost")) throw error;
+      }
+    }
+    return running;
   }
 
   /** A stopped answer looks unfinished to its page, but its writer has usually stored it. */
@@ -212,28 +227,40 @@ export class FreshetChatTransport<
     return this.#chats.get(chatId)!;
   }
 
-  /** The SDK builds a `replayed` answer afresh, so a replay begins with what the answer continues. */
+  /** The SDK builds a replayed answer afresh, so a replay begins with what the answer continues. */
   #answerStream(
     chat: ChatState<Message>,
-    address: TurnAddress,
-    replayed?: Turn<Message>,
+    stream: string,
+    turn: FollowedTurn<Message>,
+    { isReplay }: { isReplay: boolean },
   ): ReadableStream<UIMessageChunk> {
+    const { number, tokens, offset, posted } = turn;
     const cancelled = new AbortController();
-    const options = { offset: replayed?.offset, stallMs: this.#stallMs, signal: cancelled.signal };
-    const reader = new AnswerReader(this.#client, address, options);
+    const options = { offset, stallMs: this.#stallMs, signal: cancelled.signal };
+    const reader = new AnswerReader(this.#client, { stream, turn: number, tokens }, options);
+    const continued = continuedBy(posted);
+    const noteEnd = async () => {
+      const shown = await reader.shown(continued);
+      if (shown) chat.noteStored(shown);
+      if (chat.unread === turn && !cancelled.signal.aborted) chat.unread = undefined;
+    };
     async function* answer(): AsyncGenerator<UIMessageChunk> {
-      const continued = replayed && continuedBy(replayed.posted);
-      if (continued) yield* messageChunks(continued);
+      if (isReplay && continued) {
+        chat.noteStored(continued);
+        yield* messageChunks(continued);
+      }
       let id: string | undefined;
       for await (const chunk of reader.chunks()) {
         if (chunk.type === "start") id = chunk.messageId;
-        if (id && address.tokens) chat.unfinished.set(id, address.tokens);
-        yield replayed ? withoutApproval(chunk) : chunk;
+        if (id && tokens) chat.unfinished.set(id, tokens);
+        // The SDK reads no further than these.
+        if (chunk.type === "abort" || chunk.type === "error") await noteEnd();
+        yield isReplay ? withoutApproval(chunk) : chunk;
       }
       if (id) chat.unfinished.delete(id);
-      if (chat.leftOut === replayed) chat.leftOut = undefined;
+      await noteEnd();
     }
-    const chunks = answer();
+    const chunks = withEachCallOnce(answer(), chat.givenCalls(turn));
     const source: UnderlyingDefaultSource<UIMessageChunk> = {
       async pull(output) {
         const { done, value } = await chunks.next();
@@ -248,41 +275,6 @@ export class FreshetChatTransport<
     // Nothing is read ahead, since an error would drop the chunks that are queued.
     return new ReadableStream(source, { highWaterMark: 0 });
   }
-}
-
-/** For each message, a text that changes whenever one of its calls gets further. */
-function progressById(messages: UIMessage[]): Map<string, string> {
-  const calls = ({ parts }: UIMessage) => parts.filter(isToolUIPart);
-  return new Map(
-    messages.map((it) => [it.id, `${calls(it).map(({ state }) => progressOf(state))}`]),
-  );
-}
-
-/** The messages to post. The last has the marks that tell a reader what its turn does to the others. */
-function withMarks<Message extends UIMessage>(
-  { messages, trigger, messageId }: Omit<SendOptions<Message>, "abortSignal">,
-  chat: ChatState<Message>,
-  progress: Map<string, string>,
-): PostedMessage<Message>[] {
-  if (messages.length === 0) return [];
-  const earlier = messages.slice(0, -1);
-  const last: PostedMessage<Message> = { ...messages.at(-1)! };
-  const amends = earlier
-    .map(({ id, parts }) => ({ id, parts: parts.filter(isToolUIPart) }))
-    .filter(
-      ({ id, parts }) => parts.length > 0 && chat.storedProgress.get(id) !== progress.get(id),
-    );
-  if (amends.length > 0) last.amends = amends;
-  const rescues = earlier.flatMap((answer) => {
-    const tokens = chat.unfinished.get(answer.id);
-    return tokens ? { tokens, answer } : [];
-  });
-  if (rescues.length > 0) last.rescues = rescues;
-  if (trigger === "regenerate-message" || messageId !== undefined) last.repeats = true;
-  if (trigger === "regenerate-message" && last.role === "assistant") last.regenerates = true;
-  const continues = earlier.find(({ id }) => id === messageId);
-  if (trigger === "submit-message" && continues?.role === "assistant") last.continues = continues;
-  return [...earlier, last];
 }
 
 /** An option of the SDK, which may be a function or a promise. */

@@ -8,10 +8,11 @@ export function withMessageId(chunk: UIMessageChunk, messageId?: string): UIMess
   return chunk.type === "start" ? { ...chunk, messageId } : chunk;
 }
 
-/** The answer that `chunks` make, by themselves or as the rest of `continued`. */
+/** The answer that `chunks` make, by themselves or as the rest of `continued`. It ends before a chunk that does not fit, as on a page. */
 export async function assemble<Message extends UIMessage>(
   continued: Message | undefined,
   chunks: UIMessageChunk[],
+  onMisfit?: (error: unknown) => void,
 ): Promise<Message | undefined> {
   // The reader sees each tool's result only as its place in this list.
   const outputs: unknown[] = [];
@@ -21,13 +22,15 @@ export async function assemble<Message extends UIMessage>(
   const id = chunks.flatMap((chunk) => (chunk.type === "start" && chunk.messageId) || []).at(-1);
   const stream = new ReadableStream<UIMessageChunk>({
     start(output) {
-      for (const chunk of joinDeltas(chunks)) output.enqueue(hide(withMessageId(chunk, id)));
+      for (const chunk of joinDeltas(chunks))
+        if (chunk.type !== "error") output.enqueue(hide(withMessageId(chunk, id)));
       output.close();
     },
   });
   const message = continued && structuredClone({ ...continued, parts: continued.parts.map(hide) });
   let answer: Message | undefined;
-  for await (const state of readUIMessageStream({ message, stream })) answer = state;
+  for await (const state of readUIMessageStream({ message, stream, onError: onMisfit }))
+    answer = state;
   return answer && { ...answer, parts: answer.parts.map(show) };
 }
 

@@ -4,13 +4,16 @@
 // begin at any turn from which on every message that is referred to also originates. So a page is read
 // backwards until there is such a turn with enough messages behind it.
 
-import { isToolUIPart, type UIMessage, type UIMessageChunk } from "ai";
+import type { UIMessage, UIMessageChunk } from "ai";
 
 import { assemble } from "./chat-assembly.js";
+import { callsOf, isBehind, pendingApprovals, withCallsOf } from "./chat-calls.js";
 import {
-  type Amendment,
   type ChatRecord,
   continuedBy,
+  isOvertaken,
+  isSameMessage,
+  type MessageRecord,
   type PostedMessage,
   type Rescue,
   type TokenRecord,
@@ -20,7 +23,7 @@ import {
 } from "./chat-records.js";
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
-import type { StreamRecord } from "./records.js";
+import { offsetAt, type Position, type StreamRecord } from "./records.js";
 
 export interface Turn<Message> {
   number: number;
@@ -46,7 +49,9 @@ export class ChatHistory<Message extends UIMessage> {
   /** The pages that have been read, with the newest first. */
   readonly #pages: StreamRecord<ChatRecord>[][] = [];
   /** The offset of the oldest record that has been read. */
-  #start: string | undefined;
+  #start: Position | undefined;
+  /** The number of the chat's next record when it was first read, unless it had no records. */
+  #next: number | undefined;
   #isWhole = false;
   /** By turn, so that each answer is assembled once. */
   readonly #answers = new Map<number, Promise<Message | undefined>>();
@@ -89,6 +94,34 @@ export class ChatHistory<Message extends UIMessage> {
     }
   }
 
+  /**
+   * Throws unless a page may continue its `copy` of an answer, which it has read from the token stream `followed`
+   * if it has not seen it finished. Returns where the chat ends, since the verdict holds only up to there.
+   */
+  async checkContinuation(copy: Message, followed?: string): Promise<number | undefined> {
+    for (let count = FIRST_SEARCH_RECORDS; ; count *= 8) {
+      await this.#readBack(count);
+      const turns = this.turns();
+      await this.#findAnswers(turns, { leavesOutLast: false });
+      const hasOrigin = turns.some((it) => it.answer?.id === copy.id && !continuedBy(it.posted));
+      if (!hasOrigin && !this.#isWhole) continue;
+
+      const stored = replay(turns).find(({ id }) => id === copy.id);
+      const earlier = turns.filter(({ posted }) => continuedBy(posted)?.id === copy.id);
+      const used = new Set(earlier.flatMap(({ posted }) => pendingApprovals(continuedBy(posted))));
+      const latest = earlier.at(-1);
+      const rescued = turns.flatMap(({ posted }) => posted.rescues ?? []).map((it) => it.tokens);
+      const isBeingContinued =
+        latest && !latest.isDone && ![followed, ...rescued].includes(latest.tokens);
+      // An answer that has originated here, and is not among the messages, has been edited away or regenerated.
+      const isOutdated = stored ? isBehind(copy, stored) : hasOrigin;
+      if (isOutdated || isBeingContinued || pendingApprovals(copy).some((id) => used.has(id))) {
+        throw new Error("This answer has gone on since the page read it. Load the chat again.");
+      }
+      return this.#next;
+    }
+  }
+
   /** Reads `count` more records. A chat that has no stream yet has none. */
   async #readBack(count: number): Promise<void> {
     while (count > 0 && !this.#isWhole) {
@@ -97,10 +130,21 @@ export class ChatHistory<Message extends UIMessage> {
         limit: Math.min(count, MAX_PAGE_RECORDS),
         before: this.#start,
       };
-      const page = await this.#client.page<ChatRecord>(this.#stream, range).catch((error) => {
-        if (!hasCode(error, this.#start ? "trimmed" : "not_found")) throw error;
-      });
+      let page;
+      try {
+        page = await this.#client.page<ChatRecord>(this.#stream, range);
+      } catch (error) {
+        if (hasCode(error, "lost")) {
+          // A recovery has skipped these numbers. Most chats had no record among them.
+          const start = this.#start;
+          this.#start = typeof start === "string" ? offsetAt(error.first!, start) : error.first;
+          this.#next ??= error.next;
+          continue;
+        }
+        if (!hasCode(error, this.#start === undefined ? "not_found" : "trimmed")) throw error;
+      }
       const records = page?.records ?? [];
+      if (records.length > 0) this.#next ??= records.at(-1)!.seq + 1;
       records.forEach(({ value }) => withoutBigInts(value));
       this.#pages.push(records);
       this.#start = page?.firstOffset;
@@ -109,7 +153,7 @@ export class ChatHistory<Message extends UIMessage> {
     }
   }
 
-  async #findAnswers(turns: Turn<Message>[]): Promise<void> {
+  async #findAnswers(turns: Turn<Message>[], { leavesOutLast = true } = {}): Promise<void> {
     const rescues = turns.flatMap(({ posted }) => posted.rescues ?? []);
     const rescued = new Map(rescues.map(({ tokens, answer }) => [tokens, answer]));
     const find = async ({ number, posted, tokens, chunks, isDone }: Turn<Message>) => {
@@ -118,7 +162,8 @@ export class ChatHistory<Message extends UIMessage> {
       // An answer that was stored without an ID must not pass for a repeat of another such.
       return answer && { ...answer, id: answer.id || `turn-${number}` };
     };
-    const due = turns.filter((turn) => !turn.answer && (turn.isDone || turn !== turns.at(-1)));
+    const leftOut = leavesOutLast ? turns.at(-1) : undefined;
+    const due = turns.filter((turn) => !turn.answer && (turn.isDone || turn !== leftOut));
     const fill = async (turn: Turn<Message>) => {
       if (!this.#answers.has(turn.number)) this.#answers.set(turn.number, find(turn));
       turn.answer = await this.#answers.get(turn.number)!.catch((error) => {
@@ -139,7 +184,7 @@ export class ChatHistory<Message extends UIMessage> {
         if (value.chunk) chunks.push(withoutBigInts(value.chunk));
       }
     } catch (error) {
-      if (!hasCode(error, "not_found")) throw error;
+      if (!hasCode(error, "not_found", "lost")) throw error;
     }
     return chunks;
   }
@@ -150,17 +195,18 @@ export function groupTurns<Message extends UIMessage>(
   records: StreamRecord<ChatRecord>[],
 ): Turn<Message>[] {
   const turns = new Map<number, Turn<Message>>();
+  /** The messages whose pieces are still to come, by turn. */
+  const begun = new Map<number, { head: MessageRecord; pieces: string[] }>();
   for (const { seq, nextOffset: offset, value } of records) {
-    if ("message" in value) {
-      const posted = value.message as PostedMessage<Message>;
-      turns.set(seq, {
-        number: seq,
-        offset,
-        posted,
-        tokens: value.tokens,
-        chunks: [],
-        isDone: false,
-      });
+    if ("message" in value || "piece" in value) {
+      const number = "message" in value ? seq : value.turn;
+      if ("message" in value) begun.set(number, { head: value, pieces: [] });
+      else begun.get(number)?.pieces.push(value.piece);
+      const { head, pieces = [] } = begun.get(number) ?? {};
+      if (!head || pieces.length < (head.pieces ?? 0) || isOvertaken(head, seq)) continue;
+      const { message, follows, tokens } = head;
+      const posted = head.pieces ? JSON.parse(pieces.join("")) : { follows, ...message };
+      turns.set(number, { number, offset, posted, tokens, chunks: [], isDone: false });
       continue;
     }
     const turn = turns.get(value.turn);
@@ -186,7 +232,9 @@ function earliestStart(turns: Turn<UIMessage>[]): number {
     if (posted.repeats || posted.continues || posted.role === "assistant") referred.add(posted.id);
     else referred.delete(posted.id);
     if (posted.continues) referred.add(posted.continues.id);
-    if (referred.size === 0) start = place;
+    for (const { id, repeats } of posted.follows ?? []) if (repeats) referred.add(id);
+    // A message whose request has failed may have been stored all the same, just before this turn.
+    if (referred.size === 0 && !posted.follows) start = place;
   }
   return start;
 }
@@ -203,40 +251,29 @@ function replay<Message extends UIMessage>(turns: Turn<Message>[]): Message[] {
     messages[place] = message;
     places.set(message.id, place);
   };
+  // Whatever a page has posted, a call keeps the furthest state that it has been stored in.
+  const update = (copy: Message, dropsRest = false) =>
+    put(withCallsOf(copy, callsOf(find(copy.id))), dropsRest);
   for (const { posted, answer } of turns) {
     const message = withoutMarks(posted);
+    for (const earlier of posted.follows ?? []) {
+      // If only the response to its request was lost, the message is here, and keeps its answer.
+      if (earlier.regenerates || !isSameMessage(earlier, find(earlier.id)))
+        update(withoutMarks(earlier), true);
+    }
     for (const copy of [posted.amends ?? []].flat()) {
       const stored = find(copy.id);
-      if (stored) put(withToolResults(stored, copy));
+      if (stored) put(withCallsOf(stored, callsOf(copy)));
     }
     if (posted.continues) {
       // The turn is not about the last message, of which the stream may have a later version.
       const stored = find(message.id);
-      put(posted.continues);
-      put(stored ? withToolResults(stored, message) : message);
+      update(posted.continues);
+      put(stored ? withCallsOf(stored, callsOf(message)) : message);
     } else {
-      put(message, posted.regenerates || message.role !== "assistant");
+      update(message, posted.regenerates || message.role !== "assistant");
     }
-    if (answer) put(answer);
+    if (answer) update(withoutMarks(answer));
   }
   return messages;
-}
-
-/** How far a tool's call has got. All of its outcomes count alike. */
-export function progressOf(state: string): number {
-  const steps = ["input-streaming", "input-available", "approval-requested", "approval-responded"];
-  return steps.includes(state) ? steps.indexOf(state) : steps.length;
-}
-
-/** Takes from a page's copy of an answer only the calls that have got further, since it may be behind. */
-function withToolResults<Message extends UIMessage>(stored: Message, copy: Amendment): Message {
-  const calls = copy.parts.filter(isToolUIPart);
-  const parts = stored.parts.map((part) => {
-    if (!isToolUIPart(part)) return part;
-    // Calls of different steps may have the same ID, so each is matched once, in order.
-    const place = calls.findIndex(({ toolCallId }) => toolCallId === part.toolCallId);
-    const [call] = place < 0 ? [] : calls.splice(place, 1);
-    return call && progressOf(call.state) > progressOf(part.state) ? call : part;
-  });
-  return { ...stored, parts };
 }

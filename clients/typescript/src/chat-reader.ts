@@ -15,7 +15,7 @@ import {
 import type { Freshet } from "./client.js";
 import { hasCode, streamReplaced } from "./error.js";
 import { missingChunks } from "./message-chunks.js";
-import type { Position } from "./records.js";
+import type { Position, StreamRecord } from "./records.js";
 import {
   awakeNow,
   FIRST_RETRY_PAUSE_MS,
@@ -70,6 +70,14 @@ export class AnswerReader {
     }
   }
 
+  /** The answer as far as it has been yielded. */
+  async shown<Message extends UIMessage>(
+    continued: Message | undefined,
+  ): Promise<Message | undefined> {
+    // The SDK shows the start of a step only with the next chunk, so the answer's own start is repeated.
+    return (await assemble(continued, [...this.#given, ...this.#given.slice(0, 1)])) ?? continued;
+  }
+
   /** Yields the chunks that come, and returns why no more will. */
   async *#follow(): AsyncGenerator<UIMessageChunk, "done" | "closed" | "silent" | "missing"> {
     const { stream, turn, tokens } = this.#address;
@@ -105,7 +113,7 @@ export class AnswerReader {
         if (isLive) return "closed";
         if (!hasNews) return "silent";
       } catch (error) {
-        if (tokens && hasCode(error, "not_found")) return "missing";
+        if (tokens && hasCode(error, "not_found", "lost")) return "missing";
         if (!attempt.signal.aborted) throw error;
       } finally {
         stopWatching();
@@ -115,16 +123,24 @@ export class AnswerReader {
   }
 
   async #readTurn(): Promise<Turn<UIMessage>> {
-    const { stream, turn: from, tokens } = this.#address;
-    const records = [];
-    for await (const record of this.#client.read<ChatRecord>(stream, {
-      from,
-      signal: this.#signal,
-    })) {
-      const value = withoutBigInts(record.value);
-      records.push(record);
-      if ("done" in value && value.turn === from) break;
-    }
+    const { stream, turn: number, tokens } = this.#address;
+    const records: StreamRecord<ChatRecord>[] = [];
+    const readFrom = async (from: number): Promise<void> => {
+      try {
+        for await (const record of this.#client.read<ChatRecord>(stream, {
+          from,
+          signal: this.#signal,
+        })) {
+          const value = withoutBigInts(record.value);
+          records.push(record);
+          if ("done" in value && value.turn === number) return;
+        }
+      } catch (error) {
+        if (!hasCode(error, "lost")) throw error;
+        await readFrom(error.next!);
+      }
+    };
+    await readFrom(number);
     const [turn] = groupTurns<UIMessage>(records);
     if (!turn || turn.tokens !== tokens) throw streamReplaced();
     return turn;
@@ -133,10 +149,7 @@ export class AnswerReader {
   /** Yields what the page lacks of an answer that is in the chat. */
   async *#restOf({ posted, chunks, answer }: Turn<UIMessage>): AsyncGenerator<UIMessageChunk> {
     if (!answer) return yield* chunks.slice(this.#given.length);
-    const continued = continuedBy(posted);
-    // The SDK shows the start of a step only with the next chunk, so the answer's own start is repeated.
-    const shown =
-      (await assemble(continued, [...this.#given, ...this.#given.slice(0, 1)])) ?? continued;
+    const shown = await this.shown(continuedBy(posted));
     yield* missingChunks(shown?.id === answer.id ? shown.parts : [], this.#given, answer);
   }
 }

@@ -11,13 +11,34 @@ import { replaceLeaves } from "./json.js";
 /**
  * A record of a chat. A turn is named by the number of its `message`, since two turns may be written at
  * once. Its chunks are in the chat only if it has no `tokens`, or if its answer was too large for one record.
- * A `rescue` is one of its message's that was too large to go with that.
+ * Release 0.2.0 wrote a `rescue` that was too large to go with its message as a record of its own.
  */
 export type ChatRecord =
-  | { message: UIMessage; tokens?: string }
+  | MessageRecord
+  | { turn: number; piece: string }
   | { turn: number; chunk: UIMessageChunk }
   | { turn: number; rescue: Rescue<UIMessage> }
   | { turn: number; done: true; answer?: UIMessage };
+
+export interface MessageRecord {
+  message: UIMessage;
+  tokens?: string;
+  /** The mark of this name. It stands beside the message, since pages of 0.2.0 would keep it as a part of that. */
+  follows?: PostedMessage<UIMessage>[];
+  /** The mark of this name, if the route has heeded it: see `isOvertaken`. */
+  ifNext?: number;
+  /** The message and its marks were too large for a record. Their JSON follows in this many pieces, and the turn counts once all are there. */
+  pieces?: number;
+}
+
+/**
+ * Whether other records have come between a page's look at the chat and the end of its message, which has the
+ * number `last`. Such a turn is void: its route calls no model, and readers skip it. So of two pages that
+ * continue an answer at once, only one runs its tools, and the route needs no right to read in order to know which.
+ */
+export function isOvertaken({ ifNext, pieces = 0 }: MessageRecord, last: number): boolean {
+  return ifNext !== undefined && last !== ifNext + pieces;
+}
 
 /** A record of a token stream. An empty one only creates the stream, closes it, or finds out whether it is closed. */
 export interface TokenRecord {
@@ -31,6 +52,8 @@ export interface TurnAddress {
   stream: string;
   turn: number;
   tokens?: string;
+  /** The turn is void. The page looks at the chat again, and may post once more. */
+  isOvertaken?: true;
 }
 
 /**
@@ -41,12 +64,16 @@ export type PostedMessage<Message> = Message & {
   amends?: Amendment | Amendment[];
   /** Marks a message that has been posted before, as in an edit or a regeneration. */
   repeats?: true;
-  /** Marks an answer behind which the page has dropped all, to regenerate it. */
+  /** Marks a message behind which the page has dropped all, to regenerate that. */
   regenerates?: true;
   /** The earlier answer that the page continues, instead of replying to this message. */
   continues?: Message;
   /** The answers that the page has not seen finished. If their writers have died, these outlast the tokens. */
   rescues?: Rescue<Message>[];
+  /** The earlier messages whose own requests have failed, so that the chat may lack them. */
+  follows?: PostedMessage<Message>[];
+  /** Where the chat ended when the page found its copy of the continued answer up to date. */
+  ifNext?: number;
 };
 export type Rescue<Message> = { tokens: string; answer: Message };
 export type Amendment = Pick<UIMessage, "id" | "parts">;
@@ -59,8 +86,12 @@ export function tokenStream(chat: string, tokens: string): string {
 }
 
 export function withoutMarks<Message extends UIMessage>(posted: PostedMessage<Message>): Message {
-  const { amends, repeats, regenerates, continues, rescues, ...message } = posted;
+  const { amends, repeats, regenerates, continues, rescues, follows, ifNext, ...message } = posted;
   return message as Message;
+}
+
+export function isSameMessage(one: UIMessage, other: UIMessage | undefined): boolean {
+  return one.id === other?.id && JSON.stringify(one.parts) === JSON.stringify(other.parts);
 }
 
 /** The answer that a turn continues, if it does not begin a new one. */

@@ -10,11 +10,14 @@ import { assemble, withMessageId } from "./chat-assembly.js";
 import {
   type ChatRecord,
   continuedBy,
+  isOvertaken,
   MAX_STOPPED_TURNS,
+  type MessageRecord,
   type PostedMessage,
   type TokenRecord,
   tokenStream,
   type TurnAddress,
+  withoutMarks,
 } from "./chat-records.js";
 import type { Freshet } from "./client.js";
 import { FreshetError, hasCode, streamDeleted } from "./error.js";
@@ -31,7 +34,8 @@ export interface StoreAnswerOptions {
   stream: string;
   message: UIMessage;
   /**
-   * Such as `(abortSignal) => streamText({ ..., abortSignal }).toUIMessageStream()`. The signal is aborted
+   * Such as `(abortSignal) => streamText({ ..., abortSignal }).toUIMessageStream()`. It is called once the
+   * message is stored, so that no tool runs for a turn that the chat lacks. The signal is aborted
    * when the answer is stopped, or cannot be stored. Chunks that are given directly are only cancelled then.
    */
   answer: Chunks | ((signal: AbortSignal) => Chunks | Promise<Chunks>);
@@ -40,6 +44,10 @@ export interface StoreAnswerOptions {
 }
 
 const TOKENS_ID = /^[0-9a-f]{24}$/;
+/** Matches the pieces of a message that is too large for a record. It splits no character. */
+const PIECE = /.{1,250000}/gsu;
+/** All that a page learns of a failure. The error itself may hold secrets, so it goes only to the caller. */
+const FAILURE: UIMessageChunk = { type: "error", errorText: "The answer could not be finished." };
 
 /**
  * Stores `message`, the last of a request's messages, and begins to store its answer. Send `response`
@@ -95,6 +103,8 @@ class TurnWriter {
   readonly #interruption = new AbortController();
   readonly #chunks: UIMessageChunk[] = [];
   #storedChunks = 0;
+  /** The model's first error, and the chunk that tells pages of it. */
+  #modelFailure: { error: unknown; chunk: UIMessageChunk } | undefined;
   #hasAppendedSinceCheck = false;
 
   constructor(options: StoreAnswerOptions) {
@@ -109,42 +119,38 @@ class TurnWriter {
     const opened = this.#appendToken({}).catch((error) => {
       if (!isStop(error)) throw error;
     });
-    this.address = Promise.all([turn, opened]).then(([turn]) => ({ stream, turn, tokens }));
+    this.address = Promise.all([turn, opened]).then(([turn]) => ({ stream, tokens, ...turn }));
     this.address.catch((error) => this.#interruption.abort(error));
   }
 
   async write(): Promise<void> {
     const { signal } = this.#interruption;
     const stopChecking = this.#keepChecking();
-    let modelFailure: { error: unknown } | undefined;
     try {
       await this.#appendChunks();
     } catch (error) {
-      modelFailure = signal.aborted ? undefined : { error };
-      // The error itself may hold secrets, so it goes only to the caller.
-      this.#appendChunk({ type: "error", errorText: "The answer could not be finished." });
+      if (!signal.aborted) this.#modelFailure ??= { error, chunk: FAILURE };
     } finally {
       stopChecking();
     }
-    if (signal.aborted) {
-      // The answer ends where its readers have seen it end.
-      await this.#tokenProducer.flush().catch(() => {});
-      this.#chunks.length = this.#storedChunks;
-    }
+    if (this.#modelFailure) this.#appendChunk(this.#modelFailure.chunk);
+    // The answer ends where its readers see it end, and a stop may yet refuse the chunks that are on their way.
+    await this.#tokenProducer.flush().catch(() => {});
+    this.#chunks.length = this.#storedChunks;
     try {
-      await this.#storeInChat((await this.address).turn);
+      const { turn, isOvertaken } = await this.address;
+      if (!isOvertaken) await this.#storeInChat(turn);
+      if (signal.aborted && !isStop(signal.reason)) throw signal.reason;
     } catch (error) {
-      // The tokens of a chat that has been deleted must not wait for their TTL.
-      if (hasCode(error, "not_found", "gone")) {
-        await this.#tokenProducer.flush().catch(() => {});
-        await this.#client.delete(this.#tokenStream).catch(() => {});
-      }
+      // Pages wait for the end of the tokens, whose producer may have halted.
+      await this.#client
+        .append(this.#tokenStream, [{ chunk: FAILURE }], { close: true })
+        .catch(() => {});
       throw error;
     }
     // A page that has seen this knows that the answer will outlast its tokens.
     if (!signal.aborted) await this.#appendToken({ done: true }).catch(() => {});
-    if (modelFailure) throw modelFailure.error;
-    if (signal.aborted && !isStop(signal.reason)) throw signal.reason;
+    if (this.#modelFailure) throw this.#modelFailure.error;
   }
 
   /** Appends the model's chunks until it ends, or the turn is interrupted. */
@@ -156,6 +162,8 @@ class TurnWriter {
     const interrupted = new Promise<undefined>((resolve) => {
       signal.addEventListener("abort", () => resolve(void model.abort()));
     });
+    if (typeof answer === "function" && ((await this.address).isOvertaken || signal.aborted))
+      return;
     const chunks = await Promise.race([
       typeof answer === "function" ? answer(model.signal) : answer,
       interrupted,
@@ -167,18 +175,21 @@ class TurnWriter {
 
     // Every reader must give the answer the same ID, or it would be shown twice after a reload.
     // The SDK begins an answer afresh when its ID changes, so the first `start` has the last word.
-    let messageId = continuedBy(message)?.id ?? generateId();
-    // A route does not know of an earlier answer that continues, and may give it the last one's ID.
-    const mayRename = !("continues" in message);
+    // A continued answer keeps its ID whatever the route calls it, or it would lose its calls.
+    const continued = continuedBy(message);
+    let messageId = continued?.id ?? generateId();
     while (!signal.aborted) {
       const next = await Promise.race([iterator.next(), interrupted]);
       if (!next || next.done) return;
       const chunk = next.value;
       if (this.#chunks.length === 0) {
         if (chunk.type !== "start") this.#appendChunk({ type: "start", messageId });
-        else if (mayRename) messageId = chunk.messageId || messageId;
+        else if (!continued) messageId = chunk.messageId || messageId;
       }
-      this.#appendChunk(asTheSdkSends(withMessageId(chunk, messageId)));
+      // Pages read no further than an error, so it waits for the chunks behind it, such as a tool's result.
+      if (chunk.type === "error")
+        this.#modelFailure ??= { error: new Error(chunk.errorText), chunk };
+      else this.#appendChunk(asTheSdkSends(withMessageId(chunk, messageId)));
       await this.#tokenProducer.ready();
     }
   }
@@ -236,29 +247,49 @@ class TurnWriter {
   }
 
   /** Stores the turn's message, and returns its number. */
-  async #storeMessage(message: PostedMessage<UIMessage>, tokens: string): Promise<number> {
-    const { producer, stream } = this.#options;
-    const append = (record: ChatRecord) =>
-      producer.append(stream, record, { sequence: this.#inChat });
-    const { rescues, ...alone } = message;
+  async #storeMessage(
+    posted: PostedMessage<UIMessage>,
+    tokens: string,
+  ): Promise<Pick<TurnAddress, "turn" | "isOvertaken">> {
+    const { producer, stream, answer } = this.#options;
+    const { follows, ifNext, ...message } = posted;
+    // Chunks that are given directly are being made already, so their turn must count.
+    const head = { tokens, ifNext: typeof answer === "function" ? ifNext : undefined };
+    const store = async (record: MessageRecord, pieces: string[] = []) => {
+      const turn = await producer.append(stream, asTheSdkSends(record), { sequence: this.#inChat });
+      const sequence = { ...this.#inChat, failure: undefined };
+      const rest = await Promise.all(
+        pieces.map((piece) => producer.append(stream, { turn, piece }, { sequence })),
+      );
+      return { turn, isOvertaken: isOvertaken(record, rest.at(-1) ?? turn) || undefined };
+    };
     try {
-      return await append({ message, tokens });
+      return await store({ message, follows, ...head });
     } catch (error) {
-      if (!rescues || !hasCode(error, "invalid")) throw error;
+      if (!hasCode(error, "invalid")) throw error;
     }
-    // Together they are too large for a record. An answer that is so even by itself stays only in its tokens.
-    const turn = await append({ message: alone, tokens });
-    for (const rescue of rescues) {
-      await append({ turn, rescue }).catch((error) => {
-        if (!hasCode(error, "invalid")) throw error;
-      });
-    }
-    return turn;
+    // A user's message must fit in a record. An answer need not, nor what the marks bring along.
+    const alone = withoutMarks(posted.role === "assistant" ? { ...posted, parts: [] } : posted);
+    const pieces = JSON.stringify({ ...message, follows }).match(PIECE)!;
+    return store({ message: alone, pieces: pieces.length, ...head }, pieces);
   }
 
   async #storeInChat(turn: number): Promise<void> {
+    try {
+      await this.#storeAnswer(turn);
+    } catch (error) {
+      // The tokens of a chat that has been deleted must not wait for their TTL.
+      if (hasCode(error, "not_found", "gone"))
+        await this.#client.delete(this.#tokenStream).catch(() => {});
+      throw error;
+    }
+  }
+
+  async #storeAnswer(turn: number): Promise<void> {
     const { producer, stream, message } = this.#options;
-    const answer = await assemble(continuedBy(message), this.#chunks);
+    const answer = await assemble(continuedBy(message), this.#chunks, (error) => {
+      this.#modelFailure ??= { error, chunk: FAILURE };
+    });
     const whole = asTheSdkSends({ turn, done: true as const, answer });
     try {
       await producer.append(stream, whole, { sequence: this.#inChat });

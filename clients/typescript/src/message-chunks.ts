@@ -9,6 +9,8 @@ import {
   type UIMessageChunk,
 } from "ai";
 
+import { NO_RESULT } from "./chat-calls.js";
+
 type Part = UIMessage["parts"][number];
 
 export function messageChunks(message: UIMessage): Generator<UIMessageChunk> {
@@ -58,14 +60,59 @@ export function withoutApproval(chunk: UIMessageChunk): UIMessageChunk {
   return { ...chunk, type: "tool-output-error", errorText: "The user denied this call." };
 }
 
+/**
+ * Passes on an answer's chunks, but has the page run no call that it has been `given` before, and adds the others
+ * to that list. The SDK drops the page's own results when it resumes, so such a call that stays open ends as an error.
+ */
+export async function* withEachCallOnce(
+  chunks: AsyncIterable<UIMessageChunk>,
+  given: string[],
+): AsyncGenerator<UIMessageChunk> {
+  const due = [...given];
+  const open = new Set<string>();
+  function* endOpenCalls(): Generator<UIMessageChunk> {
+    for (const toolCallId of open)
+      yield { type: "tool-output-error", toolCallId, errorText: NO_RESULT };
+    open.clear();
+  }
+  for await (const chunk of chunks) {
+    if (chunk.type === "abort" || chunk.type === "error") yield* endOpenCalls();
+    if ("toolCallId" in chunk) open.delete(chunk.toolCallId);
+    if (chunk.type !== "tool-input-available") {
+      yield chunk;
+    } else if (due.includes(chunk.toolCallId)) {
+      due.splice(due.indexOf(chunk.toolCallId), 1);
+      open.add(chunk.toolCallId);
+      yield* inputAsText(chunk);
+    } else {
+      given.push(chunk.toolCallId);
+      yield chunk;
+    }
+  }
+  yield* endOpenCalls();
+}
+
+/** Shows a call without `tool-input-available`, which would have the page run the tool again. */
+function* inputAsText({
+  input,
+  ...call
+}: Omit<
+  Extract<UIMessageChunk, { type: "tool-input-available" }>,
+  "type"
+>): Generator<UIMessageChunk> {
+  yield { ...call, type: "tool-input-start" };
+  const inputTextDelta = JSON.stringify(input) ?? "";
+  yield { type: "tool-input-delta", toolCallId: call.toolCallId, inputTextDelta };
+}
+
 function* toolChunks(
   part: ToolUIPart | DynamicToolUIPart,
   hasInput: boolean,
 ): Generator<UIMessageChunk> {
-  const { toolCallId, providerExecuted, title } = part;
+  const { toolCallId, providerExecuted, title, toolMetadata } = part;
   const call = { toolCallId, providerExecuted, dynamic: part.type === "dynamic-tool" };
   const providerMetadata = "callProviderMetadata" in part ? part.callProviderMetadata : undefined;
-  const tool = { ...call, toolName: getToolName(part), title, providerMetadata };
+  const tool = { ...call, toolName: getToolName(part), title, toolMetadata, providerMetadata };
   if (part.state === "input-available") {
     if (!hasInput) yield { type: "tool-input-available", ...tool, input: part.input };
     return;
@@ -75,21 +122,23 @@ function* toolChunks(
     yield { type: "tool-input-error", ...tool, input: part.rawInput, errorText: part.errorText };
     return;
   }
-  // The input goes as text, since `tool-input-available` would have the page run the tool again.
-  if (!hasInput) {
-    yield { type: "tool-input-start", ...tool };
-    yield {
-      type: "tool-input-delta",
-      toolCallId,
-      inputTextDelta: JSON.stringify(part.input) ?? "",
-    };
-  }
+  if (!hasInput) yield* inputAsText({ ...tool, input: part.input });
+  const result = {
+    ...call,
+    providerMetadata: "resultProviderMetadata" in part ? part.resultProviderMetadata : undefined,
+  };
   if (part.state === "approval-requested") {
-    yield { type: "tool-approval-request", toolCallId, approvalId: part.approval.id };
+    const { id: approvalId, descriptor: approvalDescriptor, ...rest } = part.approval;
+    yield { ...rest, type: "tool-approval-request", toolCallId, approvalId, approvalDescriptor };
   } else if (part.state === "output-available") {
-    yield { type: "tool-output-available", ...call, output: part.output };
+    yield {
+      type: "tool-output-available",
+      ...result,
+      output: part.output,
+      preliminary: part.preliminary,
+    };
   } else if (part.state === "output-error") {
-    yield { type: "tool-output-error", ...call, errorText: part.errorText };
+    yield { type: "tool-output-error", ...result, errorText: part.errorText };
   } else if (part.state === "output-denied") {
     yield withoutApproval({ type: "tool-output-denied", toolCallId });
   }

@@ -3,29 +3,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { AbstractChat, validateUIMessages } from "ai";
+import { validateUIMessages } from "ai";
 import { Freshet } from "freshet-client";
 import { FreshetChatTransport, stopAnswer, storeAnswer } from "freshet-client/ai";
 
 import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
-
-class Chat extends AbstractChat {
-  constructor({ messages, ...options }) {
-    const state = {
-      status: "ready",
-      messages,
-      pushMessage: (message) => state.messages.push(message),
-      popMessage: () => state.messages.pop(),
-      replaceMessage: (place, message) => (state.messages[place] = message),
-      snapshot: (value) => structuredClone(value),
-    };
-    super({ ...options, state });
-  }
-
-  get texts() {
-    return this.messages.map(({ parts }) => parts.map((part) => part.text).join(""));
-  }
-}
+import { Chat } from "./chat-rig.js";
 
 async function* say(...words) {
   yield { type: "start" };

@@ -1,0 +1,351 @@
+// Once a turn has ended, by any path, its pages and the stored history agree, and no tool has run unrecorded or twice.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { generateId } from "ai";
+import { FreshetError } from "freshet-client";
+
+import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
+import { App, call, callsIn, decide, gist, words } from "./chat-rig.js";
+
+const OUTDATED = /Load the chat again/;
+const never = () => new Promise(() => {});
+
+/** A page that shows the requests for approval of `ids`. */
+async function askToPay(app, ids = ["pay"], options = {}) {
+  app.script.unshift(ids.map((id) => call("pay", id)));
+  const chat = await app.open(options);
+  await chat.sendMessage({ text: "Q" });
+  return chat;
+}
+
+/** Has the model say `first`, and the rest once the returned function is called. */
+function sayInTwoParts(app, first, rest = words("after")) {
+  let goOn;
+  const mayGoOn = new Promise((resolve) => (goOn = resolve));
+  async function* parts() {
+    yield* first;
+    await mayGoOn;
+    yield* rest;
+  }
+  app.script.push(parts());
+  return goOn;
+}
+
+/** Gives the route a client whose requests first wait for `hold(body)`. */
+function holdRoutesRequests(app, hold) {
+  const held = async (url, init) => {
+    await hold(await new Response(init.body).text());
+    return fetch(url, init);
+  };
+  app.routeClient = app.connect({ fetch: held });
+}
+
+async function assertAgree(app, pages, expected) {
+  assert.deepEqual(gist(await app.history()), expected);
+  assert.deepEqual(gist(await app.historyInPages()), expected);
+  for (const { messages } of pages) assert.deepEqual(gist(messages), expected);
+}
+
+const CASES = {
+  async "a page that is behind can neither deny nor repeat a call that has run"(app) {
+    const chat = await askToPay(app);
+    const behind = [await app.open(), await app.open()];
+    await decide(chat, "pay", true);
+    await chat.sendMessage();
+    for (const [place, page] of behind.entries()) {
+      await decide(page, "pay", place > 0);
+      await page.sendMessage();
+      await assertAgree(app, [chat], ["Q", "[pay output-available]ok"]);
+      assert.match(page.error.message, OUTDATED);
+    }
+    assert.deepEqual(app.payments, ["pay"]);
+  },
+
+  async "of two pages that approve at once, one runs the tool"(app) {
+    await askToPay(app);
+    let posts = 0;
+    const together = async (...request) => (
+      posts++,
+      await until(() => posts > 1),
+      app.route(...request)
+    );
+    const pages = [await app.open({ fetch: together }), await app.open({ fetch: together })];
+    await Promise.all(
+      pages.map((page) => decide(page, "pay", true).then(() => page.sendMessage())),
+    );
+    assert.deepEqual(app.payments, ["pay"]);
+    const winners = pages.filter(({ error }) => !OUTDATED.test(error));
+    assert.equal(winners.length, 1);
+    await assertAgree(app, winners, ["Q", "[pay output-available]ok"]);
+  },
+
+  async "an approval that another page's question overtakes still runs, once"(app) {
+    const other = await askToPay(app);
+    let asked;
+    const late = async (...request) => (
+      await (asked ??= other.sendMessage({ text: "B" })),
+      app.route(...request)
+    );
+    const chat = await app.open({ fetch: late });
+    await decide(chat, "pay", true);
+    await chat.sendMessage();
+    assert.deepEqual([chat.error, app.payments], [undefined, ["pay"]]);
+    await assertAgree(app, [], ["Q", "[pay output-available]ok", "B", "ok"]);
+  },
+
+  async "a continued answer is kept whole, though its route names messages itself"(app) {
+    app.toChunks = (result) => result.toUIMessageStream({ generateMessageId: generateId });
+    const chat = await askToPay(app);
+    await decide(chat, "pay", true);
+    await chat.sendMessage();
+    await assertAgree(app, [chat], ["Q", "[pay output-available]ok"]);
+  },
+
+  async "the route is told of a chunk that fits no part of its answer"(app) {
+    app.toChunks = () => [{ type: "tool-output-available", toolCallId: "none", output: 1 }];
+    await (await app.open()).sendMessage({ text: "Q" });
+    assert.match(`${await app.outcomes[0]}`, /No tool invocation/);
+  },
+
+  async "no tool runs on an approval that could not be stored"(app, cluster) {
+    const chat = await askToPay(app);
+    app.routeClient = app.connect({ token: cluster.token({ write: [] }) });
+    await decide(chat, "pay", true);
+    await chat.sendMessage();
+    assert.deepEqual([chat.error.code, app.payments], ["forbidden", []]);
+    app.routeClient = app.client;
+    await chat.sendMessage();
+    assert.deepEqual([chat.error, app.payments], [undefined, ["pay"]]);
+  },
+
+  async "an approved tool that was stopped is not run again"(app) {
+    app.tools.pay.execute = () => (app.payments.push("pay"), app.payments.length > 1 || never());
+    const chat = await askToPay(app);
+    await decide(chat, "pay", true);
+    const sent = chat.sendMessage();
+    await until(() => app.payments.length > 0);
+    await Promise.all([chat.transport.stop(app.id), sent]);
+    await chat.sendMessage();
+    assert.deepEqual(app.payments, ["pay"]);
+    await chat.sendMessage({ text: "B" });
+    await assertAgree(app, [chat], ["Q", "[pay approval-responded]", "B", "ok"]);
+  },
+
+  async "a reload in a continued answer takes no decision from the chat or the model"(app) {
+    const goOn = sayInTwoParts(app, words("then"), [call("pay", "c")]);
+    const chat = await askToPay(app, ["a", "b"]);
+    await decide(chat, "a", true);
+    await decide(chat, "b", false, "wrong account");
+    const sent = chat.sendMessage();
+    await until(() => chat.texts[1] === "then");
+    const reloaded = await app.open();
+    goOn();
+    await Promise.all([sent, reloaded.resumeStream()]);
+    await decide(reloaded, "c", true);
+    await reloaded.sendMessage();
+    assert.deepEqual(
+      callsIn(await app.history()).map(({ state, approval }) => `${state} ${approval?.approved}`),
+      ["output-available true", "output-denied false", "output-available true"],
+    );
+    assert.match(app.prompts[2], /wrong account/);
+  },
+
+  async "a page that resumes does not run its tool again"(app) {
+    const goOn = sayInTwoParts(app, [call("locate"), ...words("before ")]);
+    const chat = await app.open();
+    let runs = 0;
+    chat.onToolCall = () => void runs++;
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1] === "before ");
+    await Promise.all([chat.stop(), sent]);
+    const resumed = chat.resumeStream();
+    await until(() => chat.status === "streaming");
+    goOn();
+    await resumed;
+    await chat.sendMessage({ text: "B" });
+    assert.equal(runs, 1);
+    await assertAgree(app, [chat], ["Q", "[locate output-error]before after", "B", "ok"]);
+  },
+
+  async "a question or an edit whose request has failed is stored with the next"(app) {
+    const failing = (url, init) =>
+      JSON.parse(init.body).fails ? new Response("down", { status: 502 }) : app.route(url, init);
+    const fails = { body: { fails: true } };
+    const chat = await app.open({ fetch: failing });
+    await chat.sendMessage({ text: "A" });
+    await chat.sendMessage({ text: "B" }, fails);
+    await chat.sendMessage({ text: "C" });
+    await assertAgree(app, [chat], ["A", "ok", "B", "C", "ok"]);
+    await chat.sendMessage({ text: "X", messageId: chat.messages[2].id }, fails);
+    await chat.sendMessage({ text: "D" });
+    await assertAgree(app, [chat], ["A", "ok", "X", "D", "ok"]);
+    await chat.regenerate(fails);
+    await chat.sendMessage({ text: "E" });
+    await assertAgree(app, [chat], ["A", "ok", "X", "D", "E", "ok"]);
+  },
+
+  async "a question whose response was lost is stored once, and its answer can be resumed"(app) {
+    const lossy = async (url, init) => {
+      const response = await app.route(url, init);
+      await app.outcomes.at(-1);
+      return JSON.parse(init.body).isLost ? new Response("lost", { status: 502 }) : response;
+    };
+    const chat = await app.open({ fetch: lossy });
+    await chat.sendMessage({ text: "A" }, { body: { isLost: true } });
+    await chat.resumeStream();
+    await assertAgree(app, [chat], ["A", "ok"]);
+    await chat.sendMessage({ text: "B" }, { body: { isLost: true } });
+    await chat.sendMessage({ text: "C" });
+    await assertAgree(app, [], ["A", "ok", "B", "ok", "C", "ok"]);
+  },
+
+  async "a chat goes on after a stop while a tool runs"(app) {
+    app.tools.search = { execute: never };
+    app.script.push([call("search")]);
+    const chat = await app.open();
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => callsIn(chat.messages).length > 0);
+    await Promise.all([chat.transport.stop(app.id), sent, app.outcomes[0]]);
+    const reloaded = await app.open();
+    await reloaded.sendMessage({ text: "B" });
+    await assertAgree(app, [reloaded], [...gist(chat.messages), "B", "ok"]);
+    assert.match(app.prompts[1], /may have run/);
+  },
+
+  async "a stop that overtakes an answer's last words keeps none of them"(app) {
+    let isHeld = false;
+    let isStopped = false;
+    holdRoutesRequests(
+      app,
+      (body) => body.includes('"delta":"unseen"') && until(() => ((isHeld = true), isStopped)),
+    );
+    const goOn = sayInTwoParts(app, words("seen"), words("unseen"));
+    const chat = await app.open();
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1] === "seen");
+    goOn();
+    await until(() => isHeld);
+    await Promise.all([chat.transport.stop(app.id), sent]);
+    isStopped = true;
+    await assertAgree(app, [chat], ["Q", "seen"]);
+  },
+
+  async "a page resumes its cut answer after that has finished"(app) {
+    const goOn = sayInTwoParts(app, words("before "));
+    const chat = await app.open();
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1] === "before ");
+    await Promise.all([chat.stop(), sent]);
+    goOn();
+    await app.outcomes[0];
+    await chat.resumeStream();
+    await assertAgree(app, [chat], ["Q", "before after"]);
+  },
+
+  async "a page resumes no answer whose question it lacks"(app) {
+    const goOn = sayInTwoParts(app, words("before "));
+    const [chat, behind] = [await app.open(), await app.open()];
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1]);
+    const resumed = await behind.transport.reconnectToStream({ chatId: app.id });
+    goOn();
+    await sent;
+    assert.equal(resumed, null);
+  },
+
+  async "the route is told of a model's error, and the page of all that is kept"(app) {
+    app.toChunks = (result) => result.toUIMessageStream({ onError: () => "Try later." });
+    app.script.push([
+      ...words("half"),
+      { type: "error", error: new Error("529") },
+      ...words(" more"),
+    ]);
+    const chat = await app.open();
+    await chat.sendMessage({ text: "Q" });
+    assert.deepEqual(
+      [chat.error.message, (await app.outcomes[0])?.message],
+      ["Try later.", "Try later."],
+    );
+    await assertAgree(app, [chat], ["Q", "half more"]);
+  },
+
+  async "a page fails at once if a chunk is refused"(app) {
+    app.tools.render = { execute: () => "x".repeat(9 << 20) };
+    app.script.push([call("render")]);
+    const chat = await app.open({ stallMs: 60_000 });
+    await chat.sendMessage({ text: "Q" });
+    assert.deepEqual(
+      [chat.error?.message, (await app.outcomes[0]).code],
+      ["The answer could not be finished.", "invalid"],
+    );
+    await assertAgree(app, [chat], ["Q", "[render input-available]"]);
+  },
+
+  async "a stop ends an answer whose route has died after storing it"(app) {
+    let isDead = false;
+    let isOver = false;
+    holdRoutesRequests(
+      app,
+      (body) => body.includes('{"done":true}') && until(() => ((isDead = true), isOver)),
+    );
+    const chat = await app.open();
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => isDead);
+    app.routeClient = app.client;
+    await (await app.open()).transport.stop(app.id);
+    await until(() => chat.status === "ready").finally(() => (isOver = true));
+    await sent;
+    await assertAgree(app, [chat], ["Q", "ok"]);
+  },
+
+  async "an answer with more results than a record holds takes an approval, and a question"(app) {
+    app.tools.shoot = { execute: () => "x😀".repeat(200_000) };
+    app.script.push([...range(9).map((number) => call("shoot", `${number}`)), call("pay")]);
+    const chat = await app.open();
+    await chat.sendMessage({ text: "Q" });
+    await decide(chat, "pay", true);
+    await chat.sendMessage();
+    assert.deepEqual([chat.error, app.payments], [undefined, ["pay"]]);
+    await chat.sendMessage({ text: "B" });
+    assert.deepEqual(gist(await app.history()), [...gist(chat.messages).slice(0, 2), "B", "ok"]);
+    const [{ message }] = await values(app.client.read(app.stream, { last: 2 }));
+    assert.equal(message.amends, undefined);
+  },
+
+  async "a chat loads across numbers that a recovery has skipped"(app) {
+    const chat = await app.open();
+    await chat.sendMessage({ text: "A" });
+    await app.client.append(app.stream, [{}]);
+    // These reads are answered as after `cluster resume`, with the record 2 standing for the skipped numbers.
+    const client = app.connect();
+    let refusals = 0;
+    client.page = async (stream, range) => {
+      const page = await app.client.page(stream, range);
+      const last = page.records.at(-1).seq;
+      if (last < 2 || page.records[0].seq > 2) return page;
+      if (last > 2)
+        return { ...(await app.client.page(stream, { ...range, from: 3 })), more: true };
+      refusals++;
+      throw new FreshetError({ code: "lost", message: "lost", first: 2, next: 3 });
+    };
+    const reloaded = await app.open({ client });
+    await reloaded.sendMessage({ text: "B" });
+    assert.deepEqual([(await app.open({ client })).texts, refusals], [["A", "ok", "B", "ok"], 2]);
+  },
+};
+
+test("a chat's pages and history agree", { timeout: 180_000, concurrency: 4 }, async (t) => {
+  const cluster = await startCluster(t);
+  await Promise.all(
+    Object.entries(CASES).map(([name, run]) => t.test(name, () => run(new App(cluster), cluster))),
+  );
+});
+
+test("the lowest AI SDK that the package allows is the one that is tested", () => {
+  const { peerDependencies, devDependencies } = JSON.parse(
+    readFileSync(new URL("../package.json", import.meta.url)),
+  );
+  assert.equal(peerDependencies.ai.split(" ")[0], `^${devDependencies.ai}`);
+});
