@@ -407,7 +407,7 @@ async fn an_operators_put_ties_a_subscription_without_a_key_to_the_operators_key
     let stream = "/v1/stream/_freshet/subscriptions/a/billing";
     let stored = async || {
         let read = node.ask(&format!("GET {stream}?last=1")).bearer_auth(&operator);
-        read.expect(200).await.json::<Value>().await.unwrap()[0].take()
+        read.expect(200).await.json::<Value>().await.unwrap()
     };
 
     // As 0.1.0 has stored it.
