@@ -9,3 +9,4 @@
 **The cost.** A read's touch looks the same, so a stream that was read just before a crash also counts from 10 s after the replay.
 
 **The test** is `a_ttl_counts_from_the_late_answer_to_a_repeat_though_its_owner_dies_at_once`.
+The review's script `ttl_ends_early_after_a_slow_repeat_and_a_crash.py` gives 0.

@@ -13,3 +13,4 @@ The change's entry has always carried all cohorts, so no format changes. To cap 
 No head has a fork's time of creation, so inherited records count as no older than the fork's first own record. If the runs are damaged, the change goes ahead without ages.
 
 **The test** is `records_keep_their_ages_under_a_far_shorter_retention`.
+The review's script `shortened_retention_keeps_old_records.py` gives 0.

@@ -7,3 +7,4 @@
 **The fix** treats every delta with settings alike, at no cost. A delta that 0.2.0 has stored stays as it is, and errs on the late side.
 
 **The test** is `inherited_records_are_as_old_as_their_fork_after_a_change_of_settings_and_an_eviction`.
+The review's script `configured_fork_keeps_inherited_records.py` gives 0.

@@ -25,3 +25,4 @@ Each call that is new since `67822936` was read for the same mistake:
 **Not covered:** an answer about a deep fork can have 8 KiB of ancestors, which is more than is reserved for it. The number of such answers is bounded as above.
 
 **The tests** are the first three of `crates/node/tests/cluster/erasure_floods.rs`. Without the fix they took 55 to 102 MB of a pool of 22.
+The review's script `erasures_by_id_take_a_node_past_its_memory.py` gives 0.

@@ -7,3 +7,4 @@
 **The fix.** The list is `keys::FOLDERS_WITH_RECORDS`, beside the folders' names, and has `progress/`. It costs a purge one more listing for each bucket.
 
 **The test** is `old_versions_are_sought_in_every_folder_that_holds_records`.
+The review's script `purge_overlooks_old_versions_of_a_wals_end.py` gives 0.

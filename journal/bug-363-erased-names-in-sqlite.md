@@ -9,3 +9,4 @@
 **The cost.** Each purge rewrites the database, and its other writes wait meanwhile. A program that holds a read of the file open holds the purge up. PostgreSQL's files are still the operator's to clear.
 
 **The test** is `an_erased_name_has_left_sqlites_files_once_a_purge_is_confirmed`.
+The review's script `erased_name_stays_in_sqlites_files.py` gives 0.

@@ -9,3 +9,4 @@
 With several nodes the wait stays. A client may be retrying through a relay that is cut from the owner, and the owner cannot tell. To keep the stream is safe in both cases. docs/protocol.md says so.
 
 **The test** is `a_lone_node_waits_for_no_relays_readers_while_the_database_is_down`.
+The review's script `ttl_outlasts_a_database_outage_after_a_failover.py` gives 0.

@@ -5,3 +5,4 @@
 **The cause.** `exp` was read as an integer. **The fix** reads it as the other times are read, and rounds it down. It costs nothing.
 
 **The test** is `a_tokens_expiry_may_have_a_fraction`.
+The review's script `token_with_a_fractional_expiry_is_refused.py` gives 0.
