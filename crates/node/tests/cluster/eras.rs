@@ -196,8 +196,11 @@ async fn streams_keep_their_offsets_in_a_backup_during_which_a_copys_first_node_
     let Parted { copy, shared, .. } = Parted::with_another_name().await;
     copy.adopt_with_database_of(&copy).await.unwrap();
     let vault = Vault::of(&copy);
-    let copying = vault.own_faults.hold("list streams/");
+    let cutting = vault.own_faults.hold("put backup-cuts/");
     let (backup, node) = tokio::join!(vault.take(), async {
+        cutting.caught(1).await;
+        let copying = vault.own_faults.hold("list streams/");
+        drop(cutting);
         copying.caught(1).await;
         let node = copy.start(1).await.remove(0);
         drop(copying);

@@ -20,6 +20,7 @@ async fn assert_whole(rig: &Rig, ends: &[Offset], left_out: &StreamName) {
     }
     assert_eq!(read_all(&node, left_out).await, Err(Refusal::NotFound));
     node.drain().await;
+    assert_eq!(rig.verify().await.problems, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -30,9 +31,9 @@ async fn streams_and_offsets_outlast_the_restore_and_the_move_of_a_backup_that_l
     let ends = join_all((0..STREAMS).map(|stream| end_of(&nodes[0], name(stream)))).await;
     let source = (0..STREAMS).map(name).find(|it| owns(&nodes[0], it)).unwrap();
     let shard = |name: &StreamName| nodes[0].map().shard_of(nodes[0].seed().hash(name)).id();
-    let neighbour = (50..STREAMS).map(name).find(|it| owns(&nodes[1], it)).unwrap();
+    let neighbour = (60..STREAMS).map(name).find(|it| owns(&nodes[1], it)).unwrap();
     // The fork's tombstone sorts before that stream, and so could hide it.
-    let fork = (1000..2000).map(name).find(|it| shard(it) == shard(&neighbour)).unwrap();
+    let fork = (5000..6000).map(name).find(|it| shard(it) == shard(&neighbour)).unwrap();
     rig.until_trimmed().await;
     // Only the fork's node has a WAL to read. Its trimming makes the backup cut that node again.
     create(&nodes[1], &fork).await;
