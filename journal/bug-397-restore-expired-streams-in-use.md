@@ -4,8 +4,8 @@
 
 **The cause.** The uses since the backup are lost, yet that time counted as idle.
 
-**The fix.** The row that ends an era counts as a use, unless the TTL had ended by the shard's last change. It says so as a reader's departure would, so that a wrong clock moves no record's timestamp.
+**The fix.** The row with which a restore ends the era counts as a use, unless the TTL had ended [by the backup's time](bug-428-move-revived-expired-streams.md). It says so as a reader's departure would, so that a wrong clock moves no record's timestamp.
 
-**The cost.** A restore or a move can lengthen a TTL by its whole length. In an idle shard, it can bring back a stream that had expired unseen.
+**The cost.** A restore can lengthen a TTL by its whole length.
 
 **The test** is `a_ttl_counts_from_the_restore_however_old_the_backup_is`. The finder's script finds no harm.

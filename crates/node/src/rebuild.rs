@@ -193,6 +193,7 @@ async fn rebuild_from(
     let (claim_key, proofs) = (keys::claim(claim.generation), UploadProofs::default());
     let replayer = Arc::new(Replayer {
         era: start.era(),
+        markers,
         claim_key,
         proofs,
         bucket,
@@ -390,6 +391,7 @@ fn free_shard(root: &Root) -> Shard {
 struct Replayer {
     /// The era of the new database.
     era: Era,
+    markers: Vec<ProgressMarker>,
     claim_key: String,
     proofs: UploadProofs,
     bucket: RetryingStore,
@@ -402,6 +404,15 @@ struct Replayer {
 }
 
 impl Replayer {
+    /// The cluster's time when the backup was taken, if the `root` is a restore's. Its marker has the backup's time in
+    /// place of a count of commits.
+    async fn time_of_backup(&self, root: &Root) -> Option<Timestamp> {
+        let marker =
+            self.markers.iter().find(|it| it.node == root.node && root.body.is_of_restore())?;
+        let clock_lead = time_setting::read(&self.bucket).await.unwrap_or_default().largest_lead();
+        Some(Timestamp(marker.commits.saturating_sub(clock_lead.as_millis() as u64)))
+    }
+
     /// Fences and replays the WAL of one node, given its `roots`. Returns their whole manifests.
     async fn recover(self: Arc<Self>, roots: Vec<Root>) -> Result<Vec<TableRow>, RebuildError> {
         let Self { bucket, log_stores, runs, budget, config, .. } = &*self;
@@ -412,6 +423,7 @@ impl Replayer {
         };
         let mut rebuilt = RebuiltShards {
             replayer: &self,
+            backed_up: self.time_of_backup(&roots[0]).await,
             node,
             seed,
             lease: ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease(),
@@ -472,6 +484,8 @@ impl Replayer {
 struct RebuiltShards<'a> {
     replayer: &'a Replayer,
     node: NodeEpoch,
+    /// The time of the backup, if the root is a restore's.
+    backed_up: Option<Timestamp>,
     seed: HashSeed,
     lease: Arc<ObjectIdLease>,
     tables: Vec<TableRow>,
@@ -572,6 +586,7 @@ impl RebuiltShards<'_> {
             sizes: self.replayer.sizes,
             from,
             ended_era,
+            backed_up: self.backed_up,
             accepts_loss: self.replayer.consent.accept_loss,
         };
         let mut written = lost.write_runs(shards, &self.tables).await?;

@@ -314,3 +314,27 @@ async fn the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix() {
     assert_eq!(read_all(&target, &name(saved.len() - 1)).await, Ok(Vec::new()));
     assert_eq!(refused_by_deepest(&target, &saved).await, 0, "bug 350");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_expired_unseen_comes_back_with_no_restore_and_no_move() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let settings = Settings { expiry: Expiry::Idle { seconds: 60 }, ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    rig.until_trimmed().await;
+    drop(node);
+    let node = rig.start(1).await.remove(0);
+    rig.host.sleep(Duration::from_secs(300)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    assert_eq!(backup.streams, 1);
+    node.drain().await;
+    drop(node);
+
+    let mut moved = rig.copy().await;
+    moved.config.bucket_name = "moved".to_owned();
+    moved.adopt_with_database_of(&moved).await.unwrap();
+    for node in [moved.start(1).await.remove(0), vault.restore(&backup).await.1] {
+        assert_eq!(read_all(&node, &name(0)).await, Err(Refusal::NotFound));
+    }
+}

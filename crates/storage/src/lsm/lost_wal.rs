@@ -38,6 +38,8 @@ pub struct LostWalEnd<'a> {
     pub ended_era: Option<Era>,
     /// Whether the era ends even in a shard with a damaged run, as it does once that shard's loss has been accepted.
     pub accepts_loss: bool,
+    /// If the shards come from a backup, its time. The uses since then are lost.
+    pub backed_up: Option<Timestamp>,
 }
 
 /// The runs that have been written for some shards.
@@ -104,7 +106,6 @@ impl LostWalEnd<'_> {
             true => Scan::surviving_heads(run_reader, seed, *range, runs).await?,
             false => Scan::open(run_reader, seed, *range, runs, false).await?,
         };
-        let last_change = manifest.tables().map(|it| it.changes.latest).max().unwrap_or_default();
         let mut writer = TableWriter::new(sizes);
         let mut tables = Vec::new();
         while let Some(ScannedStream { name, hash, mut head, .. }) = scan.next().await? {
@@ -119,9 +120,10 @@ impl LostWalEnd<'_> {
                 head.absorb(head.after_lost_changes(now));
             }
             let delta = match self.ended_era {
-                Some(era) => {
-                    StreamHead { tailed: lost_use(&head, last_change, now), ..head.at_end_of(era) }
-                }
+                Some(era) => StreamHead {
+                    tailed: lost_use(&head, self.backed_up, now),
+                    ..head.at_end_of(era)
+                },
                 None => head.after_lost_changes(now),
             };
             if head.next < delta.next {
@@ -148,11 +150,12 @@ impl LostWalEnd<'_> {
 }
 
 /// Makes a TTL count from `now`, since the original may have been in use until then. That is needless while readers are
-/// logged, and wrong if the TTL had ended by the shard's `last_change`.
+/// logged, and wrong if the TTL had ended when it was `backed_up`.
 ///
 /// A touch would do the same, but would also move the timestamps of later records to this machine's time.
-fn lost_use(head: &StreamHead, last_change: Timestamp, now: Timestamp) -> TailState {
-    let may_have_been_used = head.ttl().is_some() && head.deadline() > Some(last_change);
+fn lost_use(head: &StreamHead, backed_up: Option<Timestamp>, now: Timestamp) -> TailState {
+    let may_have_been_used =
+        head.ttl().is_some() && backed_up.is_some() && head.deadline() > backed_up;
     match may_have_been_used && !head.is_tailed() {
         true => TailState::Until(now.max(head.last_use())),
         false => TailState::No,

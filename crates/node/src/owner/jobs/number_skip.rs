@@ -72,6 +72,7 @@ async fn commit_lost_end(
                 from: BatchNo(0),
                 ended_era,
                 accepts_loss: false,
+                backed_up: None,
             };
             let runs = upload_and_prove(&context, &owned, &lease, StorePriority::Recovery, || {
                 lost.write_runs(&shards, &tables)
