@@ -155,3 +155,26 @@ async fn a_restored_stream_accepts_the_offset_after_its_last_skip() {
     append(&node, &name(0), 0, "after").await;
     assert_eq!(history_from(&node, &name(0), saved.into()).await, ["after"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_last_records_of_a_stream_that_begins_with_a_skip_are_the_same_from_memory_and_runs() {
+    let (rig, mut node) = start().await;
+    create(&node, &name(1)).await;
+    node.call(name(1), Op::Skip(Seq(0)..Seq(SKIPPED_NUMBERS))).await.unwrap();
+    let next = append(&node, &name(1), 0, "only").await.records.unwrap().end;
+    node.call(name(1), Op::Skip(next..next + SKIPPED_NUMBERS)).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(history_from(&node, &name(1), Start::Last(1)).await, ["only", SKIPPED]);
+        assert_eq!(history_from(&node, &name(1), Start::Last(2)).await, [SKIPPED, "only", SKIPPED]);
+        node = restart(&rig, node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 429")]
+async fn a_read_of_a_forks_last_records_finds_those_that_it_inherits_before_a_skip() {
+    let (rig, node) = start().await;
+    let node = skip_as_after_a_loss(&rig, node).await;
+    node.fork(name(1), Fork::of(name(0))).await.unwrap();
+    assert_eq!(history_from(&node, &name(1), Start::Last(1)).await, ["before", SKIPPED], "bug 429");
+}

@@ -62,13 +62,17 @@ impl StreamReader {
         mut responder: Responder,
     ) -> Option<RunRead> {
         let (awaits_wal, visible) = self.hide_undurable_records(stream, &responder, &mut info);
-        let selection = match Selection::resolve(read, &info) {
+        let mut selection = match Selection::resolve(read, &info) {
             Ok(selection) => selection,
             Err(refusal) => {
                 self.answer(awaits_wal, responder, Err(refusal));
                 return None;
             }
         };
+        let last = LastRecords::of(read, &selection, &stream.head);
+        if let Some(last) = last {
+            last.pass_recent_skips(stream, &info, &mut selection);
+        }
         let Range { start, end } = selection.records;
         let inherited_end = stream.head.fork_point().min(end);
         if let Some(lineage) =
@@ -114,7 +118,7 @@ impl StreamReader {
             pending: pending.reserve_or_refuse(recent.bytes(), &self.waiting_memory, host)?,
             shard: shard.clone(),
             info,
-            last: LastRecords::of(read, &selection, &stream.head),
+            last,
             selection,
             max_bytes,
             recent,

@@ -1,0 +1,14 @@
+# Bug 429: `last=N` still got a 410 that pointed past the last records
+
+**How it showed.** An independent test of the fixes found two cases that the fix of [bug 346](bug-346-skipped-numbers-counted-as-records.md) had missed: a stream just restored by prefix, and one that begins with a skip.
+
+**The causes.** The owner stepped back only over the skips in the runs. And if its last attempt met a loss too, it answered with the first attempt's.
+
+**The fix.** It steps back over the skips in memory first, and answers with the last attempt's loss.
+
+**The cost.** Each read with `last=N` makes a few more comparisons.
+
+**What is left.** A live read fixes its start at the relay, and so does a read of a fork's inherited records. Both still count skipped numbers.
+`a_read_of_a_forks_last_records_finds_those_that_it_inherits_before_a_skip` is expected to fail.
+
+**The test** is `the_last_records_of_a_stream_that_begins_with_a_skip_are_the_same_from_memory_and_runs`. The finder's script finds no harm.
