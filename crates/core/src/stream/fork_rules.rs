@@ -116,6 +116,9 @@ fn add_ref(
         let originals = unnamed.map(|end| end.at_most(fork_ref.records.end)).collect();
         ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched }
     };
+    if head.awaits_first_restored_record(context.era()) {
+        return refuse(Refusal::Unavailable);
+    }
     let point = point.unwrap_or(head.next);
     let fork_refs = head.fork_links.as_ref().map(|links| &links.fork_refs);
     if let Some(fork_ref) = fork_refs.and_then(|refs| refs.get(&id)) {

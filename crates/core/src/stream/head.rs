@@ -444,6 +444,11 @@ impl StreamHead {
         self.producers.parts().0.map(|(producer, _)| producer).filter(|_| is_unfinished)
     }
 
+    /// Whether the stream is empty only because its restore has not got further.
+    pub(super) fn awaits_first_restored_record(&self, era: Era) -> bool {
+        self.first == self.next && self.unfinished_restore(era).is_some()
+    }
+
     /// The delta with which the stream goes on accepting, in a later era, the offsets that it has had in this `era`.
     pub fn at_end_of(&self, era: Era) -> Self {
         self.with_originals(self.originals_of_copy(era))

@@ -123,9 +123,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             }
         }
         (_, None) => refuse(Refusal::NotFound),
-        (Op::Read(_), Some(_))
-            if head.first == head.next && head.unfinished_restore(context.era()).is_some() =>
-        {
+        (Op::Read(_), Some(_)) if head.awaits_first_restored_record(context.era()) => {
             refuse(Refusal::Unavailable)
         }
         (Op::Read(read), Some(info)) => Decision::Read(read, info),

@@ -751,19 +751,38 @@ async fn offsets_up_to_each_backups_end_stay_valid_through_two_whole_restores_an
     assert_eq!(rig.verify().await.problems, [""; 0]);
 }
 
+/// Kills an overwrite once it has replaced the fork `name(0)` with an empty stream.
+async fn leave_a_fork_empty(rig: &Rig, node: &Node) -> (Vault, Backup) {
+    create(node, &renamed(0)).await;
+    append(node, &renamed(0), 0, "inherited").await;
+    node.fork(name(0), Fork::of(renamed(0))).await.unwrap();
+    let vault = Vault::of(rig);
+    let backup = vault.take().await;
+    kill_at_replacement(rig, node, (&vault, &backup), true).await;
+    (vault, backup)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 430")]
+async fn a_stream_that_a_killed_overwrite_has_left_empty_is_unavailable_in_a_restored_cluster_too()
+{
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let (vault, _) = leave_a_fork_empty(&rig, node).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let (_rig, restored) = vault.restore(&vault.take().await).await;
+    assert_eq!(read_all(&restored, &name(0)).await, Err(Refusal::Unavailable), "bug 430");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_fork_that_a_killed_overwrite_has_left_empty_is_unavailable_until_the_next_run() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    create(node, &renamed(0)).await;
-    append(node, &renamed(0), 0, "inherited").await;
-    node.fork(name(0), Fork::of(renamed(0))).await.unwrap();
-    let vault = Vault::of(&rig);
-    let backup = vault.take().await;
-    kill_at_replacement(&rig, node, (&vault, &backup), true).await;
+    let (vault, backup) = leave_a_fork_empty(&rig, node).await;
     for op in [Op::read(Start::Oldest), stamped(0, "new")] {
         assert_eq!(node.call(name(0), op).await, Err(Refusal::Unavailable));
     }
+    assert_eq!(node.fork(renamed(1), Fork::of(name(0))).await, Err(Refusal::Unavailable));
     restore(node, (&vault, &backup), select("streams/", true)).await;
     append(node, &name(0), 0, "new").await;
     assert_eq!(read_all(node, &name(0)).await.unwrap(), ["inherited", "new"]);

@@ -1,0 +1,11 @@
+# Bug 430: an unfinished copy could be forked, and is served empty after a move
+
+**How it showed.** An independent test of the fixes found two gaps in the fix of [bug 348](bug-348-killed-overwrite-left-empty-forks.md). A stream that a killed `--overwrite` had left empty could be forked, and that fork stayed empty.
+And after a move of the bucket, the stream answered 200 and took appends.
+
+**The causes.** The step that adds a fork's reference did not ask whether the source's restore had ended. And the end of an era limits a copy's originals to what has been copied, so the head forgets how long it was to be.
+
+**The fix.** That step now gets 503 as a read does, at no cost. `a_fork_that_a_killed_overwrite_has_left_empty_is_unavailable_until_the_next_run` shows it.
+
+**The second gap is open.** The head would need another place for its original's length.
+`a_stream_that_a_killed_overwrite_has_left_empty_is_unavailable_in_a_restored_cluster_too` is expected to fail.
