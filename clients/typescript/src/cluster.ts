@@ -25,6 +25,7 @@ import {
   type Exchange,
   type HttpRequest,
   type HttpResponse,
+  isFrameworkSignal,
   sendByFetch,
   sendByUndici,
 } from "./transport.js";
@@ -295,6 +296,7 @@ export class Cluster {
       for (let piece; (piece = await inTime(response.read())) !== undefined;) yield piece;
     } catch (cause) {
       signal?.throwIfAborted();
+      if (isFrameworkSignal(cause)) throw cause;
       const error = cause instanceof FreshetError ? cause : noAnswer(url, cause);
       this.router.moveOnAfter(error, route);
       throw error;

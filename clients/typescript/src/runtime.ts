@@ -12,10 +12,14 @@ export function isBrowser(): boolean {
   return "document" in globalThis || "importScripts" in globalThis;
 }
 
+export function isReactNative(): boolean {
+  return globalThis.navigator?.product === "ReactNative";
+}
+
 /**
  * Whether `fetch` sends a request again by itself when its connection breaks, as in browsers, Bun and
  * React Native. Then a refusal may be the second copy's, and does not prove that the first did nothing.
  */
 export function resendsRequests(): boolean {
-  return isBrowser() || "Bun" in globalThis || globalThis.navigator?.product === "ReactNative";
+  return isBrowser() || "Bun" in globalThis || isReactNative();
 }

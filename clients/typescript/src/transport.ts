@@ -1,5 +1,7 @@
 // The ways to make an HTTP request: `fetch`, or for a producer in Node.js the layer beneath that.
 
+import { isBrowser, isReactNative } from "./runtime.js";
+
 export interface HttpRequest {
   url: string;
   method: string;
@@ -50,6 +52,30 @@ export function endedConnections(url: string): number {
   return endsByOrigin.get(origin)!;
 }
 
+let uncached: RequestInit | undefined;
+
+/**
+ * What keeps a framework's `fetch` from repeating an earlier answer, as that of Next.js does even for a POST.
+ *
+ * Browsers and React Native heed a node's `Cache-Control`, and the option would harm them: Chromium would
+ * repeat every preflight, and React Native would add to the query.
+ */
+function uncachedOptions(): RequestInit {
+  if (isBrowser() || isReactNative()) return {};
+  try {
+    void new Request("http://localhost", { cache: "no-store" });
+    return { cache: "no-store" };
+  } catch {
+    // Cloudflare Workers with an old compatibility date refuse the option.
+    return {};
+  }
+}
+
+/** Whether Next.js has thrown this from `fetch`, to learn that a page cannot be rendered ahead of time. */
+export function isFrameworkSignal(thrown: unknown): boolean {
+  return thrown instanceof Error && ("digest" in thrown || "$$typeof" in thrown);
+}
+
 export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest): Exchange {
   const controller = new AbortController();
   const start = async (): Promise<HttpResponse> => {
@@ -60,6 +86,7 @@ export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest
       headers,
       signal: controller.signal,
       redirect: "manual",
+      ...(uncached ??= uncachedOptions()),
     });
     const reader = response.body?.getReader();
     const decoder = new TextDecoder();
