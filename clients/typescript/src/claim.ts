@@ -23,12 +23,12 @@ export class Claim<T = unknown> {
 
   /** Queues a record behind the earlier ones, and resolves to its number once it is durable. */
   append(value: T, options?: AppendOptions): Promise<number> {
-    return this.#producer.append(this.info.name, value, { headers: options?.headers });
+    return this.#producer.append(this.info.name, value, options);
   }
 
   /** Appends values as they come, and resolves once all are durable. It stops at the first failure. */
   appendAll(values: Iterable<T> | AsyncIterable<T>, options?: AppendOptions): Promise<void> {
-    return this.#producer.appendAll(this.info.name, values, { headers: options?.headers });
+    return this.#producer.appendAll(this.info.name, values, options);
   }
 
   /** Resolves when the buffer has room. A loop that does not await `append` should await this. */

@@ -10,7 +10,7 @@ import { type Change, feed, type FeedOptions } from "./feed.js";
 import type { Description, ListedStream, StreamInfo } from "./info.js";
 import * as operations from "./operations.js";
 import type { AppendResult, AtomicAppendOptions, Operation } from "./operations.js";
-import { checkOptions } from "./options.js";
+import { checkOptions, type NoOptions } from "./options.js";
 import { Producer } from "./producer.js";
 import { page, type PageRange, read, type ReadRange, type RecordPage } from "./read.js";
 import {
@@ -273,27 +273,32 @@ export class Freshet {
   }
 
   /** Ends a stream for good. Records that a producer has not yet stored are refused. */
-  async close(stream: string): Promise<void> {
+  async close(stream: string, options: NoOptions = {}): Promise<void> {
+    checkOptions("close", options);
     await this.#executor.one(operations.close(stream));
   }
 
   /** Drops the records `before` a position. */
-  async trim(stream: string, { before }: { before: Position }): Promise<void> {
-    await this.#executor.one(operations.trim(stream, before));
+  async trim(stream: string, options: { before: Position }): Promise<void> {
+    checkOptions("trim", options);
+    await this.#executor.one(operations.trim(stream, options.before));
   }
 
   /** Deletes a stream. It is no error if there is none. */
-  async delete(stream: string): Promise<void> {
+  async delete(stream: string, options: NoOptions = {}): Promise<void> {
+    checkOptions("delete", options);
     await this.#executor.one(operations.remove(stream));
   }
 
   /** Deletes a stream together with its forks, and theirs, whatever their names. */
-  erase(stream: string): Promise<Erased> {
+  async erase(stream: string, options: NoOptions = {}): Promise<Erased> {
+    checkOptions("erase", options);
     return erase(this.#cluster, stream);
   }
 
   /** Erases every stream under a prefix of whole segments, such as `users/42/`. Stop their writers first. */
-  erasePrefix(prefix: string): Promise<Erased> {
+  async erasePrefix(prefix: string, options: NoOptions = {}): Promise<Erased> {
+    checkOptions("erase", options);
     return erasePrefix(this.#cluster, prefix);
   }
 }

@@ -16,6 +16,10 @@ const KNOWN_OPTIONS = {
   producer: PRODUCER,
   claim: PRODUCER,
   append: [...SETTINGS, "create", "ifNext", "trim", "close", "headers"],
+  "a producer's append": ["headers"],
+  close: [],
+  delete: [],
+  erase: [],
   trim: ["before"],
   read: [...RANGE, "signal"],
   page: [...RANGE, "maxBytes", "signal"],
@@ -33,12 +37,15 @@ const KNOWN_OPTIONS = {
   workInBatches: [...GROUP, "maxRecords", "lingerMs"],
 };
 
+/** For a call that changes a stream, and would otherwise ignore a condition such as `ifNext`. */
+export type NoOptions = Record<string, never>;
+
 /** Throws for an unknown option, and for `NaN` or an invalid date, which JSON would turn into `null`. */
 export function checkOptions(taker: keyof typeof KNOWN_OPTIONS, options: object): void {
-  const known = KNOWN_OPTIONS[taker];
+  const known: string[] = KNOWN_OPTIONS[taker];
   for (const [name, value] of Object.entries(options)) {
     if (value !== undefined && !known.includes(name)) {
-      throw new TypeError(`${taker} has no option ${name}; give ${known.join(", ")}`);
+      throw new TypeError(`${taker} has no option ${name}; give ${known.join(", ") || "none"}`);
     }
     if (Number.isNaN(value instanceof Date ? value.getTime() : value)) {
       throw new TypeError(`the option ${name} is ${value}`);

@@ -5,6 +5,7 @@
 import type { Freshet } from "./client.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { asInvalid, FreshetError, hasCode } from "./error.js";
+import { checkOptions } from "./options.js";
 import { encodeRecord, type RecordHeaders, withWholeCharacters } from "./records.js";
 import type { RecordSequence, StreamQueue } from "./stream-queue.js";
 
@@ -47,7 +48,7 @@ export class Producer<T = unknown> {
    * Queues a record behind the earlier ones of its stream, and resolves to its number once it is
    * durable. If a record fails, so do all of this producer's later records for that stream.
    */
-  append(stream: string, value: T, options: AppendOptions = {}): Promise<number> {
+  append(stream: string, value: T, options?: AppendOptions): Promise<number> {
     try {
       return this.#enqueue(stream, value, options);
     } catch (error) {
@@ -63,8 +64,10 @@ export class Producer<T = unknown> {
   async appendAll(
     stream: string,
     values: Iterable<T> | AsyncIterable<T>,
-    { headers, sequence = {} }: AppendOptions = {},
+    { sequence = {}, ...options }: AppendOptions = {},
   ): Promise<void> {
+    checkOptions("a producer's append", options);
+    const { headers } = options;
     let allSettled: Promise<unknown> | undefined;
     try {
       for await (const value of this.#dispatcher.isJson ? values : withWholeCharacters(values)) {
@@ -97,12 +100,14 @@ export class Producer<T = unknown> {
   }
 
   /** Queues a record, or throws. A failure is noted at once, before any later record can be queued. */
-  #enqueue(stream: string, value: unknown, { headers, sequence }: AppendOptions): Promise<number> {
+  #enqueue(stream: string, value: unknown, options?: AppendOptions): Promise<number> {
+    const sequence = options?.sequence;
     if (this.#failure && !sequence?.standsAlone) this.#checkNotHalted(stream);
     const dispatcher = this.#dispatcher;
     let encoded, queue;
     try {
-      encoded = encodeRecord(value, dispatcher.isJson, headers);
+      if (options) checkOptions("a producer's append", { ...options, sequence: undefined });
+      encoded = encodeRecord(value, dispatcher.isJson, options?.headers);
       queue = this.#claimed ?? dispatcher.sharedQueue(stream);
     } catch (cause) {
       // The caller of `append` sees this only as a rejection, by when it may have appended more.

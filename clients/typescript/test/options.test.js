@@ -25,3 +25,17 @@ test("a misspelt option, NaN and an invalid date are refused before any request"
   }
   client.read("a", { limit: undefined, last: Infinity });
 });
+
+test("a condition that a call cannot keep is refused before any request", async () => {
+  const client = new Freshet({ url: "http://127.0.0.1", fetch: assert.fail, patienceMs: 0 });
+  for (const call of [
+    (options) => client.producer().append("a", 1, options),
+    (options) => client.producer().appendAll("a", [1], options),
+    (options) => client.trim("a", { before: 1, ...options }),
+    ...["close", "delete", "erase", "erasePrefix"].map(
+      (it) => (options) => client[it]("a", options),
+    ),
+  ]) {
+    await assert.rejects(call({ ifNext: 3 }), /no option ifNext/);
+  }
+});
