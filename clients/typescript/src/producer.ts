@@ -7,7 +7,7 @@ import type { Dispatcher } from "./dispatcher.js";
 import { asInvalid, FreshetError, hasCode } from "./error.js";
 import { checkOptions } from "./options.js";
 import { encodeRecord, type RecordHeaders, withWholeCharacters } from "./records.js";
-import type { RecordSequence, StreamQueue } from "./stream-queue.js";
+import type { QueuedRecord, RecordSequence, StreamQueue } from "./stream-queue.js";
 
 export interface AppendOptions {
   headers?: RecordHeaders;
@@ -46,13 +46,14 @@ export class Producer<T = unknown> {
 
   /**
    * Queues a record behind the earlier ones of its stream, and resolves to its number once it is
-   * durable. If a record fails, so do all of this producer's later records for that stream.
+   * durable. If a record fails, so do all of this producer's later records for that stream. The
+   * promise need not be awaited, if `flush` is.
    */
   append(stream: string, value: T, options?: AppendOptions): Promise<number> {
     try {
       return this.#enqueue(stream, value, options);
     } catch (error) {
-      return Promise.reject(error);
+      return reportedByFlush(Promise.reject(error));
     }
   }
 
@@ -116,16 +117,22 @@ export class Producer<T = unknown> {
     const { json, headersJson, bytes } = encoded;
     const cohort = (this.#cohort ??= { unsettled: 0 });
     cohort.unsettled++;
-    return new Promise((resolve, reject) => {
+    let record!: QueuedRecord;
+    const stored = new Promise<number>((resolve, reject) => {
       const settle = (result: number | FreshetError) => {
         dispatcher.release(record);
-        if (typeof result === "number") resolve(result);
-        else reject(this.#noteFailure(stream, sequence, result));
+        if (typeof result === "number") {
+          resolve(result);
+        } else {
+          void reportedByFlush(stored);
+          reject(this.#noteFailure(stream, sequence, result));
+        }
         if (--cohort.unsettled === 0) cohort.onSettled?.();
       };
-      const record = { json, headersJson, bytes, sequence, settle };
-      dispatcher.enqueue(queue, record);
+      record = { json, headersJson, bytes, sequence, settle };
     });
+    dispatcher.enqueue(queue, record);
+    return stored;
   }
 
   #checkNotHalted(stream: string): void {
@@ -150,4 +157,10 @@ export class Producer<T = unknown> {
     if (halts && this.#halted.size < MAX_HALTED_STREAMS) this.#halted.set(stream, error);
     return error;
   }
+}
+
+/** Marks a record's failure as handled. Node.js would otherwise end the process, with all that it has queued. */
+function reportedByFlush(stored: Promise<number>): Promise<number> {
+  stored.catch(() => {});
+  return stored;
 }
