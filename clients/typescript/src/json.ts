@@ -39,7 +39,7 @@ function toBigInt(digits: string): bigint | string {
 export function stringifyExactly(value: unknown): string | undefined {
   try {
     const text = JSON.stringify(value);
-    if (!MAYBE_CHANGED.test(text)) return text;
+    if (!MAYBE_CHANGED.test(text) && isPlain(value)) return text;
   } catch {
     // Unless the cause is a `bigint`, it is thrown again below.
   }
@@ -56,14 +56,21 @@ export function stringifyExactly(value: unknown): string | undefined {
   return mark ? text.replace(new RegExp(`"${mark}([^"]+)"`, "g"), "$1") : text;
 }
 
-/** Whether `JSON.stringify` would write `null` or `{}` for a value that has more to it. */
+/** Whether a value is made of only primitives, arrays and objects without a class. */
+function isPlain(value: unknown): boolean {
+  if (typeof value !== "object" || value === null) return typeof value !== "function";
+  if (Array.isArray(value)) return value.every(isPlain);
+  return Object.getPrototypeOf(value) === Object.prototype && Object.values(value).every(isPlain);
+}
+
+/** Whether `JSON.stringify` would write `null` for a value, or leave out what it is there for. */
 function losesContent(value: unknown): boolean {
   if (typeof value === "number" || value instanceof Number || value instanceof Date) {
     return !Number.isFinite(value.valueOf());
   }
   if (typeof value !== "object" || value === null) return false;
-  if (value instanceof Map || value instanceof Set) return true;
   const kind = Object.prototype.toString.call(value);
+  if (value instanceof Error || / (Error|Map|Set)\]$/.test(kind)) return true;
   return !/ (Object|Array|Boolean|String)\]$/.test(kind) && Object.keys(value).length === 0;
 }
 

@@ -152,6 +152,9 @@ export function encodeRecord(
   headers?: RecordHeaders,
 ): EncodedRecord {
   if (!headers) return encodeValue(value, isJson, MAX_RECORD_BYTES);
+  if (Object.prototype.toString.call(headers) !== "[object Object]") {
+    throw invalid("give the headers as a plain object, such as Object.fromEntries(headers)");
+  }
   let storedBytes = 0;
   for (const text of Object.entries(headers).flat()) {
     if (typeof text !== "string" || BAD_TEXT.test(text) || "" in headers) {

@@ -17,3 +17,17 @@ test("a failed append that nobody awaits is left to flush, and ends no process",
   // The runner fails a test in which a rejection goes unhandled.
   await setImmediate();
 });
+
+test("an error with properties, and headers that are no plain object, are refused", async () => {
+  const client = new Freshet({ url, fetch: assert.fail, patienceMs: 0 });
+  const error = Object.assign(new Error("no such file"), { code: "ENOENT" });
+  for (const [value, headers] of [
+    [error],
+    [{ steps: [{ error }] }],
+    [1, new Map([["a", "b"]])],
+    [1, new Headers({ a: "b" })],
+  ]) {
+    await assert.rejects(client.producer().append("a", value, { headers }), { code: "invalid" });
+    await assert.rejects(client.append("a", [value], { headers }), /cannot hold|plain object/);
+  }
+});
