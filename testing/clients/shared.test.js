@@ -12,6 +12,7 @@ import { program } from "../browser/rig.js";
 import { ROOT, pythonEnvironment, start, startCluster } from "./rig.js";
 import { cases, probingCases } from "./shared/cases.js";
 import { startNetwork } from "./shared/network.js";
+import { scriptingCases } from "./shared/scripting-cases.js";
 
 const DRIVERS = {
   TypeScript: ["node", `${ROOT}/testing/clients/shared/driver.js`],
@@ -54,7 +55,8 @@ test("every client behaves alike", { timeout: 300_000, concurrency: true }, asyn
 
   const runAll = ([language, driver]) =>
     t.test(language, async (t) => {
-      for (const [name, check] of Object.entries({ ...cases, ...(language !== "Rust" && probingCases) })) {
+      const own = language === "Rust" ? cases : { ...cases, ...probingCases, ...scriptingCases };
+      for (const [name, check] of Object.entries(own)) {
         await t.test(name, { timeout: 90_000 }, (t) => runCase(t, check, driver, language === "Rust"));
       }
     });

@@ -14,6 +14,7 @@ import { checkOptions, type NoOptions } from "./options.js";
 import { Producer } from "./producer.js";
 import { page, type PageRange, read, type ReadRange, type RecordPage } from "./read.js";
 import {
+  ANY_STREAM,
   offsetAt,
   type Position,
   type SettingsChange,
@@ -99,7 +100,8 @@ export class Freshet {
       [LAST_DELETION_HEADER]: NO_DELETION,
     };
     if (before !== undefined) {
-      headers["stream-fork-offset"] = typeof before === "string" ? before : offsetAt(before);
+      headers["stream-fork-offset"] =
+        typeof before === "string" ? before : offsetAt(before, ANY_STREAM);
     }
     await this.#cluster.callWithRetries({
       method: "PUT",

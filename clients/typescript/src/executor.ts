@@ -181,9 +181,14 @@ function distribute({ operation, parts, outcome }: Step, results: unknown[]): vo
   } else if (parts.length === 1) {
     results[parts[0]!.place] = outcome!.result;
   } else {
-    let next = (outcome!.result as AppendResult).first;
+    const whole = outcome!.result as AppendResult;
+    let next = whole.first;
     for (const { place, records } of parts) {
-      results[place] = { first: next, next: (next += records), nextOffset: offsetAt(next) };
+      results[place] = {
+        first: next,
+        next: (next += records),
+        nextOffset: offsetAt(next, whole.nextOffset),
+      };
     }
   }
 }

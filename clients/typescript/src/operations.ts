@@ -14,7 +14,6 @@ import {
   encodeSettings,
   isJsonType,
   joinRecords,
-  offsetAt,
   type Position,
   type RecordHeaders,
   seqAt,
@@ -68,14 +67,14 @@ export interface AppendResult {
   /** The number of the first record, and the number after the last. */
   first: number;
   next: number;
-  /** The position after them, for the next `ifNext`. It names its stream only if `ifNext` was given. */
+  /** The position after them, to save or for the next `ifNext`. No other stream accepts it. */
   nextOffset: string;
 }
 
 interface AppendReply {
   first: number;
   next: number;
-  next_offset?: string;
+  next_offset: string;
 }
 
 interface Claimed extends Description {
@@ -214,7 +213,7 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
     return { stream, effect: "idempotent", json: encode(lastDeletion), correct };
   }
 
-  decode({ first, next, next_offset: nextOffset = offsetAt(next) }: AppendReply): AppendResult {
+  decode({ first, next, next_offset: nextOffset }: AppendReply): AppendResult {
     return { first, next, nextOffset };
   }
 

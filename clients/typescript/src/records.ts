@@ -75,7 +75,8 @@ const MAX_RECORD_BYTES = 8 << 20;
 const MAX_HEADERS_BYTES = 16 << 10;
 /** An offset is a number of so many digits, and then a part that names its stream. */
 const OFFSET_DIGITS = 16;
-const ANY_STREAM = "_0000000000000000";
+/** An offset that every stream accepts. Only a number that the caller has chosen may be given its second part. */
+export const ANY_STREAM = "0000000000000000_0000000000000000";
 const NO_HEADERS: RecordHeaders = Object.freeze({});
 /** A control character, or half of a surrogate pair. */
 // oxlint-disable-next-line no-control-regex
@@ -217,9 +218,9 @@ function checkSize(bytes: number, maxBytes: number): number {
   return bytes;
 }
 
-/** The offset of a record's number in the stream of `known`, or else in whichever has the name. */
-export function offsetAt(seq: number, known?: string): string {
-  return `${seq}`.padStart(OFFSET_DIGITS, "0") + (known?.slice(OFFSET_DIGITS) ?? ANY_STREAM);
+/** The offset of a record's number in the stream of `known`. */
+export function offsetAt(seq: number, known: string): string {
+  return `${seq}`.padStart(OFFSET_DIGITS, "0") + known.slice(OFFSET_DIGITS);
 }
 
 /** The number of the record at a position. */

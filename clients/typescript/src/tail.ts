@@ -50,7 +50,7 @@ class Cursor {
     this.#sinceMs = since ? new Date(since).getTime() : 0;
   }
 
-  /** A page's records, but for those before `since`: a request that resumes names only a number. */
+  /** A page's records, but for those before `since`: a request that resumes names only an offset. */
   records<T>(page: Page): StreamRecord<T>[] {
     const records = decodeRecords<T>(this.position.stream, page);
     return records.filter(({ timestampMs }) => timestampMs >= this.#sinceMs);
@@ -64,7 +64,7 @@ class Cursor {
     if (this.#streamId !== undefined && isOther) return streamReplaced();
     if (isError) return result;
     this.#streamId = result.id;
-    this.position = { stream: this.position.stream, from: result.next };
+    this.position = { stream: this.position.stream, from: result.next_offset };
     return result;
   }
 }

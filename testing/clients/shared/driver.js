@@ -33,6 +33,13 @@ const commands = {
     const results = await client.batch(items.map(toItem));
     return results.map((it, place) => it?.code ?? (items[place].kind === "append" ? numbers(it) : "done"));
   },
+  offsets: async (client, { items }) => (await client.batch(items.map(toItem))).map((it) => it.nextOffset),
+  async tail(client, { streams }) {
+    const seen = [];
+    const onEnd = (_, error) => seen.push(error?.code ?? "closed");
+    for await (const { value } of client.tail(streams, { onEnd })) seen.push(value);
+    return seen;
+  },
   erase: async (client, { stream }) => (await client.erase(stream)).deleted,
   erasePrefix: async (client, { prefix }) => (await client.erasePrefix(prefix)).deleted,
 };

@@ -36,6 +36,14 @@ def outcome(result):
     return result.code if isinstance(result, FreshetError) else "done"
 
 
+async def tail(client, streams):
+    seen = []
+    records = client.tail(streams, on_end=lambda _, error: seen.append(error.code if error else "closed"))
+    while record := await call(next if IS_PLAIN else anext, records, None):
+        seen.append(record.value)
+    return seen
+
+
 async def perform(command, client, **fields):
     if command == "connect":
         urls, patience = fields.pop("urls"), fields.pop("patienceMs") / 1000
@@ -62,6 +70,11 @@ async def perform(command, client, **fields):
         case "batch":
             items = [{item.pop("kind"): item} for item in fields["items"]]
             return [outcome(result) for result in await call(client.batch, items)]
+        case "offsets":
+            items = [{item.pop("kind"): item} for item in fields["items"]]
+            return [result.next_offset for result in await call(client.batch, items)]
+        case "tail":
+            return await tail(client, fields["streams"])
         case "erase":
             return (await call(client.erase, stream)).deleted
         case "erasePrefix":

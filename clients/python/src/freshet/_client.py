@@ -32,6 +32,7 @@ from ._operations import (
 from ._process import ProcessLocal, current_process
 from ._read import Page, PageRange, ReadPage, ReadRange, read
 from ._records import (
+    ANY_STREAM,
     Headers,
     ListedStream,
     Record,
@@ -250,7 +251,9 @@ class AsyncFreshet:
         """
         headers = {"stream-forked-from": stream_path(source), LAST_DELETION_HEADER: NO_DELETION}
         if before is not None:
-            headers["stream-fork-offset"] = before if isinstance(before, str) else offset_at(before)
+            headers["stream-fork-offset"] = (
+                before if isinstance(before, str) else offset_at(before, ANY_STREAM)
+            )
         request = Request("PUT", stream_path(stream), headers=headers, effect="idempotent")
         await self._cluster.call_with_retries(request)
 

@@ -166,5 +166,6 @@ def _distribute(step: _Step, results: list[Any]) -> None:
     else:
         first = step.result.first
         for place, records in step.parts:
-            results[place] = Appended(first, first + records, offset_at(first + records))
+            next_offset = offset_at(first + records, step.result.next_offset)
+            results[place] = Appended(first, first + records, next_offset)
             first += records

@@ -12,7 +12,7 @@ from ._cluster import Cluster, Request
 from ._error import FreshetError, parse_error
 from ._executor import Executor
 from ._operations import Inspect
-from ._records import Record, decode_next_offset, decode_records
+from ._records import Record, decode_records
 from ._tail import resuming_lines
 
 # The most changes between two calls of `on_position`, each of which may be a write.
@@ -184,4 +184,4 @@ def _decode_change(fields: dict[str, Any]) -> Change:
     stream = fields["stream"]
     records = decode_records(stream, fields) if "first" in fields else []
     state = fields["id"], fields["next"], fields["closed"], fields["deleted"]
-    return Change(stream, *state, records, decode_next_offset(fields))
+    return Change(stream, *state, records, fields["next_offset"])

@@ -22,7 +22,6 @@ from ._records import (
     check_name,
     check_options,
     decode_info,
-    decode_next_offset,
     encode_change,
     encode_record,
     encode_settings,
@@ -66,7 +65,7 @@ class Appended:
     next: int
     """The number after the last record."""
     next_offset: str
-    """The position after them, for the next `if_next`. It names its stream only if that was given."""
+    """The position after them, to save or for the next `if_next`. No other stream accepts it."""
 
 
 class Operation(Generic[R]):
@@ -233,7 +232,7 @@ class AtomicAppend(Operation[Appended]):
         return Item(self.stream, "idempotent", encode(last_deletion), correct=correct)
 
     def decode(self, reply: dict[str, Any], last_deletion: str) -> Appended:
-        return Appended(reply["first"], reply["next"], decode_next_offset(reply))
+        return Appended(reply["first"], reply["next"], reply["next_offset"])
 
     def ends_doubt(self, refusal: FreshetError) -> bool:
         # A stream that had the append would have called it a duplicate. It cannot take it later.

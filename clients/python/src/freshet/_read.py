@@ -13,7 +13,6 @@ from ._operations import Operation, TakeStamp
 from ._records import (
     Record,
     check_options,
-    decode_next_offset,
     decode_records,
     encode_time,
     offset_at,
@@ -74,11 +73,11 @@ class ReadPage(Operation[Page]):
         return Item(self.stream, "none", self._encode("read", **given), is_read=True)
 
     def decode(self, reply: dict[str, Any], last_deletion: str) -> Page:
-        next_offset = decode_next_offset(reply)
+        next_offset = reply["next_offset"]
         return Page(
             records=decode_records(self.stream, reply),
             more=reply.get("more", not reply["up_to_date"]),
-            first_offset=offset_at(reply["first"], next_offset.partition("_")[2]),
+            first_offset=offset_at(reply["first"], next_offset),
             next_offset=next_offset,
             up_to_date=reply["up_to_date"],
             closed=reply["closed"],

@@ -22,6 +22,9 @@ _SEGMENT = r"(?!\.\.?(?:/|\Z))[^\x00-\x1f\x7f\ud800-\udfff/]++"
 _NAME = re.compile(rf"(?!__ds(?:/|\Z)){_SEGMENT}(?:/{_SEGMENT})*+")
 _to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
 
+# An offset that every stream accepts. Only a number that the caller has chosen may get its second part.
+ANY_STREAM = "0000000000000000_0000000000000000"
+
 # Text about a record, by name: up to 16 KiB, with no control characters.
 Headers = Mapping[str, str]
 
@@ -182,9 +185,9 @@ def _check_headers(headers: Headers) -> int:
     return stored_bytes
 
 
-def offset_at(seq: int, tag: str = "0" * 16) -> str:
-    """The offset of a record's number. Its tag names a stream, or is zeros for any of the name."""
-    return f"{seq:016}_{tag}"
+def offset_at(seq: int, known: str) -> str:
+    """The offset of a record's number in the stream of the offset `known`."""
+    return f"{seq:016}{known[16:]}"
 
 
 def seq_at(position: int | str) -> int:
@@ -192,16 +195,10 @@ def seq_at(position: int | str) -> int:
     return int(position.partition("_")[0]) if isinstance(position, str) else position
 
 
-def decode_next_offset(fields: dict[str, Any]) -> str:
-    """A node of 0.1.0 gives only a number, as any does for an append without a condition."""
-    return str(fields.get("next_offset") or offset_at(fields["next"]))
-
-
 def decode_records(stream: str, page: dict[str, Any]) -> list[Record]:
     values = page["records"] if "records" in page else map(b64decode, page["base64"])
     headers = page.get("headers") or [{} for _ in page["timestamps_ms"]]
-    tag = decode_next_offset(page).partition("_")[2]
-    next_offsets = (offset_at(seq, tag) for seq in count(page["first"] + 1))
+    next_offsets = (offset_at(seq, page["next_offset"]) for seq in count(page["first"] + 1))
     columns = zip(count(page["first"]), page["timestamps_ms"], values, headers, next_offsets)
     return [Record(stream, *fields) for fields in columns]
 
@@ -232,6 +229,6 @@ def decode_info(name: str, fields: dict[str, Any]) -> StreamInfo:
         ttl=fields.get("ttl"),
         expires_at=datetime.fromisoformat(expires_at) if expires_at else None,
         retention=fields.get("retention"),
-        next_offset=decode_next_offset(fields),
+        next_offset=fields["next_offset"],
         keep_last=fields.get("keep_last"),
     )

@@ -72,7 +72,7 @@ class _Cursor:
             raise TypeError(f"give from_offset, from_seq, last or since, not {unknown.pop()}")
         self._stream = stream
         self._stream_id: str | None = None
-        # A request that resumes names only a number, which may be that of an earlier record.
+        # A request that resumes names only an offset, which may be that of an earlier record.
         self._since_ms = int(start["since"].timestamp() * 1000) if start.get("since") else 0
         # The item that reads on from here.
         self.position = {"stream": stream, **encode_start(start)}
@@ -84,7 +84,7 @@ class _Cursor:
         if isinstance(page, FreshetError):
             return Delivery(self._stream, [], is_last=True, error=page)
         self._stream_id = page["id"]
-        self.position = {"stream": self._stream, "from": page["next"]}
+        self.position = {"stream": self._stream, "from": page["next_offset"]}
         early = bisect_left(page["timestamps_ms"], self._since_ms)
         records = decode_records(self._stream, page)[early:]
         return Delivery(self._stream, records, is_last=page["closed"])
