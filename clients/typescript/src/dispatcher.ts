@@ -140,6 +140,15 @@ export class Dispatcher {
     while (this.isFull) await new Promise<void>((go) => this.#waitingForRoom.push(go));
   }
 
+  /** The last deletion of a name as of now, whether or not a stream has that name. */
+  async lastDeletionOf(stream: string): Promise<string> {
+    checkName(stream);
+    const owner = this.#cluster.router.ownerOf(stream);
+    const [attempts] = await sendBatch<LookedUp>(this.#cluster, [lookUp(stream, true)], { owner });
+    if (attempts!.last instanceof FreshetError) throw attempts!.last;
+    return attempts!.last.last_deletion;
+  }
+
   /** The queue of a claim, which its holder keeps for as long as it writes. */
   claimedQueue(stream: string, claim: ClaimedOpening): StreamQueue {
     return new StreamQueue(stream, this.#context, claim);
@@ -249,7 +258,7 @@ export class Dispatcher {
       `{"append":{"stream":${JSON.stringify(stream)},`,
       joinRecords(append.records, this.isJson),
       `,"producer":{"id":"${id}","epoch":${queue.epoch},"seq":${append.counter}}`,
-      `,"last_deletion":"${queue.lastDeletion}"${this.#fields[queue.creates ? "creating" : "plain"]}}}`,
+      `,"last_deletion":"${append.lastDeletion}"${this.#fields[queue.creates ? "creating" : "plain"]}}}`,
     ].join("");
     return { stream, effect: "idempotent", json, queue, append };
   }

@@ -69,9 +69,19 @@ export class Producer<T = unknown> {
   ): Promise<void> {
     checkOptions("a producer's append", options);
     const { headers } = options;
+    // A deletion while the first value is awaited counts too, so the name is looked up meanwhile.
+    const isAtHand = Array.isArray(values) && !(values[0] instanceof Promise);
+    const isBound = this.#claimed !== undefined || sequence.lastDeletion !== undefined;
+    const atStart = isAtHand || isBound ? undefined : this.#dispatcher.lastDeletionOf(stream);
+    atStart?.catch(() => {});
     let allSettled: Promise<unknown> | undefined;
     try {
       for await (const value of this.#dispatcher.isJson ? values : withWholeCharacters(values)) {
+        if (atStart) {
+          sequence.lastDeletionAtStart ??= await atStart.catch((error) => {
+            throw this.#noteFailure(stream, sequence, asInvalid(error));
+          });
+        }
         while (this.#dispatcher.isFull) await this.ready();
         if (sequence.failure) break;
         const stored = this.#enqueue(stream, value, { headers, sequence });

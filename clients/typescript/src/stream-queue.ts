@@ -5,6 +5,7 @@
 //
 // Every append names the last deletion of its stream's name, which is the queue's *opening*. So no copy
 // of it reaches a later stream, or brings an erased one back. The opening is looked up, or remembered.
+// A sequence that began before the queue was opened may have an earlier one, which its appends name instead.
 
 import type { Attempts, LookedUp } from "./batch.js";
 import { afterDoubt, FreshetError, hasCode, streamDeleted, streamReplaced } from "./error.js";
@@ -26,6 +27,8 @@ const NONE: never[] = [];
 export interface RecordSequence {
   /** The opening of that stream, which the sequence learns once its queue has stored a record there. */
   lastDeletion?: string;
+  /** What a look-up gave when the sequence began, if it had to wait for its first record. */
+  lastDeletionAtStart?: string;
   /** The first failure, after which the sequence takes no more records. */
   failure?: FreshetError;
   /** Whether readers can tell that it broke off, so that its producer need not halt the stream. */
@@ -41,6 +44,7 @@ export interface QueuedRecord extends EncodedRecord {
 /** An append that has a counter. Its records never change, since the stream deduplicates by counter. */
 export interface Append {
   readonly counter: number;
+  readonly lastDeletion: string;
   records: QueuedRecord[];
   /**
    * `overtook` means that it was refused for arriving before its predecessor. A failure takes effect
@@ -156,15 +160,19 @@ export class StreamQueue {
   #joinRecords(): Append {
     let count = 0;
     let bytes = 0;
+    let lastDeletion = this.lastDeletion!;
     for (const record of this.#records) {
       bytes += record.bytes;
       if (count > 0 && (bytes > APPEND_BYTES || count === APPEND_RECORDS)) break;
       count++;
+      const atStart = record.sequence?.lastDeletionAtStart;
+      if (isLater(lastDeletion, atStart)) lastDeletion = atStart!;
     }
     const waiting = this.#records;
     if (count === waiting.length) this.#records = NONE;
     const append: Append = {
       counter: this.#nextCounter++,
+      lastDeletion,
       records: count === waiting.length ? waiting : waiting.splice(0, count),
       state: "due",
       wasOldest: false,
@@ -182,7 +190,7 @@ export class StreamQueue {
       const isGap = result.code === "producer_gap" || result.code === "epoch_starts_late";
       // Only a later stream of the same name can have forgotten what was acknowledged.
       if (isGap) append.state = append.wasOldest ? streamReplaced() : "overtook";
-      else append.state = result.code === "deleted_since" ? streamDeleted() : result;
+      else append.state = result;
     } else if (result.first === null) {
       append.state = new FreshetError({ code: "unknown", message: "the record's number is lost" });
     } else {
@@ -203,7 +211,8 @@ export class StreamQueue {
       }
     } else if (oldest?.state instanceof FreshetError) {
       this.#context.openings?.forget(this.stream);
-      if (this.#mayOpenAgain(oldest)) this.#openAgain();
+      if (this.#isRefusedForSequence(oldest)) this.#dropSequences(oldest.lastDeletion);
+      else if (this.#mayOpenAgain(oldest)) this.#openAgain();
       else this.#failAll(oldest.state, oldest.inDoubt);
     }
   }
@@ -228,19 +237,45 @@ export class StreamQueue {
   #mayOpenAgain(oldest: Append): boolean {
     const mayBeOutdated = this.#opening === "remembered" || this.creates;
     const isAllowed = this.#context.openings !== undefined && this.#lookUps < MAX_LOOK_UPS;
-    return mayBeOutdated && isAllowed && !oldest.inDoubt && hasCode(oldest.state, "not_found");
+    return (
+      mayBeOutdated &&
+      isAllowed &&
+      !oldest.inDoubt &&
+      hasCode(oldest.state, "not_found", "deleted_since")
+    );
+  }
+
+  /** Whether the oldest append is certainly not stored, and only a sequence's earlier look-up may be to blame. */
+  #isRefusedForSequence({ state, lastDeletion, inDoubt }: Append): boolean {
+    const isCertain = this.#context.openings !== undefined && !inDoubt;
+    return isCertain && hasCode(state, "deleted_since") && lastDeletion !== this.lastDeletion;
+  }
+
+  /** Fails the sequences that began with this look-up, and sends the other records again. */
+  #dropSequences(outdated: string): void {
+    this.#beginEpoch();
+    for (const record of this.#drain()) {
+      if (record.sequence?.lastDeletionAtStart === outdated)
+        record.sequence.lastDeletion = outdated;
+      this.push(record);
+    }
   }
 
   /** Starts afresh under a new epoch, in which the stream refuses the appends that are still in flight. */
-  #openAgain(): void {
+  #beginEpoch(): void {
     this.#records = this.#drain();
     this.epoch = ++this.#context.lastEpoch;
     this.#nextCounter = 0;
+  }
+
+  #openAgain(): void {
+    this.#beginEpoch();
     this.lastDeletion = undefined;
     this.#opening = "due";
   }
 
-  #failAll(error: FreshetError, inDoubt: boolean): void {
+  #failAll(refusal: FreshetError, inDoubt: boolean): void {
+    const error = refusal.code === "deleted_since" ? streamDeleted() : refusal;
     const failure = inDoubt ? afterDoubt(error) : error;
     for (const record of this.#drain()) record.settle(failure);
   }

@@ -6,6 +6,12 @@ import { Freshet, FreshetError } from "../../../clients/typescript/dist/index.js
 
 const clients = new Map();
 const holders = new Map();
+/** For each stream whose `appendAll` awaits its values, what gives it those. */
+const waiting = new Map();
+
+async function* givenLater(stream) {
+  yield* await new Promise((resolve) => waiting.set(stream, resolve));
+}
 
 const numbers = ({ first, next }) => [first, next];
 const toPage = ({ records, more }) => ({ values: records.map((it) => it.value), more });
@@ -16,6 +22,9 @@ const commands = {
     void clients.set(client, new Freshet({ url: urls, token, patienceMs, direct })),
   produce: (client, { stream, value, create, ttlSeconds, bufferBytes }) =>
     client.producer({ create, ttlSeconds, bufferBytes }).append(stream, value),
+  appendAll: (client, { stream, values, create, contentType }) =>
+    client.producer({ create, contentType }).appendAll(stream, values ?? givenLater(stream)),
+  give: (_, { stream, values }) => waiting.get(stream)(values),
   append: (client, { stream, records, ifNext, create, trim }) =>
     client.append(stream, records, { ifNext, create, trim }).then(numbers),
   async claim(client, { stream, holder }) {

@@ -14,11 +14,14 @@ NAMES = {
     "retentionSeconds": "retention",
     "keepLast": "keep_last",
     "bufferBytes": "buffer_bytes",
+    "contentType": "content_type",
     "ifNext": "if_next",
     "from": "from_seq",
 }
 clients = {}
 holders = {}
+# For each stream whose `append_all` awaits its values, the future of those.
+waiting = {}
 
 
 async def call(method, *args, **options):
@@ -34,6 +37,15 @@ def outcome(result):
     if isinstance(result, Appended):
         return [result.first, result.next]
     return result.code if isinstance(result, FreshetError) else "done"
+
+
+def given_later(values):
+    yield from values.result()
+
+
+async def given_later_async(values):
+    for value in await asyncio.wrap_future(values):
+        yield value
 
 
 async def tail(client, streams):
@@ -55,6 +67,12 @@ async def perform(command, client, **fields):
         case "produce":
             value = fields.pop("value")
             return await stored(client.producer(**fields).append(stream, value))
+        case "appendAll":
+            waiting[stream] = Future()
+            values = fields.pop("values", None) or (given_later if IS_PLAIN else given_later_async)(waiting[stream])
+            await call(client.producer(**fields).append_all, stream, values)
+        case "give":
+            waiting[stream].set_result(fields["values"])
         case "append":
             return outcome(await call(client.append, stream, **fields))
         case "claim":

@@ -1,8 +1,9 @@
 // What the TypeScript and Python clients both do, with calls that the Rust client lacks or has in another form.
 
 import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { until, values } from "../rig.js";
+import { range, values } from "../rig.js";
 
 export const scriptingCases = {
   async "an append gives the offset that a read gives, even if it was joined with others"({ connect, direct, stream }) {
@@ -23,4 +24,41 @@ export const scriptingCases = {
     assert.deepEqual(await call("tail", { streams: [stream] }), [1, "closed"]);
     assert.ok(network.calls("/v1/tail")[1].text.includes((await direct.info(stream)).nextOffset));
   },
+
+  async "an appendAll that awaits its first value brings no erased stream back, and fills no later one"(rig) {
+    const call = await rig.connect();
+    for (const [existed, create, hasSuccessor] of [[true, true, false], [false, true, false], [true, false, true], [true, true, true]]) {
+      const stream = `${rig.prefix}${existed}-${create}-${hasSuccessor}`;
+      if (existed) await call("produce", { stream, value: "question", create: true });
+      const give = await beginAppendAll(call, rig, { stream, create });
+      await rig.direct.erase(stream);
+      if (hasSuccessor) await rig.direct.create(stream);
+      const refused = assert.rejects(give(["secret", "answer"]), { code: "not_found" });
+      await Promise.all([refused, hasSuccessor && call("produce", { stream, value: "anew", create })]);
+      const found = await values(rig.direct.read(stream)).catch((error) => error.code);
+      assert.deepEqual(found, hasSuccessor ? ["anew"] : "not_found");
+    }
+  },
+
+  async "an appendAll that awaits its first value goes on in a stream that is created meanwhile"(rig) {
+    const { direct, stream } = rig;
+    const call = await rig.connect();
+    const produce = (value) => call("produce", { stream, value, create: true });
+    await produce("of an earlier stream");
+    await direct.delete(stream);
+    const give = await beginAppendAll(call, rig, { stream, create: true });
+    // The owner's logical time moves on.
+    await direct.batch(range(30).map((number) => ({ create: { stream: stream + number } })));
+    await produce("question");
+    await give(["answer"]);
+    assert.deepEqual(await values(direct.read(stream)), ["question", "answer"]);
+  },
 };
+
+/** Starts an `appendAll`, and lets it look its stream up. Returns what gives it its values, and awaits its end. */
+async function beginAppendAll(call, { network }, { stream, create }) {
+  const lookedUp = new Promise((resolve) => network.plan(stream, (forward) => forward().finally(resolve)));
+  const ended = call("appendAll", { stream, create });
+  await Promise.race([lookedUp, ended, sleep(15_000, undefined, { ref: false })]);
+  return (values) => Promise.all([call("give", { stream, values }), ended]);
+}

@@ -82,7 +82,7 @@ class AsyncProducer:
         stream is deleted meanwhile, it fails with `not_found`, and neither creates nor fills another.
         """
         handle = self._handles.get()
-        sequence = RecordSequence()
+        sequence = await handle.begin(stream, values)
         async for value in values if isinstance(values, AsyncIterable) else _iterate(values):
             if sequence.failure:
                 break

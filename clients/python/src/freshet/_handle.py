@@ -94,6 +94,18 @@ class ProducerHandle:
             self._unsettled.add(record)
             self.dispatcher.enqueue(record, self.claimed)
 
+    async def begin(self, stream: str, values: object) -> RecordSequence:
+        """Begins a sequence. A deletion while its first value is awaited is to end it too."""
+        check_name(stream)
+        sequence = RecordSequence()
+        if not self.claimed and not isinstance(values, list | tuple):
+            try:
+                sequence.last_deletion_at_start = await self.dispatcher.last_deletion_of(stream)
+            except FreshetError as error:
+                self._note_failure(stream, sequence, error)
+                await self.finish(sequence)
+        return sequence
+
     async def finish(self, sequence: RecordSequence) -> None:
         """Waits for the last record of a sequence. It can be stored only if all the others are."""
         if sequence.last:
@@ -119,18 +131,20 @@ class ProducerHandle:
     def _on_settled(self, record: QueuedRecord, outcome: Outcome) -> None:
         self._unsettled.discard(record)
         if isinstance(outcome, FreshetError):
-            self._note_failure(record, outcome)
+            self._note_failure(record.stream, record.sequence, outcome)
         if record.resolve:
             record.resolve(outcome)
 
-    def _note_failure(self, record: QueuedRecord, error: FreshetError) -> None:
+    def _note_failure(
+        self, stream: str, sequence: RecordSequence | None, error: FreshetError
+    ) -> None:
         self._failure = _worse(self._failure, error)
-        if record.sequence:
-            record.sequence.failure = record.sequence.failure or error
+        if sequence:
+            sequence.failure = sequence.failure or error
         else:
             self._shared.note_unreported(self._key, error)
         # A sequence whose stream has been deleted leaves no gap in a later stream of the name.
-        has_stream = record.sequence and record.sequence.last_deletion
+        has_stream = sequence and sequence.last_deletion
         is_deleted = has_stream and error.code in ("not_found", "gone")
         if not is_deleted and len(self._halted) < _MAX_HALTED_STREAMS:
-            self._halted.setdefault(record.stream, error)
+            self._halted.setdefault(stream, error)

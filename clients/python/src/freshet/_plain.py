@@ -62,9 +62,8 @@ class Producer:
         self, stream: str, values: Iterable[Any], *, headers: Headers | None = None
     ) -> None:
         thread = self._threads.get()
-        thread.check_may_wait()
         handle = self._handles.get()
-        sequence = RecordSequence()
+        sequence = thread.run(handle.begin(stream, values))
         for value in values:
             if sequence.failure:
                 break

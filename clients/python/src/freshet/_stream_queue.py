@@ -5,6 +5,7 @@ counters start at 0 every time, and a producer needs nothing about a stream that
 
 Every append names the last deletion of its stream's name, which is the queue's *opening*. So no copy
 of it reaches a later stream, or brings an erased one back. The opening is looked up, or remembered.
+A sequence that began before the queue was opened may have an earlier one, which its appends name.
 """
 
 from collections.abc import Callable, Iterator
@@ -36,6 +37,8 @@ class RecordSequence:
         self.last: QueuedRecord | None = None
         # The opening of that stream, which it learns once its queue has stored a record there.
         self.last_deletion: str | None = None
+        # What a look-up gave when it began, if it had to wait for its first record.
+        self.last_deletion_at_start: str | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -57,6 +60,7 @@ class Append:
     """An append that has a counter. Its records never change, as the stream deduplicates by that."""
 
     counter: int
+    last_deletion: str
     records: list[QueuedRecord]
     state: Literal["due", "sent", "overtook", "stored"] | FreshetError = "due"
     """`overtook` means that it was refused for arriving before its predecessor. A failure takes
@@ -181,12 +185,17 @@ class StreamQueue:
         """Makes a new append of as many waiting records as fit. A larger record goes alone."""
         count = 0
         size = 0
+        last_deletion = self.last_deletion
+        assert last_deletion
         for record in self._records:
             size += record.size
             if count > 0 and (size > _APPEND_BYTES or count == _APPEND_RECORDS):
                 break
             count += 1
-        append = Append(self._next_counter, self._records[:count])
+            at_start = record.sequence.last_deletion_at_start if record.sequence else None
+            if at_start and _is_later(last_deletion, at_start):
+                last_deletion = at_start
+        append = Append(self._next_counter, last_deletion, self._records[:count])
         self._appends.append(append)
         self._next_counter += 1
         del self._records[:count]
@@ -204,8 +213,6 @@ class StreamQueue:
             if result.code in ("producer_gap", "epoch_starts_late"):
                 # Only a later stream of the same name can have forgotten what was acknowledged.
                 append.state = stream_replaced() if append.was_oldest else "overtook"
-            elif result.code == "deleted_since":
-                append.state = stream_deleted()
         elif result["first"] is None:
             append.state = FreshetError("unknown", "the record's number is lost")
         else:
@@ -228,12 +235,16 @@ class StreamQueue:
                     later.state = "due"
         elif isinstance(oldest, FreshetError):
             self._context.openings.forget(self.stream)
+            is_outdated = oldest.code == "deleted_since"
+            error = stream_deleted() if is_outdated else oldest
             if appends[0].in_doubt:
-                self.fail_all(after_doubt(oldest))
-            elif self._may_open_again(oldest):
+                self.fail_all(after_doubt(error))
+            elif is_outdated and appends[0].last_deletion != self.last_deletion:
+                self._drop_sequences(appends[0].last_deletion)
+            elif self._may_open_again(error):
                 self._open_again()
             else:
-                self.fail_all(oldest)
+                self.fail_all(error)
 
     def _confirm_opening(self) -> None:
         assert self.last_deletion
@@ -252,11 +263,22 @@ class StreamQueue:
         may_be_outdated = self._opening == "remembered" or self.creates()
         return may_be_outdated and refusal.code == "not_found" and self._look_ups < _MAX_LOOK_UPS
 
-    def _open_again(self) -> None:
+    def _drop_sequences(self, outdated: str) -> None:
+        """Fails the sequences that began with this look-up, and sends the other records again."""
+        self._begin_epoch()
+        for record in self._drain():
+            if record.sequence and record.sequence.last_deletion_at_start == outdated:
+                record.sequence.last_deletion = outdated
+            self.push(record)
+
+    def _begin_epoch(self) -> None:
         """Starts afresh under a new epoch, in which the stream refuses the appends in flight."""
         self._records = self._drain()
         self.epoch = self._context.last_epoch = self._context.last_epoch + 1
         self._next_counter = 0
+
+    def _open_again(self) -> None:
+        self._begin_epoch()
         self.last_deletion = None
         self._opening = "due"
 
