@@ -193,7 +193,10 @@ function encodeValue(value: unknown, isJson: boolean, maxBytes: number): Encoded
   return { json, bytes: json.length };
 }
 
-/** Moves the first half of a surrogate pair from the end of a string to the next: UTF-8 has no halves. */
+/**
+ * Moves the first half of a surrogate pair from the end of a string to the next: UTF-8 has no halves. It
+ * leaves out empty pieces, which no record can hold.
+ */
 export async function* withWholeCharacters(
   values: Iterable<unknown> | AsyncIterable<unknown>,
 ): AsyncGenerator<unknown> {
@@ -202,10 +205,10 @@ export async function* withWholeCharacters(
     if (typeof value === "string") {
       const text = half + value;
       half = /[\ud800-\udbff]/.test(text.slice(-1)) ? text.slice(-1) : "";
-      if (!half || text !== half) yield text.slice(0, text.length - half.length);
+      if (text !== half) yield text.slice(0, text.length - half.length);
     } else if (half) {
       break;
-    } else {
+    } else if (!(value instanceof Uint8Array && value.length === 0)) {
       yield value;
     }
   }

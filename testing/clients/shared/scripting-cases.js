@@ -53,6 +53,15 @@ export const scriptingCases = {
     await give(["answer"]);
     assert.deepEqual(await values(direct.read(stream)), ["question", "answer"]);
   },
+
+  async "an appendAll leaves out empty pieces of a text, and keeps an empty string of JSON"({ connect, direct, prefix }) {
+    const call = await connect();
+    const pieces = ["", "a", "", "b", ""];
+    for (const [contentType, stored] of [["text/plain", ["a", "b"]], ["application/json", pieces]]) {
+      await call("appendAll", { stream: prefix + contentType, values: pieces, create: true, contentType });
+      assert.deepEqual((await values(direct.read(prefix + contentType))).map((it) => `${Buffer.from(it)}`), stored);
+    }
+  },
 };
 
 /** Starts an `appendAll`, and lets it look its stream up. Returns what gives it its values, and awaits its end. */

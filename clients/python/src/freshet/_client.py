@@ -86,7 +86,8 @@ class AsyncProducer:
         async for value in values if isinstance(values, AsyncIterable) else _iterate(values):
             if sequence.failure:
                 break
-            await _enqueue(handle, handle.encode(stream, value, headers), sequence)
+            if not handle.is_empty_piece(value):
+                await _enqueue(handle, handle.encode(stream, value, headers), sequence)
         await handle.finish(sequence)
 
     async def flush(self) -> None:

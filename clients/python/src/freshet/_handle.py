@@ -55,7 +55,7 @@ class SharedProducerState:
 
 
 class ProducerHandle:
-    """Any thread may call `encode`. All else runs on the event loop."""
+    """Any thread may call `encode` and `is_empty_piece`. All else runs on the event loop."""
 
     def __init__(self, shared: SharedProducerState, options: ProducerOptions) -> None:
         self.dispatcher = shared.dispatcher_for(**options)
@@ -80,6 +80,11 @@ class ProducerHandle:
         text, headers_text = encode_record(value, self.dispatcher.is_json, headers)
         size = len(text) + len(headers_text)
         return QueuedRecord(stream, text, headers_text, size, self._on_settled, resolve)
+
+    def is_empty_piece(self, value: Any) -> bool:
+        """Whether a sequence leaves the value out, as no record can hold it. Models yield such."""
+        is_text = not self.dispatcher.is_json and isinstance(value, str | bytes | bytearray)
+        return is_text and not value
 
     def enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
         """Queues a record that has its share of the buffer, unless one before it has failed."""

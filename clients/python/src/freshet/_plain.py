@@ -67,7 +67,8 @@ class Producer:
         for value in values:
             if sequence.failure:
                 break
-            _enqueue(thread, handle, handle.encode(stream, value, headers), sequence)
+            if not handle.is_empty_piece(value):
+                _enqueue(thread, handle, handle.encode(stream, value, headers), sequence)
         thread.run(handle.finish(sequence))
 
     def flush(self) -> None:
