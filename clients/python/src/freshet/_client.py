@@ -89,10 +89,13 @@ class AsyncProducer:
             if not handle.is_empty_piece(value):
                 await _enqueue(handle, handle.encode(stream, value, headers), sequence)
         await handle.finish(sequence)
+        handle.report_sequence(sequence)
 
     async def flush(self) -> None:
         """Waits until this producer's records so far are settled. It raises if any has ever failed."""
-        await self._handles.get().flush()
+        handle = self._handles.get()
+        await handle.settle()
+        handle.report_all()
 
 
 class AsyncClaim:

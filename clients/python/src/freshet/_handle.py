@@ -28,7 +28,7 @@ class SharedProducerState:
 
     def __init__(self, cluster: Cluster) -> None:
         self._busy: set[Dispatcher] = set()
-        # For each producer, the failures of `append` that no flush has raised. Closing raises them.
+        # For each producer or sequence, the failures that nobody was told of. Closing raises them.
         self.unreported: dict[object, FreshetError] = {}
 
         @lru_cache(_KEPT_DISPATCHERS)
@@ -47,7 +47,7 @@ class SharedProducerState:
         for dispatcher in list(self._busy):
             await dispatcher.wait_for(dispatcher.unsettled)
         failure = None
-        for error in self.unreported.values():
+        for error in list(self.unreported.values()):
             failure = _worse(failure, error)
         self.unreported.clear()
         if failure:
@@ -55,7 +55,11 @@ class SharedProducerState:
 
 
 class ProducerHandle:
-    """Any thread may call `encode` and `is_empty_piece`. All else runs on the event loop."""
+    """`encode`, `is_empty_piece` and the `report` methods are for the caller's thread.
+
+    All else runs on the event loop. A failure counts as reported only once it is raised to the caller,
+    whom a signal's handler or a cancellation may take away while it waits.
+    """
 
     def __init__(self, shared: SharedProducerState, options: ProducerOptions) -> None:
         self.dispatcher = shared.dispatcher_for(**options)
@@ -63,6 +67,8 @@ class ProducerHandle:
         self.claimed: StreamQueue | None = None
         self._shared = shared
         self._key = object()
+        # The keys under which the shared state has this producer's failures.
+        self._unreported: set[object] = set()
         self._unsettled: set[QueuedRecord] = set()
         # The first failure in each stream that has had one.
         self._halted: dict[str, FreshetError] = {}
@@ -108,20 +114,32 @@ class ProducerHandle:
                 sequence.last_deletion_at_start = await self.dispatcher.last_deletion_of(stream)
             except FreshetError as error:
                 self._note_failure(stream, sequence, error)
-                await self.finish(sequence)
+                self.report_sequence(sequence)
         return sequence
 
     async def finish(self, sequence: RecordSequence) -> None:
         """Waits for the last record of a sequence. It can be stored only if all the others are."""
         if sequence.last:
             await self.dispatcher.wait_for({sequence.last})
+
+    def report_sequence(self, sequence: RecordSequence) -> None:
+        """Raises the sequence's failure, if it has one."""
         if sequence.failure:
+            sequence.is_reported = True
+            self._unreported.discard(sequence)
+            self._shared.unreported.pop(sequence, None)
             raise sequence.failure
 
-    async def flush(self) -> None:
+    async def settle(self) -> None:
+        """Waits for the records so far."""
         await self.dispatcher.wait_for(self._unsettled)
+
+    def report_all(self) -> None:
+        """Raises if any record has ever failed."""
         if self._failure:
-            self._shared.unreported.pop(self._key, None)
+            for key in list(self._unreported):
+                self._unreported.discard(key)
+                self._shared.unreported.pop(key, None)
             # Each raising would add to the traceback.
             raise self._failure.with_traceback(None)
 
@@ -146,8 +164,9 @@ class ProducerHandle:
         self._failure = _worse(self._failure, error)
         if sequence:
             sequence.failure = sequence.failure or error
-        else:
-            self._shared.note_unreported(self._key, error)
+        if not (sequence and sequence.is_reported):
+            self._unreported.add(sequence or self._key)
+            self._shared.note_unreported(sequence or self._key, error)
         # A sequence whose stream has been deleted leaves no gap in a later stream of the name.
         has_stream = sequence and sequence.last_deletion
         is_deleted = has_stream and error.code in ("not_found", "gone")

@@ -21,7 +21,6 @@ from ._client import AsyncFreshet
 from ._cluster import Token
 from ._dispatcher import ProducerOptions
 from ._erasure import Erased
-from ._error import FreshetError
 from ._exit import flush_at_exit
 from ._feed import CHANGES_PER_SAVED_POSITION, Change, ChangeOptions, RepeatFilter, feed_events
 from ._handle import ProducerHandle
@@ -70,14 +69,13 @@ class Producer:
             if not handle.is_empty_piece(value):
                 _enqueue(thread, handle, handle.encode(stream, value, headers), sequence)
         thread.run(handle.finish(sequence))
+        handle.report_sequence(sequence)
 
     def flush(self) -> None:
-        try:
-            self._thread.run(self._handles.get().flush())
-        except FreshetError:
-            self._thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE)
-            raise
+        handle = self._handles.get()
+        self._thread.run(handle.settle())
         self._thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE)
+        handle.report_all()
 
 
 def _enqueue(

@@ -34,6 +34,7 @@ class RecordSequence:
 
     def __init__(self) -> None:
         self.failure: FreshetError | None = None
+        self.is_reported = False
         self.last: QueuedRecord | None = None
         # The opening of that stream, which it learns once its queue has stored a record there.
         self.last_deletion: str | None = None

@@ -1,0 +1,48 @@
+"""The client where programs run it: in children, in several event loops, and beside logging."""
+
+import asyncio
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from unittest import IsolatedAsyncioTestCase, TestCase
+
+from rig import URL, mint
+from test_client import fails_with, values
+
+from freshet import AsyncFreshet, Freshet
+
+
+class Plain(TestCase):
+    def setUp(self):
+        self.client = self.enterContext(Freshet(URL, token=mint()))
+
+    def run_module(self, text):
+        """Runs a program that has `url` and `token` from a file, which its children can import."""
+        file = Path(self.enterContext(TemporaryDirectory()), "program.py")
+        file.write_text(f"url, token = {URL!r}, {mint()!r}\n{textwrap.dedent(text)}")
+        subprocess.run([sys.executable, file], check=True, timeout=60)
+
+    def test_closing_raises_the_failure_of_an_append_all_that_was_interrupted(self):
+        def tokens():
+            yield "lost"
+            raise KeyboardInterrupt
+
+        with self.assertRaises(KeyboardInterrupt):
+            self.client.producer().append_all("absent", tokens())
+        with fails_with(self, "not_found"):
+            self.client.close()
+
+
+class Async(IsolatedAsyncioTestCase):
+    async def test_closing_raises_the_failure_of_an_append_all_that_was_cancelled(self):
+        async def tokens():
+            yield "lost"
+            asyncio.current_task().cancel()
+            await asyncio.Event().wait()
+
+        client = AsyncFreshet(URL, token=mint())
+        await asyncio.wait([asyncio.create_task(client.producer().append_all("absent", tokens()))])
+        with fails_with(self, "not_found"):
+            await client.aclose()
