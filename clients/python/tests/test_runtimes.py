@@ -34,6 +34,23 @@ class Plain(TestCase):
         with fails_with(self, "not_found"):
             self.client.close()
 
+    def test_every_kind_of_child_flushes_a_client_that_its_module_has_made(self):
+        self.run_module("""
+            import freshet, multiprocessing
+            client = freshet.Freshet(url, token=token)
+            def job(stream):
+                client.producer(create=True).append(stream, 1)
+                client.producer().append("absent", 1)
+            if __name__ == "__main__":
+                for kind in ("fork", "forkserver", "spawn"):
+                    child = multiprocessing.get_context(kind).Process(target=job, args=[kind])
+                    child.start()
+                    child.join()
+                    assert child.exitcode == 120, kind
+        """)
+        for kind in ("fork", "forkserver", "spawn"):
+            self.assertEqual(values(self.client.read(kind)), [1])
+
 
 class Async(IsolatedAsyncioTestCase):
     async def test_closing_raises_the_failure_of_an_append_all_that_was_cancelled(self):

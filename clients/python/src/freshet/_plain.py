@@ -132,10 +132,20 @@ class Freshet:
         close = partial(self._close, _timing.CALLBACK_PATIENCE_AT_EXIT)
         # The thread is a daemon, so without this the end of the program would drop queued records.
         self._close_at_exit = atexit.register(partial(flush_at_exit, close))
+        multiprocessing.util.register_after_fork(self, Freshet._begin_child)
 
     def _start_thread(self) -> LoopThread:
         thread = LoopThread(self._client.aclose)
+        if multiprocessing.parent_process():
+            self._flush_when_child_ends(thread)
+        return thread
 
+    def _begin_child(self) -> None:
+        """A child of a fork server imports its module, and so may make a client, before it begins."""
+        if self._threads.is_made():
+            self._flush_when_child_ends(self._thread)
+
+    def _flush_when_child_ends(self, thread: LoopThread) -> None:
         def flush() -> None:
             try:
                 if thread.is_closed:
@@ -146,9 +156,7 @@ class Freshet:
                 thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE_AT_EXIT)
 
         # A child of `multiprocessing` ends without `atexit`, but runs these.
-        if multiprocessing.parent_process():
-            multiprocessing.util.Finalize(None, flush_at_exit, args=[flush], exitpriority=0)
-        return thread
+        multiprocessing.util.Finalize(None, flush_at_exit, args=[flush], exitpriority=0)
 
     @property
     def _thread(self) -> LoopThread:
