@@ -51,6 +51,18 @@ class Plain(TestCase):
         for kind in ("fork", "forkserver", "spawn"):
             self.assertEqual(values(self.client.read(kind)), [1])
 
+    def test_an_async_client_works_in_one_event_loop_after_another(self):
+        client = AsyncFreshet(URL, token=mint())
+
+        async def job(number):
+            producer = client.producer(create=True)
+            await producer.append("jobs", number)
+            await producer.flush()
+            return [record.value async for record in client.read("jobs")]
+
+        self.assertEqual([asyncio.run(job(it)) for it in range(3)], [[0], [0, 1], [0, 1, 2]])
+        asyncio.run(client.aclose())
+
 
 class Async(IsolatedAsyncioTestCase):
     async def test_closing_raises_the_failure_of_an_append_all_that_was_cancelled(self):

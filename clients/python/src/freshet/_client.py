@@ -150,8 +150,8 @@ class AsyncFreshet:
     seconds. `transport` takes httpx's settings for TLS and proxies.
     With `direct`, a call goes straight to its stream's owner, where that is within reach.
 
-    After `fork()` the child has connections and producer IDs of its own. That cannot be so for a
-    `transport` that the parent has used, so then the child's calls raise.
+    After `fork()` the child has connections and producer IDs of its own, and a later event loop has
+    its own connections. That cannot be so for a `transport` that has been used, so then calls raise.
     """
 
     def __init__(

@@ -11,10 +11,10 @@ from typing import Any, Literal
 import httpx
 
 from . import _timing
-from ._connections import Connections
+from ._connections import ConnectionsByLoop
 from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer
 from ._json import parse_json
-from ._process import ProcessLocal, current_process
+from ._process import ProcessLocal
 from ._retry import Backoff, RetryBudget
 from ._router import Route, Router
 
@@ -88,10 +88,7 @@ class Cluster:
         self._renewals = 0
         self._patience = patience
         self._budget = RetryBudget()
-        self._connections = ProcessLocal(lambda: Connections(transport))
-        self._has_own_transport = transport is not None
-        # The process that has made requests through the caller's own transport, if any has.
-        self._transport_user: tuple[int, int] | None = None
+        self._connections = ConnectionsByLoop(transport)
 
     @property
     def router(self) -> Router:
@@ -99,8 +96,7 @@ class Cluster:
 
     async def aclose(self) -> None:
         await self.router.aclose()
-        if self._transport_user in (None, current_process()):
-            await self._connections.get().aclose()
+        await self._connections.aclose()
 
     async def _get_map(self, route: Route) -> Any:
         request = Request("GET", "/v1/map", urgent_timeout=_timing.MAP_TIMEOUT, route=route)
@@ -198,17 +194,7 @@ class Cluster:
                 raise FreshetError("unavailable", message) from error
             self._renewals += 1
 
-    def _claim_transport(self) -> None:
-        """Raises if the caller's own transport may hold the connections of another process."""
-        if self._transport_user not in (None, current_process()):
-            raise RuntimeError(
-                "this transport was used before fork(); make a new client and transport"
-            )
-        self._transport_user = current_process()
-
     async def _exchange(self, request: Request) -> AsyncGenerator[bytes, None]:
-        if self._has_own_transport:
-            self._claim_transport()
         route = request.route or self.router.route()
         url = route.url
         headers = {**request.headers, "prefer": f"wait={_timing.RESPONSE_TIMEOUT}"}

@@ -1,14 +1,16 @@
-"""One process's connections to the nodes."""
+"""The connections to the nodes, of which each event loop of each process has its own."""
 
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from ssl import SSLContext
 from urllib.request import getproxies
 
 import httpx
 
 from . import _timing
 from ._http1 import Http1Connection
+from ._process import ProcessLocal, current_process
 from ._recognition import Recognitions
 from ._router import Route
 
@@ -17,10 +19,10 @@ _MAX_CALLS = 64
 
 
 class Connections:
-    def __init__(self, transport: httpx.AsyncBaseTransport | None) -> None:
+    def __init__(self, transport: httpx.AsyncBaseTransport | None, tls: SSLContext | None) -> None:
         self.calls = asyncio.Semaphore(_MAX_CALLS)
         self.renewing = asyncio.Lock()
-        self._tls = httpx.create_ssl_context() if transport is None else None
+        self._tls = tls
         self.http = httpx.AsyncClient(
             timeout=httpx.Timeout(_timing.RESPONSE_TIMEOUT, connect=_timing.CONNECT_TIMEOUT),
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
@@ -101,3 +103,38 @@ class Connections:
         headers, timeout = {"freshet-cluster": cluster}, _timing.MAP_TIMEOUT
         response = await self.http.options(f"{url}/v1/map", headers=headers, timeout=timeout)
         return response.status_code
+
+
+class ConnectionsByLoop:
+    """A socket or a lock works only in the loop that has first used it, and a client may outlive that."""
+
+    def __init__(self, transport: httpx.AsyncBaseTransport | None) -> None:
+        self._transport = transport
+        self._tls = httpx.create_ssl_context() if transport is None else None
+        self._made: ProcessLocal[dict[asyncio.AbstractEventLoop, Connections]] = ProcessLocal(dict)
+        # The process that has made requests through the caller's own transport, if any has.
+        self._transport_user: tuple[int, int] | None = None
+
+    def get(self) -> Connections:
+        made, loop = self._made.get(), asyncio.get_running_loop()
+        if loop not in made:
+            for earlier in list(made):
+                if earlier.is_closed():
+                    made.pop(earlier, None)
+            if self._transport is not None:
+                self._claim_transport()
+            made[loop] = Connections(self._transport, self._tls)
+        return made[loop]
+
+    async def aclose(self) -> None:
+        """Closes the running loop's connections. The garbage collector closes those of an ended one."""
+        if self._transport_user is None or asyncio.get_running_loop() in self._made.get():
+            await self.get().aclose()
+
+    def _claim_transport(self) -> None:
+        """Raises if the caller's own transport may hold the connections of another process or loop."""
+        if self._transport_user:
+            is_here = self._transport_user == current_process()
+            when = "in another event loop" if is_here else "before fork()"
+            raise RuntimeError(f"this transport was used {when}; make a new client and transport")
+        self._transport_user = current_process()

@@ -174,7 +174,8 @@ class Dispatcher:
 
     def _wake_waiters(self) -> None:
         self._call_finished.set()
-        self._call_finished.clear()
+        # An event belongs to the first loop that waits for it, and a later one may use the client.
+        self._call_finished = asyncio.Event()
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(work)
