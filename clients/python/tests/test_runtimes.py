@@ -75,3 +75,15 @@ class Async(IsolatedAsyncioTestCase):
         await asyncio.wait([asyncio.create_task(client.producer().append_all("absent", tokens()))])
         with fails_with(self, "not_found"):
             await client.aclose()
+
+    async def test_calls_that_wait_for_a_token_together_share_its_failure(self):
+        asked = []
+
+        async def token():
+            asked.append(True)
+            await asyncio.sleep(0.1)
+            raise TimeoutError
+
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=token, patience=0))
+        errors = await asyncio.gather(*map(client.info, "abcdef"), return_exceptions=True)
+        self.assertEqual(([it.code for it in errors], len(asked)), (["unavailable"] * 6, 1))

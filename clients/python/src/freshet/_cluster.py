@@ -86,6 +86,8 @@ class Cluster:
         self._get_token = token if callable(token) else None
         self._token = None if callable(token) else _check_token(token)
         self._renewals = 0
+        # Why the latest renewal has failed, if it has.
+        self._renewal_failure: Exception | None = None
         self._patience = patience
         self._budget = RetryBudget()
         self._connections = ConnectionsByLoop(transport)
@@ -177,22 +179,25 @@ class Cluster:
             await self._renew_token(renewals)
 
     async def _renew_token(self, renewals_seen: int) -> None:
-        """Gets a new token. Requests that were refused together share one renewal."""
+        """Gets a new token. Requests that were refused together share one renewal, even if it fails."""
         async with self._connections.get().renewing:
-            if self._get_token is None or self._renewals != renewals_seen:
-                return
-            try:
-                with self._budget.clock.running():
-                    async with asyncio.timeout(_timing.RESPONSE_TIMEOUT):
-                        # The function may block, so it is called on another thread.
-                        token = await asyncio.to_thread(self._get_token)
-                        self._token = _check_token(
-                            await token if inspect.isawaitable(token) else token
-                        )
-            except Exception as error:
-                message = f"the token function failed: {error!r}"
-                raise FreshetError("unavailable", message) from error
-            self._renewals += 1
+            if self._renewals == renewals_seen:
+                try:
+                    self._token, self._renewal_failure = await self._call_token_function(), None
+                except Exception as error:  # noqa: BLE001
+                    self._renewal_failure = error
+                self._renewals += 1
+            if failure := self._renewal_failure:
+                message = f"the token function failed: {failure!r}"
+                raise FreshetError("unavailable", message) from failure
+
+    async def _call_token_function(self) -> str | None:
+        assert self._get_token
+        with self._budget.clock.running():
+            async with asyncio.timeout(_timing.RESPONSE_TIMEOUT):
+                # The function may block, so it is called on another thread.
+                token = await asyncio.to_thread(self._get_token)
+                return _check_token(await token if inspect.isawaitable(token) else token)
 
     async def _exchange(self, request: Request) -> AsyncGenerator[bytes, None]:
         route = request.route or self.router.route()
