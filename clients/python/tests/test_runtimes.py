@@ -63,6 +63,20 @@ class Plain(TestCase):
         self.assertEqual([asyncio.run(job(it)) for it in range(3)], [[0], [0, 1], [0, 1, 2]])
         asyncio.run(client.aclose())
 
+    def test_a_logging_handler_may_wait_for_the_client(self):
+        self.run_module("""
+            import freshet, logging
+            client = freshet.Freshet(url, token=token)
+            class ToStream(logging.Handler):
+                def emit(self, record):
+                    client.producer(create=True).append("log", record.getMessage()).result()
+                    # Like the request for the map, this goes through httpx, which logs.
+                    client.page("log")
+            logging.basicConfig(level=logging.DEBUG, handlers=[ToStream()])
+            logging.info("line")
+        """)
+        self.assertEqual(values(self.client.read("log")), ["line"])
+
 
 class Async(IsolatedAsyncioTestCase):
     async def test_closing_raises_the_failure_of_an_append_all_that_was_cancelled(self):

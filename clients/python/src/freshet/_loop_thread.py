@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures.thread  # Once the program has begun to exit, this cannot be imported.
+import logging
 import threading
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
@@ -17,6 +18,9 @@ T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 _CLOSED = "the client is closed; make another"
+_LOGGERS_ON_THE_LOOP = ["asyncio", "httpx"] + [
+    f"httpcore.{part}" for part in ("connection", "http11", "http2", "proxy", "socks")
+]
 
 
 class _ExitProofLoop(asyncio.SelectorEventLoop):
@@ -42,6 +46,15 @@ class _ExitProofLoop(asyncio.SelectorEventLoop):
         except RuntimeError:
             call()
         return asyncio.wrap_future(outcome, loop=self)
+
+
+def _is_from_elsewhere(_: logging.LogRecord) -> bool:
+    """Keeps the loop from logging. A handler may hold its lock while it waits for this very loop."""
+    return not isinstance(asyncio._get_running_loop(), _ExitProofLoop)
+
+
+for _name in _LOGGERS_ON_THE_LOOP:
+    logging.getLogger(_name).addFilter(_is_from_elsewhere)
 
 
 class LoopThread:
