@@ -8,6 +8,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest import IsolatedAsyncioTestCase, TestCase
 
+import httpx
 from rig import URL, mint
 from test_client import fails_with, values
 
@@ -101,3 +102,23 @@ class Async(IsolatedAsyncioTestCase):
         client = await self.enterAsyncContext(AsyncFreshet(URL, token=token, patience=0))
         errors = await asyncio.gather(*map(client.info, "abcdef"), return_exceptions=True)
         self.assertEqual(([it.code for it in errors], len(asked)), (["unavailable"] * 6, 1))
+
+    async def test_a_read_that_is_cancelled_again_and_again_closes_its_response(self):
+        reading, closed = asyncio.Event(), asyncio.Event()
+
+        class EndlessBody(httpx.AsyncByteStream):
+            async def __aiter__(self):
+                reading.set()
+                yield await asyncio.Future()
+
+            async def aclose(self):
+                await asyncio.sleep(0.05)
+                closed.set()
+
+        transport = httpx.MockTransport(lambda _: httpx.Response(200, stream=EndlessBody()))
+        client = await self.enterAsyncContext(AsyncFreshet(URL, transport=transport))
+        read = asyncio.create_task(client.page("a"))
+        await reading.wait()
+        while read.cancel():
+            await asyncio.sleep(0)
+        self.assertTrue(closed.is_set())

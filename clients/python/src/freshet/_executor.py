@@ -131,7 +131,14 @@ class Executor:
             call.items.append(item)
             call.size += len(item.json)
             call.reads += item.is_read
-        await asyncio.gather(*(send_batch(self._cluster, it.items, it.owner) for it in calls))
+        # A group cancels its tasks once. `gather` would pass on every further cancellation, which
+        # Starlette makes at each await, and httpx would never get to close its connections.
+        try:
+            async with asyncio.TaskGroup() as group:
+                for call in calls:
+                    group.create_task(send_batch(self._cluster, call.items, call.owner))
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
 
 
 def _plan_rounds(operations: Sequence[Operation[Any]]) -> list[list[_Step]]:

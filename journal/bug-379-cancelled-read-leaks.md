@@ -1,0 +1,13 @@
+# Bug 379: a read that FastAPI cancels leaks its connection
+
+**Found by** the review of `72a49042`.
+
+**How it showed.** Visitors left a route that streamed a history, and the application's file descriptors grew for good.
+
+**The cause.** Starlette cancels a route again at every await. `asyncio.gather` passed each cancellation on to the request's own task, where it broke off httpx's closing of the connection.
+
+**The fix.** The requests run in a task group, which cancels each once, and waits for it.
+
+**Its cost.** None.
+
+**The test** is `test_a_read_that_is_cancelled_again_and_again_closes_its_response`.
