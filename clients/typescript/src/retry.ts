@@ -57,6 +57,10 @@ export class Backoff {
     this.#deadline = this.#startedAt + patienceMs;
   }
 
+  get hasRunOut(): boolean {
+    return awakeNow() >= this.#deadline;
+  }
+
   /** Whether the call has lasted for its patience, and no other has succeeded for as long. */
   get isStalled(): boolean {
     const since = Math.max(this.#startedAt, this.#budget.lastDepositAt);
@@ -68,11 +72,11 @@ export class Backoff {
    * that still lacks budget at its deadline makes a last attempt anyway.
    */
   async pause(signal?: AbortSignal): Promise<boolean> {
-    if (awakeNow() >= this.#deadline) return false;
+    if (this.hasRunOut) return false;
     do {
       await sleep(this.#pauseMs * (0.5 + Math.random()), signal);
       this.#pauseMs = Math.min(this.#pauseMs * 2, LONGEST_RETRY_PAUSE_MS);
-    } while (!this.#budget.tryWithdraw() && awakeNow() < this.#deadline);
+    } while (!this.#budget.tryWithdraw() && !this.hasRunOut);
     this.#hasRetried = true;
     return true;
   }
@@ -82,7 +86,7 @@ export class Backoff {
    * may, and later ones until the call's patience has run out.
    */
   allowsCorrection(): boolean {
-    return this.#corrections++ === 0 || awakeNow() < this.#deadline;
+    return this.#corrections++ === 0 || !this.hasRunOut;
   }
 
   /** Credits the budget. A retry that succeeds is refunded, so only those that fail are rationed. */

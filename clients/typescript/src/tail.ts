@@ -85,9 +85,10 @@ export async function* tail<T>(
 
   // The streams that the current response has had no line for.
   let unheard = new Set<string>();
-  const isProgress = ({ stream, read }: TailLine) => {
+  const isProgress = ({ stream, read, error }: TailLine) => {
     unheard.delete(stream);
-    return !read || read.next > read.first || unheard.size === 0;
+    const isNews = read ? read.next > read.first : !isTransient(new FreshetError(error!));
+    return isNews || unheard.size === 0;
   };
   // The time at which the latest response began. Once the caller has had a record, each request names
   // it, so that a `last` whose start is not yet known skips nothing that was appended since.
@@ -123,7 +124,8 @@ export async function* tail<T>(
 /**
  * Yields the lines of a response that should not end. When it does end, or a line has a transient
  * error, this asks again with a new `request()`. Its patience lasts from a failure until a line that
- * `isProgress`, since a node may answer each request with what it has said before, and then fail.
+ * `isProgress`, since a node may answer each request with what it has said before, and then fail. Once
+ * that has run out, a line's transient error is yielded like any other, since it is only one stream's.
  */
 export async function* resumingLines<Line extends { error?: ErrorFields }>(
   cluster: Cluster,
@@ -139,7 +141,7 @@ export async function* resumingLines<Line extends { error?: ErrorFields }>(
         attempt.signal?.throwIfAborted();
         const line = parseJson<Line>(text);
         const error = line.error && new FreshetError(line.error);
-        if (isTransient(error)) throw error;
+        if (isTransient(error) && !(backoff ??= cluster.backoff()).hasRunOut) throw error;
         if (isProgress(line)) {
           backoff?.succeed();
           backoff = undefined;

@@ -62,6 +62,18 @@ export const scriptingCases = {
       assert.deepEqual((await values(direct.read(prefix + contentType))).map((it) => `${Buffer.from(it)}`), stored);
     }
   },
+
+  async "a stream that stays unavailable ends alone, and the tail's others go on"({ connect, network, direct, stream, prefix }) {
+    const call = await connect({ patienceMs: 200 });
+    const away = `${prefix}away`;
+    await direct.append(stream, [1], { create: true, close: true });
+    network.broken.set(0, async (forward) => {
+      const answer = await forward();
+      const line = JSON.stringify({ stream: away, error: { code: "unavailable", message: "" } });
+      return { ...answer, body: `${line}\n${answer.body}` };
+    });
+    assert.deepEqual(await call("tail", { streams: [away, stream] }), ["unavailable", 1, "closed"]);
+  },
 };
 
 /** Starts an `appendAll`, and lets it look its stream up. Returns what gives it its values, and awaits its end. */

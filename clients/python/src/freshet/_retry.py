@@ -55,6 +55,10 @@ class Backoff:
         self._has_corrected = False
 
     @property
+    def has_run_out(self) -> bool:
+        return self._clock.now() >= self._deadline
+
+    @property
     def is_stalled(self) -> bool:
         """Whether the call has lasted for its patience, and no other has succeeded for as long."""
         since = max(self._started_at, self._budget.last_deposit_at)
@@ -65,14 +69,14 @@ class Backoff:
 
         A call that still lacks budget at its deadline makes a last attempt anyway.
         """
-        if self._clock.now() >= self._deadline:
+        if self.has_run_out:
             return False
         self._has_retried = True
         while True:
             with self._clock.running():
                 await asyncio.sleep(self._pause * random.uniform(0.5, 1.5))
             self._pause = min(self._pause * 2, _timing.LONGEST_RETRY_PAUSE)
-            if self._budget.try_withdraw() or self._clock.now() >= self._deadline:
+            if self._budget.try_withdraw() or self.has_run_out:
                 return True
 
     def allows_correction(self) -> bool:
@@ -82,7 +86,7 @@ class Backoff:
         """
         is_first = not self._has_corrected
         self._has_corrected = True
-        return is_first or self._clock.now() < self._deadline
+        return is_first or not self.has_run_out
 
     def succeed(self) -> None:
         """Credits the budget. A retry that succeeds is refunded, so only failures are rationed."""

@@ -109,7 +109,9 @@ async def tail(
 
     def is_progress(line: dict[str, Any]) -> bool:
         unheard.discard(line["stream"])
-        return "error" in line or line["read"]["next"] > line["read"]["first"] or not unheard
+        if "error" in line:
+            return not parse_error(line["error"]).is_transient or not unheard
+        return line["read"]["next"] > line["read"]["first"] or not unheard
 
     # The time at which the latest response began. Once the caller has had a record, each request
     # names it, so that a `last` whose start is not yet known skips nothing that was appended since.
@@ -150,7 +152,8 @@ async def resuming_lines(
 
     When it does end, or a line has a transient error, this asks again with a new `request()`. Its
     patience lasts from a failure until a line that `is_progress`, since a node may answer each request
-    with what it has said before, and then fail.
+    with what it has said before, and then fail. Once that has run out, a line's transient error is
+    yielded like any other, since it is only one stream's.
     """
     backoff = None
     while True:
@@ -162,7 +165,9 @@ async def resuming_lines(
                 async for text in texts:
                     line = parse_json(text)
                     if "error" in line and parse_error(line["error"]).is_transient:
-                        raise parse_error(line["error"])
+                        backoff = backoff or cluster.backoff()
+                        if not backoff.has_run_out:
+                            raise parse_error(line["error"])
                     if is_progress(line) and backoff:
                         backoff.succeed()
                         backoff = None
