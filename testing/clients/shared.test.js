@@ -35,7 +35,7 @@ function startDriver(t, [command, ...args]) {
 }
 
 test("every client behaves alike", { timeout: 300_000, concurrency: true }, async (t) => {
-  const cluster = await startCluster(t);
+  const cluster = await startCluster(t, [], ["--threads=2", "--max-record-size=1MiB"]);
   const direct = new Freshet({ url: cluster.urls[0], token: cluster.token() });
   let lastCase = 0;
 

@@ -53,10 +53,26 @@ export class Executor {
 
   /** Returns each operation's result or its error, in order. */
   async all(operations: readonly Operation[], signal?: AbortSignal): Promise<unknown[]> {
+    return this.#run(operations, new Set(), signal);
+  }
+
+  /** Nothing is sent to a `doubted` stream: its change in doubt may be on its way, and would be done later. */
+  async #run(
+    operations: readonly Operation[],
+    doubted: Set<string>,
+    signal?: AbortSignal,
+  ): Promise<unknown[]> {
     const rounds = planRounds(operations);
-    // A change in doubt may still be on its way, and would then be done after a later one.
-    const doubted = new Set<string>();
     const results: unknown[] = Array(operations.length);
+    // Joined appends are refused for one's fault, such as a record over the nodes' limit. Halving finds it.
+    const sendApart = async ({ operation, parts }: Step) => {
+      (operation as AtomicAppend).keepOnly(parts[0]!.records);
+      for (const half of [parts.slice(0, parts.length >> 1), parts.slice(parts.length >> 1)]) {
+        const own = half.map(({ place }) => operations[place]!);
+        const found = await this.#run(own, doubted, signal);
+        half.forEach(({ place }, nth) => (results[place] = found[nth]));
+      }
+    };
     for (const round of rounds) {
       for (const step of round) {
         if (doubted.has(step.operation.stream)) step.outcome = notSent();
@@ -71,6 +87,8 @@ export class Executor {
         signal,
       );
       for (const step of round) distribute(step, results);
+      const refused = round.filter((it) => it.parts.length > 1 && hasCode(it.outcome, "invalid"));
+      await Promise.all(refused.map(sendApart));
     }
     return results;
   }

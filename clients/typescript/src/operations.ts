@@ -200,6 +200,11 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
     return true;
   }
 
+  /** Undoes `absorb`, given how many records are the append's own. */
+  keepOnly(count: number): void {
+    for (const { bytes } of this.records.splice(count)) this.#bytes -= bytes;
+  }
+
   item({ lastDeletion, takeStamp }: Opening): Item {
     const { stream } = this;
     const records = joinRecords(this.records, this.#isJson);

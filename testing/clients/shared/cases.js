@@ -355,6 +355,14 @@ export const cases = {
     assert.deepEqual(await Promise.all(receipts), range(count).flatMap((seq) => streams.map(() => seq)));
     for (const stream of streams) assert.deepEqual(await values(direct.read(stream)), range(count));
   },
+
+  async "in a batch, a record over the nodes' limit fails no other append of its stream"({ connect, direct, stream }) {
+    const call = await connect();
+    await direct.create(stream);
+    const items = [0, 1, "x".repeat(1 << 20), 2, 3].map((value) => ({ kind: "append", stream, records: [value] }));
+    assert.deepEqual(await call("batch", { items }), [[0, 1], [1, 2], "invalid", [2, 3], [3, 4]]);
+    assert.deepEqual(await values(direct.read(stream)), range(4));
+  },
 };
 
 /** For the clients that try an owner before they use it. The Rust client pings its connections instead. */

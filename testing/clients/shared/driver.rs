@@ -166,6 +166,7 @@ fn code(error: &Error) -> String {
         Error::Refused(Refusal::StaleProducer { .. }) => "stale_producer",
         Error::Refused(Refusal::Overloaded(_)) => "overloaded",
         Error::Refused(Refusal::Unavailable) | Error::Unreachable(_) => "unavailable",
+        Error::Rejected { status: 400 | 413, .. } => "invalid",
         Error::Halted(_) => "halted",
         other => return format!("{other:?}"),
     };

@@ -6,7 +6,7 @@ another. All other streams' share the calls of each round.
 
 import asyncio
 import secrets
-from collections.abc import Sequence
+from collections.abc import Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -68,9 +68,21 @@ class Executor:
 
     async def all(self, operations: Sequence[Operation[Any]]) -> list[Any]:
         """Returns each operation's result or its error, in order."""
-        # A change in doubt may still be on its way, and would then be done after a later one.
-        doubted: set[str] = set()
+        return await self._run(operations, set())
+
+    async def _run(self, operations: Sequence[Operation[Any]], doubted: set[str]) -> list[Any]:
+        """Nothing is sent to a `doubted` stream: its change in doubt could be done after that."""
         results: list[Any] = [None] * len(operations)
+
+        async def send_apart(step: _Step) -> None:
+            """Joined appends are refused for one's fault, such as its size. Halving finds that one."""
+            cast(AtomicAppend, step.operation).keep_only(step.parts[0][1])
+            middle = len(step.parts) // 2
+            for half in step.parts[:middle], step.parts[middle:]:
+                found = await self._run([operations[place] for place, _ in half], doubted)
+                for (place, _), result in zip(half, found):
+                    results[place] = result
+
         for steps in _plan_rounds(operations):
             for step in steps:
                 if step.operation.stream in doubted:
@@ -80,6 +92,8 @@ class Executor:
             await self._perform([it for it in steps if not it.error], doubted)
             for step in steps:
                 _distribute(step, results)
+            refused = [it for it in steps if it.error and it.error.code == "invalid"]
+            await _do_at_once(send_apart(it) for it in refused if len(it.parts) > 1)
         return results
 
     async def _look_up(self, steps: list[_Step]) -> None:
@@ -131,14 +145,20 @@ class Executor:
             call.items.append(item)
             call.size += len(item.json)
             call.reads += item.is_read
-        # A group cancels its tasks once. `gather` would pass on every further cancellation, which
-        # Starlette makes at each await, and httpx would never get to close its connections.
-        try:
-            async with asyncio.TaskGroup() as group:
-                for call in calls:
-                    group.create_task(send_batch(self._cluster, call.items, call.owner))
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+        await _do_at_once(send_batch(self._cluster, it.items, it.owner) for it in calls)
+
+
+async def _do_at_once(jobs: Iterable[Coroutine[Any, Any, None]]) -> None:
+    """Like `gather`, but it cancels each job only once.
+
+    Starlette cancels its task again at each await, and httpx would never get to close a connection.
+    """
+    try:
+        async with asyncio.TaskGroup() as group:
+            for job in jobs:
+                group.create_task(job)
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
 
 
 def _plan_rounds(operations: Sequence[Operation[Any]]) -> list[list[_Step]]:

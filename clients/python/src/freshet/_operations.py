@@ -214,6 +214,11 @@ class AtomicAppend(Operation[Appended]):
         self._size += later._size
         return True
 
+    def keep_only(self, count: int) -> None:
+        """Undoes `absorb`, given how many records are the append's own."""
+        self._size -= sum(len(value) + len(own) for value, own in self.records[count:])
+        del self.records[count:]
+
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         values, headers = zip(*self.records)
         head = (

@@ -1,0 +1,13 @@
+# Bug 385: in a `batch`, one record over a lowered limit fails its stream's other appends
+
+**Found by** the review of `72a49042`.
+
+**How it showed.** With `--max-record-size` below 4 MiB, the sound appends before and after a large one failed with `invalid`.
+
+**The cause.** TypeScript and Python join a stream's plain appends into one, and gave all of them its error.
+
+**The fix.** A joined append that is refused as `invalid` is sent again in halves, in order, until each refusal is one item's.
+
+**Its cost.** Two more rounds for each halving, only after such a refusal.
+
+**The test** is the shared case "in a batch, a record over the nodes' limit fails no other append of its stream".
