@@ -32,7 +32,7 @@ class Plain(TestCase):
 
         with self.assertRaises(KeyboardInterrupt):
             self.client.producer().append_all("absent", tokens())
-        with fails_with(self, "not_found"):
+        with fails_with("not_found"):
             self.client.close()
 
     def test_every_kind_of_child_flushes_a_client_that_its_module_has_made(self):
@@ -88,7 +88,7 @@ class Async(IsolatedAsyncioTestCase):
 
         client = AsyncFreshet(URL, token=mint())
         await asyncio.wait([asyncio.create_task(client.producer().append_all("absent", tokens()))])
-        with fails_with(self, "not_found"):
+        with fails_with("not_found"):
             await client.aclose()
 
     async def test_calls_that_wait_for_a_token_together_share_its_failure(self):
