@@ -76,13 +76,15 @@ fn described(answer: &HeaderMap) -> Option<Info> {
         )),
         _ => Expiry::Never,
     };
+    let retention = number("freshet-retention").map(Retention::from_secs).transpose().ok()?;
+    let keep_last = number("freshet-keep-last").unwrap_or(0).try_into().ok()?;
     let (node, serial) = text("freshet-stream-id")?.split_once('.')?;
     Some(Info {
         id: StreamId { node: NodeEpoch(node.parse().ok()?), serial: serial.parse().ok()? },
         settings: Settings {
             content_type: ContentType::new(text("content-type")?).ok()?,
             expiry,
-            retention: number("freshet-retention").map(Retention::from_secs).transpose().ok()?,
+            retention: retention.map(|it| it.keeping_last(keep_last)),
         },
         first: offset("freshet-first-offset")?,
         next: offset("stream-next-offset")?,

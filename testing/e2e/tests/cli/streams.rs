@@ -269,6 +269,7 @@ async fn an_append_under_a_claim_stops_once_another_writer_has_claimed_the_strea
 async fn settings_change_one_at_a_time() {
     let (cluster, shell) = start(1).await;
     shell.text("create s --ttl 1h --retention 1h --keep-last 2").await;
+    assert_eq!(shell.json("create fork --fork-of s").await["keep_last"], 2);
     for (flags, settings) in [
         ("--retention 1m", json!([3600, 60, 2])),
         ("--no-expiry --keep-last 1", json!([null, 60, 1])),
