@@ -236,6 +236,8 @@ impl Op {
             Self::Append(append) => append.stamp.is_some() || append.bodies.is_empty(),
             // A second attempt could undo a change that another client has made since the first.
             Self::Configure(_) => false,
+            // A second attempt would fence a successor, or with a condition be refused for the first's epoch.
+            Self::Claim { .. } => false,
             _ => true,
         }
     }

@@ -110,6 +110,24 @@ async fn a_change_of_settings_that_was_stored_unheard_is_neither_denied_nor_made
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_claim_that_was_stored_unheard_is_neither_denied_nor_made_again() {
+    for if_epoch in [None, Some(0)] {
+        let rig = Rig::new();
+        let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+        let name = name_at(&owner);
+        create(&relay, &name).await;
+
+        let unheard = faults.hold_answers("put log/");
+        let claimed = relay.call(name.clone(), Op::Claim { if_epoch });
+        unheard.caught(1).await;
+        drop(owner);
+        assert_eq!(claimed.await, Err(Refusal::Unknown));
+        let next = relay.call(name, Op::Claim { if_epoch: Some(0) }).await;
+        assert!(matches!(next, Err(Refusal::StaleProducer { .. })), "{next:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stream_that_gets_a_ttl_while_it_is_tailed_lasts_until_its_reader_has_left() {
     let rig = Rig::new();
     let nodes = rig.start(2).await;
