@@ -11,7 +11,7 @@ use crate::node_client::RequestFailure;
 use crate::retry::{CallBackoff, RetryBudget};
 use crate::router::OwnerRouter;
 use crate::stillness::StillnessMeter;
-use crate::{Config, Error};
+use crate::{Config, Error, handshake};
 
 /// What a call needs to reach the cluster. Cheap to clone.
 #[derive(Clone)]
@@ -31,8 +31,14 @@ pub enum Resend {
 
 impl ClusterHandle {
     pub async fn connect(urls: Vec<String>, config: &Config) -> Result<Self, Error> {
-        let router = Arc::new(OwnerRouter::connect(urls, config).await?);
         let retry_budget = Arc::new(RetryBudget::new().excusing(StillnessMeter::start()));
+        let mut backoff = CallBackoff::new(retry_budget.clone(), config.patience);
+        let router = loop {
+            match OwnerRouter::connect(urls.clone(), config).await {
+                Err(error) if may_mend_itself(&error) && backoff.pause(&error).await => {}
+                connected => break Arc::new(connected?),
+            }
+        };
         Ok(Self { router, retry_budget, patience: config.patience })
     }
 
@@ -69,5 +75,14 @@ impl ClusterHandle {
                 return Err(RequestFailure { in_doubt, ..failure });
             }
         }
+    }
+}
+
+/// Whether a first request is worth repeating. A failed TLS handshake or a 404 rather shows a wrong URL.
+fn may_mend_itself(error: &Error) -> bool {
+    match error {
+        Error::Unreachable(why) => !handshake::is_explained_in(why),
+        Error::Rejected { .. } => false,
+        other => other.is_transient(),
     }
 }

@@ -7,6 +7,13 @@ use std::iter::successors;
 use rustls::CertificateError::{self, *};
 use rustls::InvalidMessage::InvalidContentType;
 
+const NO_TLS: &str = "it does not speak TLS";
+
+/// Whether an error's text tells of a bad certificate or a port without TLS, in these words or in rustls's.
+pub fn is_explained_in(text: &str) -> bool {
+    text.contains(" certificate") || text.ends_with(NO_TLS)
+}
+
 /// Explains a TLS error in plain words. Returns `None` for other errors, and where rustls is as
 /// clear.
 pub fn explain_tls(error: &(dyn Error + 'static)) -> Option<&'static str> {
@@ -17,7 +24,7 @@ pub fn explain_tls(error: &(dyn Error + 'static)) -> Option<&'static str> {
     });
     match causes.find_map(<dyn Error>::downcast_ref)? {
         rustls::Error::InvalidCertificate(fault) => explain(fault),
-        rustls::Error::InvalidMessage(InvalidContentType) => Some("it does not speak TLS"),
+        rustls::Error::InvalidMessage(InvalidContentType) => Some(NO_TLS),
         _ => None,
     }
 }

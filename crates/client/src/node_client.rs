@@ -212,7 +212,7 @@ impl NodeClient {
             }
             404 if refused => Refusal::NotFound.into(),
             421 => self.mark_unreachable("it is a node of another cluster").error,
-            500.. => Refusal::Unavailable.into(),
+            408 | 500.. => Refusal::Unavailable.into(),
             status => {
                 let message = self.read_to_end(body).await.unwrap_or_default();
                 let mut message = String::from_utf8_lossy(&message).into_owned();

@@ -363,6 +363,13 @@ export const cases = {
     assert.deepEqual(await call("batch", { items }), [[0, 1], [1, 2], "invalid", [2, 3], [3, 4]]);
     assert.deepEqual(await values(direct.read(stream)), range(4));
   },
+
+  async "a proxy's 503 or 408 is retried, even for a client's very first request"({ connect, network, stream }) {
+    const [unavailable, timedOut] = [503, 408].map((status) => async () => ({ status }));
+    const plans = [network.plan("/v1/", unavailable, timedOut), network.plan("record", timedOut)];
+    const call = await connect();
+    assert.deepEqual([await call("produce", { stream, value: "record", create: true }), plans], [0, [[], []]]);
+  },
 };
 
 /** For the clients that try an owner before they use it. The Rust client pings its connections instead. */

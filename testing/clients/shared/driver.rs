@@ -30,8 +30,8 @@ async fn main() {
         let (id, client) = (command["id"].clone(), command["client"].to_string());
         let outcome = match text(&command["command"]) {
             "connect" => {
-                clients.insert(client, connect(&command).await.unwrap());
-                async { Ok(Value::Null) }.boxed()
+                let connected = connect(&command).await.map(|it| drop(clients.insert(client, it)));
+                async { connected.map(|()| Value::Null) }.boxed()
             }
             "produce" => produce(&clients[&client], &command).await,
             _ => perform(clients[&client].clone(), holders.clone(), command).boxed(),

@@ -8,6 +8,7 @@ use clap::Args;
 use freshet_client::{Client, Config, Token, Trust};
 
 use super::failure::{CommandFailure, LAST_REFUSAL};
+use super::output::with_progress;
 
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
@@ -58,7 +59,9 @@ impl ConnectionFlags {
             last_refusal: LAST_REFUSAL.clone(),
             ..Config::default()
         };
-        Ok(Client::connect_with(&self.server, config).await.map_err(CommandFailure::from)?)
+        let connecting = Client::connect_with(&self.server, config);
+        let waiting = || format!("waiting for a node at {}", self.server.join(", "));
+        Ok(with_progress(connecting, waiting).await.map_err(CommandFailure::from)?)
     }
 }
 

@@ -110,7 +110,7 @@ async fn each_refusal_has_its_code_and_says_what_to_do() {
     let node = &cluster.state().nodes[0];
     shell.refuses(&format!("cluster status --admin {}", node.url), 1, "not an admin port").await;
     cluster.stop().await.unwrap();
-    shell.refuses("info s", 6, "--server").await;
+    shell.refuses("info s --patience 1s", 6, "--server").await;
     shell.refuses("cluster status", 6, "--admin").await;
 }
 

@@ -44,7 +44,7 @@ async fn the_commands_bring_their_token_and_authority_to_both_ports_or_say_which
             let (code, said) = run(&trusting, token).await;
             assert!(code == 5 && said.contains("FRESHET_TOKEN"), "{code}: {said}");
         }
-        let (code, said) = run(&line.replace("https:", "http:"), right).await;
+        let (code, said) = run(&(line.replace("https:", "http:") + " --patience 1s"), right).await;
         assert!(code == 6 && said.contains("https://"), "{code}: {said}");
         vault.write("other.pem", &Vault::new().read("ca.pem"));
         let (code, said) = run(&format!("{line} --ca other.pem"), right).await;
