@@ -4,9 +4,9 @@
 
 **How it showed.** With `--max-record-size` below 4 MiB, the sound appends before and after a large one failed with `invalid`.
 
-**The cause.** TypeScript and Python join a stream's plain appends into one, and gave all of them its error.
+**The cause.** TypeScript and Python join a stream's plain appends into one, and gave all of them its error. Rust gave a node's 413 to every item of the request, whatever its stream.
 
-**The fix.** A joined append that is refused as `invalid` is sent again in halves, in order, until each refusal is one item's.
+**The fix.** A joined append that is refused as `invalid` is sent again in halves, in order, until each refusal is one item's. Rust does the same with its request.
 
 **Its cost.** Two more rounds for each halving, only after such a refusal.
 

@@ -71,17 +71,29 @@ pub async fn send_to_owner(
 ) -> Vec<ItemAttempts> {
     let mut results = Vec::with_capacity(items.len());
     let mut doubted = DoubtedChanges::default();
+    let mut most_items = MAX_ITEMS;
     while !items.is_empty() {
-        let (request, rest) = items.split_at(items_that_fit(items));
+        let (request, rest) = items.split_at(items_that_fit(items).min(most_items));
         let mut entries = Vec::from_iter(request.iter().map(BatchEntry::new));
         entries.iter_mut().for_each(|entry| doubted.stop_overtaking(entry));
         add_conditions(&mut entries, &look_up_streams(cluster, request).await);
         send_entries(cluster, &mut entries).await;
+        if request.len() > 1 && is_refused_for_size(&entries) {
+            most_items = request.len() / 2;
+            continue;
+        }
+        most_items = most_items.saturating_mul(2);
         entries.iter().for_each(|entry| doubted.note(entry));
         results.extend(entries.into_iter().map(BatchEntry::finish));
         items = rest;
     }
     results
+}
+
+/// Whether nothing was done, since one record is over the nodes' limit. Smaller requests then find that one.
+fn is_refused_for_size(entries: &[BatchEntry]) -> bool {
+    entries.iter().all(|entry| entry.result.is_err() && !entry.in_doubt)
+        && entries.iter().any(|it| matches!(it.result, Err(Error::Rejected { status: 413, .. })))
 }
 
 /// Looks up the streams that have a stamped append or a destructive item, unless that has a condition.
