@@ -139,7 +139,7 @@ export class Producer<T = unknown> {
         }
         if (--cohort.unsettled === 0) cohort.onSettled?.();
       };
-      record = { json, headersJson, bytes, sequence, settle };
+      record = { json, headersJson, bytes, producer: this, sequence, settle };
     });
     dispatcher.enqueue(queue, record);
     return stored;

@@ -370,6 +370,24 @@ export const cases = {
     const call = await connect();
     assert.deepEqual([await call("produce", { stream, value: "record", create: true }), plans], [0, [[], []]]);
   },
+
+  async "a new producer looks a deleted name up again, though an old record's answer is on its way"(rig) {
+    const { network, direct, stream } = rig;
+    const call = await rig.connect();
+    const produce = (value) => call("produce", { stream, value, create: true });
+    let second;
+    network.plan("last of the old", async (forward) => {
+      const answer = await forward();
+      await direct.delete(stream);
+      second = produce("first of the new");
+      await until(() => network.calls("first of the new").length > 0);
+      return answer;
+    });
+    network.plan("first of the new", (forward) => first.then(forward));
+    const first = produce("last of the old");
+    assert.deepEqual([await first, await second], [0, 0]);
+    assert.deepEqual(await values(direct.read(stream)), ["first of the new"]);
+  },
 };
 
 /** For the clients that try an owner before they use it. The Rust client pings its connections instead. */
