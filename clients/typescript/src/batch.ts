@@ -3,6 +3,7 @@
 import type { Cluster, Effect, NodeRequest } from "./cluster.js";
 import { type ErrorFields, foreignAnswer, FreshetError, hasCode, isTransient } from "./error.js";
 import type { Backoff } from "./retry.js";
+import { awakeNow, RESPONSE_TIMEOUT_MS } from "./timing.js";
 
 export interface Item {
   readonly stream: string;
@@ -34,6 +35,8 @@ export interface LookedUp {
 /** The items and the bytes at which a call is full. Several small calls use more of a node's cores. */
 export const CALL_ITEMS = 1024;
 export const CALL_BYTES = 1 << 20;
+/** The size from which a call that times out may have done so for sharing a narrow link. */
+const LARGE_UPLOAD_BYTES = 64 << 10;
 
 /** The item that tells a name's last deletion. Unless it is for a creation, the stream must exist. */
 export function lookUp(stream: string, forCreation: boolean): Item {
@@ -78,6 +81,7 @@ async function sendWithRetries<Reply>(
 ): Promise<void> {
   const backoff = cluster.backoff();
   let hasGivenUp = false;
+  let takesTurn = false;
   while (open.length > 0) {
     const route = cluster.router.route(options.owner);
     const body = `[${open.map((place) => items[place]!.json).join(",")}]`;
@@ -89,7 +93,11 @@ async function sendWithRetries<Reply>(
       hasSmallAnswer: !options.hasReads,
       signal: options.signal,
     } as const;
-    const outcomes = await attempt<Reply>(cluster, request, backoff, open.length);
+    const sentAt = awakeNow();
+    const send = () => attempt<Reply>(cluster, request, backoff, open.length);
+    const sendUnlessStalled = async () => (backoff.isStalled ? undefined : send());
+    const outcomes = await (takesTurn ? cluster.inUploadTurn(sendUnlessStalled) : send());
+    if (!outcomes) return;
     let needsPause = false;
     open = open.filter((place, nth) => {
       const item = items[place]!;
@@ -112,6 +120,11 @@ async function sendWithRetries<Reply>(
       return isRetried;
     });
     if (open.length === 0) break;
+    if (!takesTurn && body.length >= LARGE_UPLOAD_BYTES) {
+      takesTurn = awakeNow() - sentAt >= RESPONSE_TIMEOUT_MS;
+      // A random pause would put a stream's appends out of order.
+      if (takesTurn && !backoff.hasRunOut) continue;
+    }
     if (!(needsPause ? await backoff.pause(options.signal) : backoff.allowsCorrection())) return;
   }
   if (!hasGivenUp) backoff.succeed();

@@ -113,6 +113,8 @@ export class Cluster {
   readonly #recognitions = new Recognitions((url, id) => this.#askForCluster(url, id));
   readonly #waitingCalls = new Set<() => void>();
   #calls = 0;
+  /** Resolves once the last upload that was given to `inUploadTurn` has ended. */
+  #uploads: Promise<unknown> = Promise.resolve();
   #token: Promise<string | undefined> | undefined;
 
   constructor(options: ClientOptions) {
@@ -177,6 +179,14 @@ export class Cluster {
       if (next) next();
       else this.#calls--;
     }
+  }
+
+  /** Runs large uploads that have timed out one at a time. Together they may be too much for the link. */
+  inUploadTurn<T>(upload: () => Promise<T>): Promise<T> {
+    if (endsWorkWithItsRequest()) return upload();
+    const done = this.#uploads.then(upload);
+    this.#uploads = done.catch(() => {});
+    return done;
   }
 
   /** Waits until a call that ends hands over its place among those in flight. */

@@ -16,14 +16,17 @@ use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Outcome, ProducerId, 
 use freshet_core::{LogicalTime, StreamName};
 use futures::future::join_all;
 use http::Method;
+use tokio::time::Instant;
 
-use crate::Error;
 use crate::cluster::ClusterHandle;
 use crate::node_client::{NodeClient, RequestFailure};
 use crate::retry::CallBackoff;
+use crate::{Error, timing};
 
 /// An upper bound on an item's size without its records: a name, a content type, a stamp and so on.
 const ITEM_BYTES: usize = 1400;
+/// The size from which a call that times out may have done so for sharing a narrow link.
+const LARGE_UPLOAD_BYTES: usize = 64 << 10;
 
 /// What came of all attempts at an item.
 pub struct ItemAttempts {
@@ -125,10 +128,19 @@ async fn look_up_streams(
 async fn send_entries(cluster: &ClusterHandle, entries: &mut [BatchEntry<'_>]) {
     let mut backoff = cluster.backoff();
     let mut failed = None;
+    let mut takes_turn = false;
     while entries.iter().any(|entry| entry.open) {
+        let turn = if takes_turn { Some(cluster.upload_turn.lock().await) } else { None };
+        if takes_turn && backoff.is_client_stalled() {
+            break;
+        }
         let open = Vec::from_iter(entries.iter().filter(|it| it.open).map(BatchEntry::attempt));
         let node = cluster.router.view().pick(&open[0].item.name, failed.as_ref());
+        let sent_at = Instant::now();
         let answers = exchange(&node, &open, &backoff).await;
+        drop(turn);
+        let may_have_lacked_bandwidth = sent_at.elapsed() >= timing::RESPONSE_TIMEOUT
+            && open.iter().map(|it| it.item.op.bytes()).sum::<usize>() >= LARGE_UPLOAD_BYTES;
         let attempted = open.len();
         let sent = entries.iter_mut().filter(|entry| entry.open);
         match answers {
@@ -153,7 +165,10 @@ async fn send_entries(cluster: &ClusterHandle, entries: &mut [BatchEntry<'_>]) {
         };
         // Any other node would only relay to the one that is overloaded.
         failed = (!matches!(error, Error::Refused(Refusal::Overloaded(_)))).then_some(node);
-        if !backoff.pause(error).await {
+        if may_have_lacked_bandwidth && !takes_turn && !backoff.is_stalled(None) {
+            // A random pause would put a stream's appends out of order.
+            takes_turn = true;
+        } else if !backoff.pause(error).await {
             break;
         }
     }

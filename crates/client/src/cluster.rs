@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
+use tokio::sync::Mutex;
 
 use crate::node_client::RequestFailure;
 use crate::retry::{CallBackoff, RetryBudget};
@@ -19,6 +20,8 @@ pub struct ClusterHandle {
     pub router: Arc<OwnerRouter>,
     retry_budget: Arc<RetryBudget>,
     patience: Duration,
+    /// Large uploads that have timed out go one at a time. Together they may be too much for the link.
+    pub upload_turn: Arc<Mutex<()>>,
 }
 
 /// When a call may be sent again after a transient failure.
@@ -39,7 +42,7 @@ impl ClusterHandle {
                 connected => break Arc::new(connected?),
             }
         };
-        Ok(Self { router, retry_budget, patience: config.patience })
+        Ok(Self { router, retry_budget, patience: config.patience, upload_turn: Arc::default() })
     }
 
     /// Starts the backoff of one call, whose patience runs from now.

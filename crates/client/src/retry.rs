@@ -137,6 +137,11 @@ impl CallBackoff {
         Instant::now() >= self.deadline().max(since + self.patience.max(timing::SHORTEST_STALL))
     }
 
+    /// Like [`Self::is_stalled`], for a queue that moves whenever one of the client's calls succeeds.
+    pub fn is_client_stalled(&self) -> bool {
+        self.is_stalled(*self.budget.last_success.lock())
+    }
+
     /// Whether an attempt that has only learnt of a deletion may be sent again. The first always may,
     /// and later ones until the patience has run out. A pause would only give time for another deletion.
     pub fn allows_correction(&mut self) -> bool {

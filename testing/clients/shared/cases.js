@@ -1,6 +1,7 @@
 // What every client does. `call` has the client under test do a command, and `direct` shows the truth.
 
 import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { range, until, values } from "../rig.js";
 import { faults } from "./network.js";
@@ -387,6 +388,24 @@ export const cases = {
     const first = produce("last of the old");
     assert.deepEqual([await first, await second], [0, 0]);
     assert.deepEqual(await values(direct.read(stream)), ["first of the new"]);
+  },
+
+  async "large calls that have timed out together go again one at a time"({ connect, network, prefix }) {
+    const call = await connect({ patienceMs: 20_000 });
+    const produce = (name, value) => call("produce", { stream: prefix + name, value, create: true });
+    // A link that gets an upload through in time only if no other begins beside it.
+    const uploads = () => network.calls("xxxx").length;
+    let underWay = 0;
+    const narrow = async (forward) => {
+      const [wasFree, before] = [underWay++ === 0, uploads()];
+      await until(() => uploads() >= 2).then(() => sleep(500));
+      underWay--;
+      return wasFree && uploads() === before ? forward() : new Promise(() => {});
+    };
+    network.plan("xxxx", ...Array(10).fill(narrow));
+    const first = produce("a", "x".repeat(100_000));
+    await until(() => uploads() === 1);
+    assert.deepEqual(await Promise.all([first, produce("b", "x".repeat(100_000))]), [0, 0]);
   },
 };
 

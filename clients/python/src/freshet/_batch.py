@@ -2,10 +2,13 @@
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from json.encoder import encode_basestring_ascii as quote
+from time import monotonic
 from typing import Any
 
+from . import _timing
 from ._cluster import Cluster, Effect, Request
 from ._error import FreshetError, foreign_answer, parse_error
 from ._retry import Backoff
@@ -13,6 +16,8 @@ from ._retry import Backoff
 # The items and the bytes at which a call is full. Several small calls use more of a node's cores.
 CALL_ITEMS = 1024
 CALL_BYTES = 1 << 20
+# The size from which a call that times out may have done so for sharing a narrow link.
+_LARGE_UPLOAD_BYTES = 64 << 10
 
 Result = dict[str, Any] | FreshetError
 
@@ -65,11 +70,16 @@ async def _send_with_retries(cluster: Cluster, items: Sequence[Item], owner: str
     router = cluster.router
     is_small = not any(item.is_read for item in items)
     has_given_up = False
+    takes_turn = False
     while True:
         route = router.route(owner)
         body = f"[{','.join([item.json for item in items])}]"
         request = Request("POST", "/v1/batch", body, route=route, has_small_answer=is_small)
-        outcomes = await _attempt(cluster, request, backoff, len(items))
+        sent_at = monotonic()
+        async with cluster.upload_turn if takes_turn else nullcontext():
+            if takes_turn and backoff.is_stalled:
+                return
+            outcomes = await _attempt(cluster, request, backoff, len(items))
         to_send = []
         needs_pause = False
         for item, outcome in zip(items, outcomes):
@@ -91,6 +101,11 @@ async def _send_with_retries(cluster: Cluster, items: Sequence[Item], owner: str
                 needs_pause = True
         if not (items := to_send):
             break
+        if not takes_turn and len(body) >= _LARGE_UPLOAD_BYTES:
+            takes_turn = monotonic() - sent_at >= _timing.RESPONSE_TIMEOUT
+            # A random pause would put a stream's appends out of order.
+            if takes_turn and not backoff.has_run_out:
+                continue
         if not (await backoff.pause() if needs_pause else backoff.allows_correction()):
             return
     if not has_given_up:

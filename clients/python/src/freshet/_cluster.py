@@ -96,6 +96,11 @@ class Cluster:
     def router(self) -> Router:
         return self._routers.get()
 
+    @property
+    def upload_turn(self) -> asyncio.Lock:
+        """Large uploads that have timed out go one at a time. Together they may overtax the link."""
+        return self._connections.get().upload_turn
+
     async def aclose(self) -> None:
         await self.router.aclose()
         await self._connections.aclose()

@@ -22,6 +22,7 @@ class Connections:
     def __init__(self, transport: httpx.AsyncBaseTransport | None, tls: SSLContext | None) -> None:
         self.calls = asyncio.Semaphore(_MAX_CALLS)
         self.renewing = asyncio.Lock()
+        self.upload_turn = asyncio.Lock()
         self._tls = tls
         self.http = httpx.AsyncClient(
             timeout=httpx.Timeout(_timing.RESPONSE_TIMEOUT, connect=_timing.CONNECT_TIMEOUT),
