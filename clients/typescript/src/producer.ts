@@ -6,7 +6,7 @@ import type { Freshet } from "./client.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { asInvalid, FreshetError, hasCode } from "./error.js";
 import { checkOptions } from "./options.js";
-import { encodeRecord, type RecordHeaders, withWholeCharacters } from "./records.js";
+import { encodeRecord, type RecordHeaders, TextPieces } from "./records.js";
 import type { QueuedRecord, RecordSequence, StreamQueue } from "./stream-queue.js";
 
 export interface AppendOptions {
@@ -61,6 +61,7 @@ export class Producer<T = unknown> {
    * Appends values as they come, without waiting for each to be durable, and resolves once all are.
    * It stops at the first failure, so what is stored is always a beginning of the values. If the
    * stream is deleted meanwhile, it fails with `not_found`, and neither creates nor fills another.
+   * An array's values are all queued at once, as by `append`.
    */
   async appendAll(
     stream: string,
@@ -69,28 +70,45 @@ export class Producer<T = unknown> {
   ): Promise<void> {
     checkOptions("a producer's append", options);
     const { headers } = options;
-    // A deletion while the first value is awaited counts too, so the name is looked up meanwhile.
-    const isAtHand = Array.isArray(values) && !(values[0] instanceof Promise);
-    const isBound = this.#claimed !== undefined || sequence.lastDeletion !== undefined;
-    const atStart = isAtHand || isBound ? undefined : this.#dispatcher.lastDeletionOf(stream);
-    atStart?.catch(() => {});
+    const text = this.#dispatcher.isJson ? undefined : new TextPieces();
     let allSettled: Promise<unknown> | undefined;
+    const enqueue = (record: unknown) => {
+      if (sequence.failure) return;
+      const stored = this.#enqueue(stream, record, { headers, sequence });
+      allSettled = Promise.allSettled([allSettled, stored]).then(() => {});
+    };
+    const take = (value: unknown) => (text ? text.take(value).forEach(enqueue) : enqueue(value));
+    // A flush waits for all values that the caller has, but not for those of a source that may never end.
+    const cohort = Symbol.asyncIterator in Object(values) ? undefined : this.#joinCohort();
     try {
-      for await (const value of this.#dispatcher.isJson ? values : withWholeCharacters(values)) {
-        if (atStart) {
-          sequence.lastDeletionAtStart ??= await atStart.catch((error) => {
-            throw this.#noteFailure(stream, sequence, asInvalid(error));
-          });
-        }
-        while (this.#dispatcher.isFull) await this.ready();
-        if (sequence.failure) break;
-        const stored = this.#enqueue(stream, value, { headers, sequence });
-        allSettled = Promise.allSettled([allSettled, stored]).then(() => {});
-      }
+      if (Array.isArray(values) && !values.some(isThenable)) for (const it of values) take(it);
+      else await this.#takeAsTheyCome(stream, values, sequence, take);
+      text?.rest().forEach(enqueue);
     } finally {
+      if (cohort) leave(cohort);
       await allSettled;
     }
     if (sequence.failure) throw sequence.failure;
+  }
+
+  async #takeAsTheyCome(
+    stream: string,
+    values: Iterable<T> | AsyncIterable<T>,
+    sequence: RecordSequence,
+    take: (value: T) => void,
+  ): Promise<void> {
+    // A deletion while the first value is awaited counts too, so the name is looked up meanwhile.
+    const isBound = this.#claimed !== undefined || sequence.lastDeletion !== undefined;
+    const atStart = isBound ? undefined : this.#dispatcher.lastDeletionOf(stream);
+    atStart?.catch(() => {});
+    for await (const value of values) {
+      sequence.lastDeletionAtStart ??= await atStart?.catch((error) => {
+        throw this.#noteFailure(stream, sequence, asInvalid(error));
+      });
+      while (this.#dispatcher.isFull) await this.ready();
+      if (sequence.failure) break;
+      take(value);
+    }
   }
 
   /** Resolves when the buffer has room. A loop that does not await `append` should await this. */
@@ -125,8 +143,7 @@ export class Producer<T = unknown> {
       throw this.#noteFailure(stream, sequence, asInvalid(cause));
     }
     const { json, headersJson, bytes } = encoded;
-    const cohort = (this.#cohort ??= { unsettled: 0 });
-    cohort.unsettled++;
+    const cohort = this.#joinCohort();
     let record!: QueuedRecord;
     const stored = new Promise<number>((resolve, reject) => {
       const settle = (result: number | FreshetError) => {
@@ -137,12 +154,19 @@ export class Producer<T = unknown> {
           void reportedByFlush(stored);
           reject(this.#noteFailure(stream, sequence, result));
         }
-        if (--cohort.unsettled === 0) cohort.onSettled?.();
+        leave(cohort);
       };
       record = { json, headersJson, bytes, producer: this, sequence, settle };
     });
     dispatcher.enqueue(queue, record);
     return stored;
+  }
+
+  /** Makes every later flush wait until the result is given to `leave`. */
+  #joinCohort(): Cohort {
+    const cohort = (this.#cohort ??= { unsettled: 0 });
+    cohort.unsettled++;
+    return cohort;
   }
 
   #checkNotHalted(stream: string): void {
@@ -173,4 +197,12 @@ export class Producer<T = unknown> {
 function reportedByFlush(stored: Promise<number>): Promise<number> {
   stored.catch(() => {});
   return stored;
+}
+
+function leave(cohort: Cohort): void {
+  if (--cohort.unsettled === 0) cohort.onSettled?.();
+}
+
+function isThenable(value: unknown): boolean {
+  return typeof (value as PromiseLike<unknown> | null)?.then === "function";
 }

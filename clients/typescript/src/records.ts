@@ -194,26 +194,27 @@ function encodeValue(value: unknown, isJson: boolean, maxBytes: number): Encoded
 }
 
 /**
- * Moves the first half of a surrogate pair from the end of a string to the next: UTF-8 has no halves. It
- * leaves out empty pieces, which no record can hold.
+ * Makes records of the pieces of a text. It moves the first half of a surrogate pair from the end of a string
+ * to the next, since UTF-8 has no halves, and leaves out empty pieces, which no record can hold.
  */
-export async function* withWholeCharacters(
-  values: Iterable<unknown> | AsyncIterable<unknown>,
-): AsyncGenerator<unknown> {
-  let half = "";
-  for await (const value of values) {
-    if (typeof value === "string") {
-      const text = half + value;
-      half = /[\ud800-\udbff]/.test(text.slice(-1)) ? text.slice(-1) : "";
-      if (text !== half) yield text.slice(0, text.length - half.length);
-    } else if (half) {
-      break;
-    } else if (!(value instanceof Uint8Array && value.length === 0)) {
-      yield value;
+export class TextPieces {
+  #half = "";
+
+  /** The record for the next piece, if there is one. */
+  take(piece: unknown): unknown[] {
+    if (typeof piece !== "string") {
+      if (this.#half) return this.rest();
+      return piece instanceof Uint8Array && piece.length === 0 ? [] : [piece];
     }
+    const text = this.#half + piece;
+    this.#half = /[\ud800-\udbff]/.test(text.slice(-1)) ? text.slice(-1) : "";
+    return text === this.#half ? [] : [text.slice(0, text.length - this.#half.length)];
   }
-  // A half that stays alone is refused like any other.
-  if (half) yield half;
+
+  /** A half that stays alone, to be refused like any other. */
+  rest(): string[] {
+    return this.#half ? [this.#half] : [];
+  }
 }
 
 function checkSize(bytes: number, maxBytes: number): number {

@@ -31,3 +31,17 @@ test("an error with properties, and headers that are no plain object, are refuse
     await assert.rejects(client.append("a", [value], { headers }), /cannot hold|plain object/);
   }
 });
+
+test("neither a later append nor a flush passes the values that appendAll was given", async () => {
+  const stored = [];
+  const answer = ({ append }) =>
+    append
+      ? { appended: { first: stored.push(...append.records) - append.records.length } }
+      : { looked_up: { last_deletion: "0.0" } };
+  const fetch = async (_, { body }) => Response.json(JSON.parse(body).map(answer));
+  const producer = new Freshet({ url, fetch }).producer();
+  await Promise.all([producer.appendAll("a", [1, 2]), producer.append("a", 3)]);
+  void producer.appendAll("a", new Set([4, 5]));
+  await producer.flush();
+  assert.deepEqual(stored, [1, 2, 3, 4, 5]);
+});
