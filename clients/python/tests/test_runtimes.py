@@ -78,6 +78,29 @@ class Plain(TestCase):
         """)
         self.assertEqual(values(self.client.read("log")), ["line"])
 
+    def test_a_child_flushes_the_records_of_a_thread_that_outlasts_its_target(self):
+        self.run_module("""
+            import freshet, multiprocessing, threading
+            def job():
+                producer = freshet.Freshet(url, token=token).producer(create=True)
+                def append_late():
+                    threading.main_thread().join()
+                    producer.append("outlasting", 1)
+                threading.Thread(target=append_late).start()
+            multiprocessing.get_context("fork").Process(target=job).start()
+        """)
+        self.assertEqual(values(self.client.read("outlasting")), [1])
+
+    def test_a_client_that_an_exit_handler_makes_is_flushed(self):
+        self.run_module("""
+            import atexit
+            @atexit.register
+            def report():
+                freshet.Freshet(url, token=token).producer(create=True).append("report", 1)
+            import freshet
+        """)
+        self.assertEqual(values(self.client.read("report")), [1])
+
 
 class Async(IsolatedAsyncioTestCase):
     async def test_closing_raises_the_failure_of_an_append_all_that_was_cancelled(self):

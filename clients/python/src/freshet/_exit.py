@@ -1,5 +1,6 @@
-"""Makes a flush that fails at exit show in the program's exit status."""
+"""Runs a last flush when the program exits, and makes its failure show in the exit status."""
 
+import atexit
 import multiprocessing.util
 import os
 import sys
@@ -28,6 +29,32 @@ class _UnflushableStream:
             raise OSError("records were not stored")
 
 
+class _CalledWhenDropped:
+    def __init__(self, function: Callable[[], None]) -> None:
+        self._function = function
+
+    def __del__(self) -> None:
+        self._function()
+
+
+def register_at_exit(flush: Callable[[], None]) -> Callable[..., None]:
+    """Has `flush_at_exit` run `flush`. Returns what to give `atexit.unregister`."""
+
+    def handler(*_: object) -> None:
+        flush_at_exit(flush)
+
+    if threading.main_thread().is_alive():
+        return atexit.register(handler)
+    # Python calls no handler that another has registered, but drops it once all the others have run.
+    return atexit.register(handler, _CalledWhenDropped(handler))
+
+
+def wait_for_other_threads() -> None:
+    """For a child's finalizer, which older Pythons run while other threads may still append."""
+    if threading.main_thread().is_alive():
+        threading._shutdown()  # type: ignore[attr-defined]
+
+
 def flush_at_exit(flush: Callable[[], None]) -> None:
     """Runs `flush` in an exit handler. If it fails, the program's status becomes 120.
 
@@ -44,11 +71,6 @@ def flush_at_exit(flush: Callable[[], None]) -> None:
 
 
 def _fail_forked_child() -> NoReturn:
-    """The last finalizer of a forked child of `multiprocessing`, which has no last flush to fail.
-
-    Older Pythons run it before they wait for other threads, and heed `SystemExit`. Newer ones run it
-    last of all, and do not.
-    """
-    if threading.main_thread().is_alive():
-        sys.exit(_UNFLUSHED_STATUS)
+    """The last finalizer of a forked child of `multiprocessing`, which has no last flush to fail."""
+    multiprocessing.util._flush_std_streams()  # type: ignore[attr-defined]
     os._exit(_UNFLUSHED_STATUS)

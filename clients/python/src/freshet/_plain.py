@@ -21,7 +21,7 @@ from ._client import AsyncFreshet
 from ._cluster import Token
 from ._dispatcher import ProducerOptions
 from ._erasure import Erased
-from ._exit import flush_at_exit
+from ._exit import flush_at_exit, register_at_exit, wait_for_other_threads
 from ._feed import CHANGES_PER_SAVED_POSITION, Change, ChangeOptions, RepeatFilter, feed_events
 from ._handle import ProducerHandle
 from ._loop_thread import LoopThread
@@ -131,7 +131,7 @@ class Freshet:
         self._threads = ProcessLocal(self._start_thread)
         close = partial(self._close, _timing.CALLBACK_PATIENCE_AT_EXIT)
         # The thread is a daemon, so without this the end of the program would drop queued records.
-        self._close_at_exit = atexit.register(partial(flush_at_exit, close))
+        self._close_at_exit = register_at_exit(close)
         multiprocessing.util.register_after_fork(self, Freshet._begin_child)
 
     def _start_thread(self) -> LoopThread:
@@ -147,6 +147,7 @@ class Freshet:
 
     def _flush_when_child_ends(self, thread: LoopThread) -> None:
         def flush() -> None:
+            wait_for_other_threads()
             try:
                 if thread.is_closed:
                     thread.close()
