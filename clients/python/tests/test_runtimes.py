@@ -7,6 +7,7 @@ import textwrap
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest import IsolatedAsyncioTestCase, TestCase
+from unittest.mock import AsyncMock
 
 import httpx
 from rig import URL, mint
@@ -145,3 +146,11 @@ class Async(IsolatedAsyncioTestCase):
         while read.cancel():
             await asyncio.sleep(0)
         self.assertTrue(closed.is_set())
+
+    async def test_a_tail_gives_its_start_to_streams_without_one_and_awaits_on_end(self):
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
+        await client.append("ended", [1, 2], create=True, close=True)
+        on_end = AsyncMock()
+        tail = client.tail({"ended": {"from_offset": None}}, last=1, on_end=on_end)
+        self.assertEqual([record.value async for record in tail], [2])
+        on_end.assert_awaited_once_with("ended", None)

@@ -78,8 +78,9 @@ export async function* tail<T>(
   const { signal, onEnd } = options;
   const cursors = new Map<string, Cursor>();
   for (const source of sources) {
-    if (typeof source === "string") cursors.set(source, new Cursor(source, options));
-    else cursors.set(source.stream, new Cursor(source.stream, source));
+    const { stream, ...own } = typeof source === "string" ? { stream: source } : source;
+    const hasOwnStart = Object.values(own).some((it) => it !== undefined && it !== null);
+    cursors.set(stream, new Cursor(stream, hasOwnStart ? own : options));
   }
   if (cursors.size === 0) return;
 

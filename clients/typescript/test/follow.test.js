@@ -76,4 +76,10 @@ test("followers", { timeout: 180_000 }, async (t) => {
     await Promise.all(names.map((name) => writer.close(name)));
     for (const got of await Promise.all(followers)) assert.deepEqual(got, range(30));
   });
+
+  await t.test("a tail gives its start to a stream that has none of its own", async () => {
+    await writer.append("unsaved", [1, 2], { create: true, close: true });
+    const tail = writer.tail([{ stream: "unsaved", from: undefined }], { last: 1 });
+    assert.deepEqual(await values(tail), [2]);
+  });
 });

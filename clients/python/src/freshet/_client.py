@@ -416,5 +416,7 @@ async def _unpack(
 ) -> AsyncGenerator[Record, None]:
     async with aclosing(deliveries):
         async for delivery in deliveries:
-            for record in delivery.unpack(on_end):
+            for record in delivery.records:
                 yield record
+            if inspect.isawaitable(reported := delivery.report_end(on_end)):
+                await reported

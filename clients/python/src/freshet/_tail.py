@@ -1,5 +1,6 @@
 """Tails, which resume at each stream's position after a failure."""
 
+import inspect
 import json
 from bisect import bisect_left
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
@@ -47,10 +48,16 @@ class Delivery:
     def unpack(self, on_end: OnEnd | None = None) -> Iterator[Record]:
         """Yields the records, and then reports the stream's end, if this is it."""
         yield from self.records
+        if inspect.isawaitable(self.report_end(on_end)):
+            raise TypeError("give a plain function as on_end, or use AsyncFreshet")
+
+    def report_end(self, on_end: OnEnd | None) -> object:
+        """Returns what `on_end` does, if the stream has ended. Without that, its error is raised."""
         if self.is_last and on_end:
-            on_end(self.stream, self.error)
-        elif self.error:
+            return on_end(self.stream, self.error)
+        if self.error:
             raise self.error
+        return None
 
 
 def encode_start(start: Start) -> dict[str, Any]:
@@ -100,7 +107,10 @@ async def tail(
 ) -> AsyncGenerator[Delivery, None]:
     if not isinstance(sources, Mapping):
         sources = dict.fromkeys([sources] if isinstance(sources, str) else sources, start)
-    cursors = {stream: _Cursor(stream, own_start) for stream, own_start in sources.items()}
+    cursors = {
+        stream: _Cursor(stream, own if any(it is not None for it in own.values()) else own | start)
+        for stream, own in sources.items()
+    }
     if not cursors:
         return
 
