@@ -1,7 +1,7 @@
 // Erasure: the deletion of streams together with every fork that could still read their records.
 
 import type { Cluster, Effect } from "./cluster.js";
-import { foreignAnswer } from "./error.js";
+import { afterDoubt, foreignAnswer, FreshetError } from "./error.js";
 import { checkName } from "./records.js";
 
 export interface Erased {
@@ -43,16 +43,22 @@ export async function erase(cluster: Cluster, stream: string): Promise<Erased> {
 export async function erasePrefix(cluster: Cluster, prefix: string): Promise<Erased> {
   if (typeof prefix !== "string") throw new TypeError("give a prefix, such as users/42/");
   const all: Erased = { deleted: 0, kept: [] };
-  for (let after: string | null = ""; after !== null;) {
-    let plan = await getPlan(cluster, { prefix, after });
-    if (plan.planned) {
-      await fence(cluster, plan);
-      plan = await getPlan(cluster, { prefix, after });
+  let mayHaveDeleted = false;
+  try {
+    for (let after: string | null = ""; after !== null;) {
+      let plan = await getPlan(cluster, { prefix, after });
+      if (plan.planned) {
+        await fence(cluster, plan);
+        plan = await getPlan(cluster, { prefix, after });
+      }
+      const { deleted, kept } = await erasePlanned(cluster, plan, "idempotent");
+      all.deleted += deleted;
+      all.kept.push(...kept);
+      after = plan.next_after;
+      mayHaveDeleted ||= plan.streams.length > 0;
     }
-    const { deleted, kept } = await erasePlanned(cluster, plan, "idempotent");
-    all.deleted += deleted;
-    all.kept.push(...kept);
-    after = plan.next_after;
+  } catch (error) {
+    throw mayHaveDeleted && error instanceof FreshetError ? afterDoubt(error) : error;
   }
   return all;
 }

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { range, values } from "../rig.js";
+import { faults } from "./network.js";
 
 export const scriptingCases = {
   async "an append gives the offset that a read gives, even if it was joined with others"({ connect, direct, stream }) {
@@ -73,6 +74,19 @@ export const scriptingCases = {
       return { ...answer, body: `${line}\n${answer.body}` };
     });
     assert.deepEqual(await call("tail", { streams: [away, stream] }), ["unavailable", 1, "closed"]);
+  },
+
+  async "the erasure of a prefix that fails after its first page does not say that nothing was done"(rig) {
+    const { network, prefix, stream } = rig;
+    const call = await rig.connect({ patienceMs: 0 });
+    await rig.direct.create(stream);
+    const withMorePages = async (forward) => {
+      const answer = await forward();
+      return { ...answer, body: JSON.stringify({ ...JSON.parse(answer.body), next_after: stream }) };
+    };
+    network.plan("prefix=", faults.none, withMorePages, faults.refuse);
+    await assert.rejects(call("erasePrefix", { prefix }), { code: "unknown" });
+    await assert.rejects(rig.direct.info(stream), { code: "not_found" });
   },
 };
 

@@ -6,7 +6,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from ._cluster import Cluster, Effect, Request
-from ._error import foreign_answer
+from ._error import FreshetError, after_doubt, foreign_answer
 from ._records import check_name
 
 
@@ -48,16 +48,21 @@ async def erase_prefix(cluster: Cluster, prefix: str) -> Erased:
     deleted = 0
     kept: list[str] = []
     after = ""
-    while after is not None:
-        get_plan = Request("GET", f"/v1/erase?{urlencode({'prefix': prefix, 'after': after})}")
-        plan = await _call(cluster, get_plan, "streams")
-        if plan["planned"]:
-            await _fence(cluster, plan)
+    may_have_deleted = False
+    try:
+        while after is not None:
+            get_plan = Request("GET", f"/v1/erase?{urlencode({'prefix': prefix, 'after': after})}")
             plan = await _call(cluster, get_plan, "streams")
-        reply = await _erase_planned(cluster, plan, "idempotent")
-        deleted += reply["deleted"]
-        kept += reply["kept"]
-        after = plan["next_after"]
+            if plan["planned"]:
+                await _fence(cluster, plan)
+                plan = await _call(cluster, get_plan, "streams")
+            reply = await _erase_planned(cluster, plan, "idempotent")
+            deleted += reply["deleted"]
+            kept += reply["kept"]
+            after = plan["next_after"]
+            may_have_deleted |= bool(plan["streams"])
+    except FreshetError as error:
+        raise after_doubt(error) if may_have_deleted else error
     return Erased(deleted, kept)
 
 
