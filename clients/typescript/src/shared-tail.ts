@@ -9,7 +9,7 @@ import { hasCode } from "./error.js";
 import { readPages } from "./read.js";
 import { offsetAt, type Page, type StreamRecord } from "./records.js";
 import { type ReadOptions, tail } from "./tail.js";
-import { TAIL_REMOVAL_DELAY_MS, TAIL_REOPEN_PAUSE_MS } from "./timing.js";
+import { FOLLOWER_TOUCH_EVERY_MS, TAIL_REMOVAL_DELAY_MS, TAIL_REOPEN_PAUSE_MS } from "./timing.js";
 
 /** The most records that wait for one follower. */
 const MAX_WAITING_RECORDS = 1024;
@@ -43,11 +43,22 @@ export class SharedTail {
     const { signal } = options;
     const sinceMs = options.since ? new Date(options.since).getTime() : 0;
     const isWanted = ({ timestampMs }: StreamRecord) => timestampMs >= sinceMs;
+    // Only a tailed stream does not expire. So a follower that is outside the tail keeps using its stream.
+    let touchedAt = performance.now();
+    const keepAlive = () => {
+      if (performance.now() - touchedAt < FOLLOWER_TOUCH_EVERY_MS) return;
+      touchedAt = Infinity;
+      const end = () => (touchedAt = performance.now());
+      void readPages(this.#cluster, stream, { last: 0, signal }).next().then(end, end);
+    };
     for (let start = options; ;) {
       let end!: Page;
       for await (const { page, records } of readPages<T>(this.#cluster, stream, start)) {
         end = page;
-        yield* records.filter(isWanted);
+        for (const record of records.filter(isWanted)) {
+          keepAlive();
+          yield record;
+        }
       }
       if (end.closed) return;
 
@@ -59,6 +70,7 @@ export class SharedTail {
         for (;;) {
           signal?.throwIfAborted();
           const record = follower.waiting.shift();
+          if (record && follower.dismissal) keepAlive();
           if (record && isWanted(record)) yield record as StreamRecord<T>;
           if (record) continue;
           if (follower.dismissal) break;

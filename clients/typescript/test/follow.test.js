@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Freshet } from "freshet-client";
 
 import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
@@ -81,5 +82,14 @@ test("followers", { timeout: 180_000 }, async (t) => {
     await writer.append("unsaved", [1, 2], { create: true, close: true });
     const tail = writer.tail([{ stream: "unsaved", from: undefined }], { last: 1 });
     assert.deepEqual(await values(tail), [2]);
+  });
+
+  await t.test("a stream does not expire while its follower works through a backlog", async () => {
+    await writer.append("brief", range(40), { create: true, ttlSeconds: 3 });
+    for await (const { seq } of watched().client.follow("brief")) {
+      if (seq === 39) break;
+      await sleep(130);
+    }
+    await writer.info("brief");
   });
 });
