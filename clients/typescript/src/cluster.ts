@@ -145,12 +145,12 @@ export class Cluster {
         return reply;
       } catch (error) {
         const lastDeletion = laterDeletion(error, request.headers?.[LAST_DELETION_HEADER]);
-        if (lastDeletion) {
+        // The deletion may be that of the stream which an attempt in doubt has made.
+        if (lastDeletion && !inDoubt) {
           const headers = { ...request.headers, [LAST_DELETION_HEADER]: lastDeletion };
           request = { ...request, headers };
           if (backoff.allowsCorrection()) continue;
-          const refusal = new FreshetError({ code: "unavailable", message: `${error}` });
-          throw inDoubt ? afterDoubt(refusal) : refusal;
+          throw new FreshetError({ code: "unavailable", message: `${error}` });
         }
         inDoubt ||= (request.effect ?? "none") !== "none" && hasCode(error, "unknown");
         const isSafe = !(inDoubt && request.effect === "destructive");

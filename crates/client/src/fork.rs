@@ -47,11 +47,13 @@ pub async fn create(
             Ok(_) => node.mark_unreachable("the answer is not a node's"),
             Err(failure) => failure,
         };
+        // The deletion may be that of the fork which an attempt in doubt has made.
         if let Error::Refused(Refusal::DeletedSince { last_deletion }) = failure.error
             && known_deletion < last_deletion
+            && !in_doubt
         {
             if !backoff.allows_correction() {
-                return Err(if in_doubt { Error::UNKNOWN } else { Refusal::Unavailable.into() });
+                return Err(Refusal::Unavailable.into());
             }
             known_deletion = last_deletion;
             continue;

@@ -407,6 +407,22 @@ export const cases = {
     await until(() => uploads() === 1);
     assert.deepEqual(await Promise.all([first, produce("b", "x".repeat(100_000))]), [0, 0]);
   },
+
+  async "a fork whose answer is lost is made once, and not again after its erasure"({ connect, network, direct, stream: source, prefix }) {
+    const call = await connect();
+    const [kept, erased] = [`${prefix}kept`, `${prefix}erased`];
+    await direct.append(source, ["secret"], { create: true });
+    // The first attempt may only learn of an earlier deletion.
+    const loseCreation = (meanwhile) => async (forward) => {
+      const answer = await forward();
+      return answer.status === 201 ? void (await meanwhile()) : answer;
+    };
+    network.broken.set(0, loseCreation(() => {}));
+    await call("fork", { stream: kept, source });
+    network.broken.set(0, loseCreation(() => direct.erase(erased).then(() => network.broken.clear())));
+    await assert.rejects(call("fork", { stream: erased, source }), { code: "unknown" });
+    await assert.rejects(direct.info(erased), { code: "not_found" });
+  },
 };
 
 /** For the clients that try an owner before they use it. The Rust client pings its connections instead. */

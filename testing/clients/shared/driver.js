@@ -49,6 +49,7 @@ const commands = {
     for await (const { value } of client.tail(streams, { onEnd })) seen.push(value);
     return seen;
   },
+  fork: (client, { stream, source }) => client.fork(stream, { source }),
   erase: async (client, { stream }) => (await client.erase(stream)).deleted,
   erasePrefix: async (client, { prefix }) => (await client.erasePrefix(prefix)).deleted,
 };

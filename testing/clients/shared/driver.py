@@ -93,6 +93,8 @@ async def perform(command, client, **fields):
             return [result.next_offset for result in await call(client.batch, items)]
         case "tail":
             return await tail(client, fields["streams"])
+        case "fork":
+            await call(client.fork, stream, **fields)
         case "erase":
             return (await call(client.erase, stream)).deleted
         case "erasePrefix":

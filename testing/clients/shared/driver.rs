@@ -119,6 +119,10 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
                 Err(error) => json!(code(&error)),
             }))
         }
+        "fork" => {
+            stream()?.fork_from(&StreamName::new(text(&command["source"]))?, None).await?;
+            Value::Null
+        }
         "erase" => json!(stream()?.erase().await?.deleted),
         "erasePrefix" => json!(client.erase(text(&command["prefix"]), None).await?.deleted),
         other => panic!("no command {other}"),

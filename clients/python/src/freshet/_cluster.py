@@ -121,12 +121,16 @@ class Cluster:
                 reply = await self.call(request, backoff)
             except FreshetError as error:
                 named = request.headers.get(LAST_DELETION_HEADER)
-                if isinstance(error, DeletedSince) and error.last_deletion != named:
+                # The deletion may be that of the stream which an attempt in doubt has made.
+                if (
+                    isinstance(error, DeletedSince)
+                    and error.last_deletion != named
+                    and not in_doubt
+                ):
                     request.headers[LAST_DELETION_HEADER] = error.last_deletion
                     if backoff.allows_correction():
                         continue
-                    refusal = FreshetError("unavailable", error.message)
-                    raise after_doubt(refusal) if in_doubt else refusal
+                    raise FreshetError("unavailable", error.message) from error
                 in_doubt |= request.effect != "none" and error.code == "unknown"
                 is_safe = not (in_doubt and request.effect == "destructive")
                 if not is_safe or not error.is_transient or not await backoff.pause():
