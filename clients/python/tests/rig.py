@@ -15,6 +15,11 @@ def mint(**claims):
     return httpx.post(os.environ["ISSUER_URL"], json=claims, verify=False).text
 
 
+def end_at(seq):
+    """The fields with which a made-up page or change ends."""
+    return {"next": seq, "next_offset": f"{seq:016}_{0:016}"}
+
+
 async def no_fault(forward):
     return await forward()
 

@@ -14,7 +14,7 @@ from unittest import IsolatedAsyncioTestCase, TestCase
 
 import httpx
 import rig
-from rig import URL, FaultyTransport, mint
+from rig import URL, FaultyTransport, end_at, mint
 
 from freshet import AsyncFreshet, Freshet, FreshetError
 
@@ -249,7 +249,7 @@ class Plain(TestCase):
 
     def test_a_later_stream_of_one_name_does_not_end_a_tail_of_others(self):
         def line(stream, stream_id, closed=False):
-            page = {"first": 0, "next": 1, "timestamps_ms": [0], "closed": closed}
+            page = {"first": 0, **end_at(1), "timestamps_ms": [0], "closed": closed}
             read = page | {"id": stream_id, "records": [stream_id]}
             return json.dumps({"stream": stream, "read": read}) + "\n"
 
@@ -268,7 +268,7 @@ class Plain(TestCase):
             await response.aclose()
             # A node waits this long for a start, before it gives the records of other streams.
             await asyncio.sleep(1)
-            read = {"id": "1.0", "first": 0, "next": 1, "records": ["a"], "timestamps_ms": [0]}
+            read = {"id": "1.0", "first": 0, **end_at(1), "records": ["a"], "timestamps_ms": [0]}
             line = json.dumps({"stream": "last/a", "read": read | {"closed": True}})
             return httpx.Response(200, headers=response.headers, content=line + "\n")
 

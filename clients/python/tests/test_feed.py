@@ -15,7 +15,7 @@ from contextlib import aclosing, closing, suppress
 from unittest import IsolatedAsyncioTestCase, TestCase
 
 import httpx
-from rig import NODES, URL, FaultyTransport, mint
+from rig import NODES, URL, FaultyTransport, end_at, mint
 
 from freshet import AsyncFreshet, Freshet
 
@@ -52,7 +52,7 @@ class FourChanges(httpx.AsyncBaseTransport):
             return httpx.Response(200, json=share)
         lines = []
         for name in "1234":
-            change = {"stream": name, "id": name, "next": 0, "closed": False, "deleted": False}
+            change = {"stream": name, "id": name, **end_at(0), "closed": False, "deleted": False}
             lines += [{"change": change}, {"position": name, "up_to_date": True}]
         rest = lines if body["from"] == "0" else lines[-1:]
         return httpx.Response(200, content="".join(json.dumps(it) + "\n" for it in rest))
@@ -103,7 +103,7 @@ class Asyncio(IsolatedAsyncioTestCase):
     async def test_a_worker_whose_share_changes_repeats_what_is_unsaved(self):
         # Another worker may have had the share meanwhile, and left its streams in an earlier state.
         generations = itertools.count()
-        change = {"stream": "back/a", "id": "1.0", "next": 1, "closed": False, "deleted": False}
+        change = {"stream": "back/a", "id": "1.0", **end_at(1), "closed": False, "deleted": False}
 
         def always_reassign(request):
             if request.url.path.endswith("/commit"):

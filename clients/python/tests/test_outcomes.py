@@ -12,7 +12,7 @@ from unittest import IsolatedAsyncioTestCase, TestCase
 
 import httpx
 import rig
-from rig import NODES, URL, FaultyTransport, mint
+from rig import NODES, URL, FaultyTransport, end_at, mint
 from test_client import fails_with, values
 
 from freshet import AsyncFreshet, Freshet
@@ -399,7 +399,7 @@ class Plain(TestCase):
         self.assertEqual(events, [[], "end"])
 
     def test_a_feed_fails_if_a_new_record_has_the_number_of_one_that_it_has_given(self):
-        fields = {"stream": "a", "id": "1.0", "first": 0, "next": 1, "records": [1]}
+        fields = {"stream": "a", "id": "1.0", "first": 0, **end_at(1), "records": [1]}
         fields |= {"closed": False, "deleted": False}
         changes = [{"change": {**fields, "timestamps_ms": [ms]}} for ms in (5, 5, 6)]
         self.network.plan.append(answer(200, *changes, {"position": "end", "up_to_date": True}))
@@ -408,9 +408,9 @@ class Plain(TestCase):
 
     def test_a_feed_fails_if_a_deleted_stream_comes_back_with_other_records(self):
         stream = {"stream": "a", "id": "1.0", "closed": False}
-        write = {**stream, "first": 0, "next": 1, "records": [1], "deleted": False}
+        write = {**stream, "first": 0, **end_at(1), "records": [1], "deleted": False}
         first, other = ({"change": {**write, "timestamps_ms": [ms]}} for ms in (5, 6))
-        deletion = {"change": {**stream, "next": 0, "deleted": True}}
+        deletion = {"change": {**stream, **end_at(0), "deleted": True}}
         end = {"position": "end", "up_to_date": True}
         self.network.plan += [answer(200, first, deletion, again, end) for again in (first, other)]
         self.assertEqual(len(list(self.client.feed("", live=False))), 2)
@@ -420,8 +420,8 @@ class Plain(TestCase):
     def test_a_feed_fails_if_a_deleted_stream_comes_back_and_grows(self):
         self.client.create("undeleted")
         stream = {"stream": "undeleted", "id": self.client.info("undeleted").id, "closed": False}
-        write = {"first": 0, "next": 1, "records": [1], "timestamps_ms": [5], "deleted": False}
-        deletion = {"change": {**stream, "next": 0, "deleted": True}}
+        write = {"first": 0, **end_at(1), "records": [1], "timestamps_ms": [5], "deleted": False}
+        deletion = {"change": {**stream, **end_at(0), "deleted": True}}
         lines = deletion, {"change": {**stream, **write}}, {"position": "end", "up_to_date": True}
         self.network.plan += [answer(200, *lines)]
         with fails_with("rolled_back"):
@@ -635,7 +635,7 @@ class Plain(TestCase):
         self.assertTrue(list(fresh().feed("leaving/", live=False))[-1].closed)
 
     def test_a_tail_that_resumes_gives_no_record_from_before_its_time(self):
-        read = {"id": self.client.create("early").id, "first": 0, "next": 0, "closed": False}
+        read = {"id": self.client.create("early").id, "first": 0, **end_at(0), "closed": False}
         read |= {"records": [], "timestamps_ms": []}
         self.client.producer().append_all("early", [1])
         self.client.close_stream("early")
@@ -644,7 +644,7 @@ class Plain(TestCase):
         self.assertEqual(values(self.client.tail("early", since=since)), [])
 
     def test_a_feed_repeats_nothing_of_a_name_that_has_been_used_twice(self):
-        fields = {"stream": "twice", "next": 1, "closed": False}
+        fields = {"stream": "twice", **end_at(1), "closed": False}
         history = [("1.0", False), ("1.0", True), ("1.1", False)]
         changes = [{"change": {**fields, "id": id, "deleted": deleted}} for id, deleted in history]
         end = {"position": "end", "up_to_date": True}
@@ -652,7 +652,7 @@ class Plain(TestCase):
         self.assertEqual(len(list(self.client.feed("twice", live=False))), 3)
 
     def test_a_feed_that_goes_back_to_an_earlier_stream_of_a_name_ends_on_the_live_one(self):
-        fields = {"stream": "twice", "next": 1, "closed": False}
+        fields = {"stream": "twice", **end_at(1), "closed": False}
         earlier = {"change": {**fields, "id": "1.0", "deleted": True}}
         live = {"change": {**fields, "id": "1.1", "deleted": False}}
         end = {"position": "end", "up_to_date": True}
@@ -755,7 +755,7 @@ class Asyncio(IsolatedAsyncioTestCase):
         self.assertEqual(len(self.network.requests), 64)
 
     async def test_a_tail_or_a_feed_that_only_repeats_itself_ends_within_its_patience(self):
-        page = {"id": "1.0", "first": 0, "next": 0, "closed": False}
+        page = {"id": "1.0", "first": 0, **end_at(0), "closed": False}
         page |= {"records": [], "timestamps_ms": []}
         for line, reading in [
             ({"stream": "a", "read": page}, self.client.tail(["a", "b"])),

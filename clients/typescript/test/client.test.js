@@ -30,6 +30,8 @@ const faults = {
 /** The result or the line with which a node refuses an item or a stream. */
 const refusal = (code) => ({ error: { code, message: code } });
 
+const endAt = (next) => ({ next, next_offset: `${`${next}`.padStart(16, "0")}_${"0".repeat(16)}` });
+
 const isLookUp = ({ body }) =>
   body?.includes("look_up") && JSON.parse(body).every((it) => it.look_up);
 
@@ -340,7 +342,7 @@ const cases = {
   },
 
   async "a later stream of one name does not end a tail of others"({ client, plan }) {
-    const page = { first: 0, next: 1, timestamps_ms: [0], closed: false };
+    const page = { first: 0, ...endAt(1), timestamps_ms: [0], closed: false };
     const line = (stream, id, closed = false) =>
       `${JSON.stringify({ stream, read: { ...page, id, records: [id], closed } })}\n`;
     const later = line("a", "later") + line("a", "later") + line("b", "other", true);
@@ -354,7 +356,14 @@ const cases = {
   async "a tail that resumes before a stream's first line skips nothing"({ client, plan }) {
     const producer = client.producer({ create: true });
     await Promise.all([producer.append("last/a", "a"), producer.append("last/b", 0)]);
-    const read = { id: "1.0", first: 0, next: 1, records: ["a"], timestamps_ms: [0], closed: true };
+    const read = {
+      id: "1.0",
+      first: 0,
+      ...endAt(1),
+      records: ["a"],
+      timestamps_ms: [0],
+      closed: true,
+    };
     // A node waits this long for a start, before it gives the records of other streams.
     plan.push(async (forward) => {
       const { headers } = await forward();
@@ -372,7 +381,7 @@ const cases = {
     const { id } = await client.create("early");
     await client.producer().append("early", 1);
     await client.close("early");
-    const read = { id, first: 0, next: 0, records: [], timestamps_ms: [], closed: false };
+    const read = { id, first: 0, ...endAt(0), records: [], timestamps_ms: [], closed: false };
     plan.push(async () => new Response(`${JSON.stringify({ stream: "early", read })}\n`));
     assert.deepEqual(await values(client.tail("early", { since: new Date(4e12) })), []);
   },
@@ -625,14 +634,14 @@ const cases = {
   },
 
   async "a feed fails if a new record has the number of one that it has given"({ client, plan }) {
-    const fields = { stream: "a", id: "1.0", first: 0, next: 1, records: [1] };
+    const fields = { stream: "a", id: "1.0", first: 0, ...endAt(1), records: [1] };
     const at = (time) => ({ change: { ...fields, timestamps_ms: [time] } });
     plan.push(faults.lines(at(5), at(5), at(6), { position: "end", up_to_date: true }));
     await assert.rejects(values(client.feed("", { live: false })), { code: "rolled_back" });
   },
 
   async "a feed fails if a deleted stream comes back with other records"({ client, plan }) {
-    const fields = { stream: "a", id: "1.0", first: 0, next: 1, records: [1] };
+    const fields = { stream: "a", id: "1.0", first: 0, ...endAt(1), records: [1] };
     const at = (time) => ({ change: { ...fields, timestamps_ms: [time] } });
     const deletion = { change: { stream: "a", id: "1.0", next: 0, deleted: true } };
     const end = { position: "end", up_to_date: true };
@@ -651,7 +660,7 @@ const cases = {
         stream: "undeleted",
         id,
         first,
-        next: first + 1,
+        ...endAt(first + 1),
         records: [1],
         timestamps_ms: [time],
       },
@@ -753,7 +762,10 @@ const cases = {
     };
     // The first deletion finds no stream.
     for (const change of ["delete", "close", "trim", "delete"]) {
-      await connect({ fetch: copying })[change]("late/spared", { before: 1 });
+      await connect({ fetch: copying })[change](
+        "late/spared",
+        change === "trim" ? { before: 1 } : {},
+      );
       await client.delete("late/spared");
       await client.producer({ create: true }).append("late/spared", 1);
       for (const deliver of copies.splice(0)) await (await deliver()).text();
@@ -850,7 +862,14 @@ const cases = {
   },
 
   async "a tail or a feed that only repeats itself ends within its patience"({ connect }) {
-    const page = { id: "1.0", first: 0, next: 0, records: [], timestamps_ms: [], closed: false };
+    const page = {
+      id: "1.0",
+      first: 0,
+      ...endAt(0),
+      records: [],
+      timestamps_ms: [],
+      closed: false,
+    };
     const repeating = (line) => {
       const lines = [line, { stream: "b", ...refusal("unavailable") }];
       const fetch = async () => new Response(lines.map((it) => `${JSON.stringify(it)}\n`).join(""));
