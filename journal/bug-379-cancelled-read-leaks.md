@@ -6,8 +6,9 @@
 
 **The cause.** Starlette cancels a route again at every await. `asyncio.gather` passed each cancellation on to the request's own task, where it broke off httpx's closing of the connection.
 
-**The fix.** The requests run in a task group, which cancels each once, and waits for it.
+**The fix.** A request through httpx whose answer has an end runs to that end in a task of its own, and only the wait for it is cancelled.
+To cancel each request just once was tried first. It still leaked 22 connections for 900 visitors.
 
-**Its cost.** None.
+**Its cost.** A task for each such request. A cancelled call still receives its answer, and drops it.
 
 **The test** is `test_a_read_that_is_cancelled_again_and_again_closes_its_response`.

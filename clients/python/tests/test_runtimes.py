@@ -130,22 +130,22 @@ class Async(IsolatedAsyncioTestCase):
     async def test_a_read_that_is_cancelled_again_and_again_closes_its_response(self):
         reading, closed = asyncio.Event(), asyncio.Event()
 
-        class EndlessBody(httpx.AsyncByteStream):
+        class SlowBody(httpx.AsyncByteStream):
             async def __aiter__(self):
                 reading.set()
-                yield await asyncio.Future()
+                yield await asyncio.sleep(0.05, b"[]")
 
             async def aclose(self):
                 await asyncio.sleep(0.05)
                 closed.set()
 
-        transport = httpx.MockTransport(lambda _: httpx.Response(200, stream=EndlessBody()))
+        transport = httpx.MockTransport(lambda _: httpx.Response(200, stream=SlowBody()))
         client = await self.enterAsyncContext(AsyncFreshet(URL, transport=transport))
         read = asyncio.create_task(client.page("a"))
         await reading.wait()
         while read.cancel():
             await asyncio.sleep(0)
-        self.assertTrue(closed.is_set())
+        await asyncio.wait_for(closed.wait(), 30)
 
     async def test_a_tail_gives_its_start_to_streams_without_one_and_awaits_on_end(self):
         client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))

@@ -68,6 +68,8 @@ class Request:
     """By default, to the node that the client stays with."""
     has_small_answer: bool = False
     """Whether it is a POST whose answer has no records, and so is not worth compressing."""
+    is_endless: bool = False
+    """Whether its answer is to be read as it arrives, as a tail's is."""
 
 
 class Cluster:
@@ -230,9 +232,10 @@ class Cluster:
                     yield answer[2]
                     return
                 raise _rejection(*answer)
-            async with connections.stream(
+            exchange = connections.stream(
                 route, request.method, request.path, headers, request.json, request.urgent_timeout
-            ) as response:
+            )
+            async with exchange if request.is_endless else connections.whole(exchange) as response:
                 if not response.is_success:
                     raise _rejection(response.status_code, response.headers, await response.aread())
                 # The answer to a PUT has no body by which to tell that it is a node's.

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from ssl import SSLContext
 from urllib.request import getproxies
 
@@ -35,9 +35,12 @@ class Connections:
         )
         # For each node, the idle connections for small calls, with the most recently used last.
         self._idle: dict[str, list[Http1Connection]] = {}
+        self._fetches: set[asyncio.Task[httpx.Response]] = set()
         self._recognitions = Recognitions(self._ask_for_cluster)
 
     async def aclose(self) -> None:
+        if running := [fetch for fetch in self._fetches if fetch.cancel()]:
+            await asyncio.wait(running)
         await self._recognitions.aclose()
         for idle in self._idle.values():
             while idle:
@@ -89,6 +92,30 @@ class Connections:
         ) as response:
             self._recognitions.note_answer(route.url)
             yield response
+
+    @asynccontextmanager
+    async def whole(
+        self, exchange: AbstractAsyncContextManager[httpx.Response]
+    ) -> AsyncIterator[httpx.Response]:
+        """Reads all of a response, even if its caller is cancelled meanwhile.
+
+        httpx can lose a connection for good if it is cancelled while it opens or releases that.
+        """
+
+        async def fetch() -> httpx.Response:
+            async with exchange as response:
+                await response.aread()
+                return response
+
+        def forget(task: asyncio.Task[httpx.Response]) -> None:
+            self._fetches.discard(task)
+            if not task.cancelled():
+                task.exception()
+
+        task = asyncio.create_task(fetch())
+        self._fetches.add(task)
+        task.add_done_callback(forget)
+        yield await asyncio.shield(task)
 
     async def _open(self, route: Route) -> Http1Connection:
         await self._check(route)

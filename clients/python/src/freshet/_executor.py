@@ -6,7 +6,7 @@ another. All other streams' share the calls of each round.
 
 import asyncio
 import secrets
-from collections.abc import Coroutine, Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -93,7 +93,7 @@ class Executor:
             for step in steps:
                 _distribute(step, results)
             refused = [it for it in steps if it.error and it.error.code == "invalid"]
-            await _do_at_once(send_apart(it) for it in refused if len(it.parts) > 1)
+            await asyncio.gather(*(send_apart(it) for it in refused if len(it.parts) > 1))
         return results
 
     async def _look_up(self, steps: list[_Step]) -> None:
@@ -145,20 +145,7 @@ class Executor:
             call.items.append(item)
             call.size += len(item.json)
             call.reads += item.is_read
-        await _do_at_once(send_batch(self._cluster, it.items, it.owner) for it in calls)
-
-
-async def _do_at_once(jobs: Iterable[Coroutine[Any, Any, None]]) -> None:
-    """Like `gather`, but it cancels each job only once.
-
-    Starlette cancels its task again at each await, and httpx would never get to close a connection.
-    """
-    try:
-        async with asyncio.TaskGroup() as group:
-            for job in jobs:
-                group.create_task(job)
-    except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None
+        await asyncio.gather(*(send_batch(self._cluster, it.items, it.owner) for it in calls))
 
 
 def _plan_rounds(operations: Sequence[Operation[Any]]) -> list[list[_Step]]:

@@ -170,7 +170,7 @@ async def resuming_lines(
         route = cluster.router.route()
         try:
             async with aclosing(
-                _split_lines(cluster.open(replace(request(), route=route)))
+                _split_lines(cluster.open(replace(request(), route=route, is_endless=True)))
             ) as texts:
                 async for text in texts:
                     line = parse_json(text)
