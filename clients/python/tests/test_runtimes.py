@@ -102,6 +102,25 @@ class Plain(TestCase):
         """)
         self.assertEqual(values(self.client.read("report")), [1])
 
+    def test_under_gevent_a_preloaded_client_works_beside_others(self):
+        self.run_module("""
+            import freshet, os, signal
+            preloaded = freshet.Freshet(url, token=token)
+            if os.fork():
+                raise SystemExit(os.wait()[1] != 0)
+            signal.alarm(50)
+            import gevent.monkey
+            gevent.monkey.patch_all()
+            def request():
+                with freshet.Freshet(url, token=lambda: token) as own:
+                    for client in (preloaded, own):
+                        client.producer(create=True).append("green", 1).result()
+                        assert list(client.read("green"))
+            gevent.joinall([gevent.spawn(request) for _ in range(3)], raise_error=True)
+            preloaded.producer().append("green", "at exit")
+        """)
+        self.assertEqual(values(self.client.read("green")), [1] * 6 + ["at exit"])
+
 
 class Async(IsolatedAsyncioTestCase):
     async def test_closing_raises_the_failure_of_an_append_all_that_was_cancelled(self):

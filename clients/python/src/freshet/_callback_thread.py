@@ -6,9 +6,9 @@ interrupt the holder of any of them, and then wait for the event loop. So the lo
 
 import logging
 import math
+import queue
 import threading
 from collections.abc import Callable
-from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -20,7 +20,9 @@ _MAX_BACKLOG = 100_000
 class CallbackThread:
     def __init__(self) -> None:
         # Each call with its argument, and at last `None`. A `SimpleQueue` is reentrant.
-        self._calls: SimpleQueue[tuple[Callable[[Any], None], Any] | None] = SimpleQueue()
+        self._calls: queue.SimpleQueue[tuple[Callable[[Any], None], Any] | None] = (
+            queue.SimpleQueue()
+        )
         self._calls_made = 0
         self.has_stopped = False
         self._thread = threading.Thread(target=self._serve, name="freshet callbacks", daemon=True)
@@ -61,7 +63,7 @@ class CallbackThread:
 
         Only that thread runs signals' handlers, so only it can hold a lock that the call waits for.
         """
-        reached: SimpleQueue[None] = SimpleQueue()
+        reached: queue.SimpleQueue[None] = queue.SimpleQueue()
         self.call_soon(reached.put, None)
         is_limited = patience < math.inf and threading.current_thread() is threading.main_thread()
         while not self.has_stopped:
@@ -69,6 +71,6 @@ class CallbackThread:
             try:
                 reached.get(timeout=patience if is_limited else None)
                 return
-            except Empty:
+            except queue.Empty:
                 if calls_made == self._calls_made:
                     return

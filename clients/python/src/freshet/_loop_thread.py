@@ -1,13 +1,19 @@
-"""An event loop on a thread of its own, and blocking calls into it."""
+"""An event loop on a thread of its own, and blocking calls into it.
+
+gevent replaces threads, queues and selectors, perhaps only after this is imported. So their classes
+are looked up when they are used.
+"""
 
 import asyncio
 import concurrent.futures.thread  # Once the program has begun to exit, this cannot be imported.
 import logging
+import queue
+import selectors
+import sys
 import threading
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
 from contextlib import suppress
-from queue import SimpleQueue
 from typing import Any, TypeVar, TypeVarTuple
 
 from . import _timing
@@ -48,6 +54,29 @@ class _ExitProofLoop(asyncio.SelectorEventLoop):
         return asyncio.wrap_future(outcome, loop=self)
 
 
+def _sharing_selector() -> selectors.BaseSelector:
+    """A selector that gives up its loop's hold on the thread while it waits.
+
+    Under gevent the loop's thread is a greenlet, and all others run during that wait. asyncio allows
+    one running loop for each real thread, so no second client could start.
+    """
+    selector = selectors.DefaultSelector()
+    select = selector.select
+
+    def select_without_loop(timeout: float | None = None) -> Any:
+        loop, hooks = asyncio._get_running_loop(), sys.get_asyncgen_hooks()
+        asyncio._set_running_loop(None)
+        sys.set_asyncgen_hooks(None, None)
+        try:
+            return select(timeout)
+        finally:
+            asyncio._set_running_loop(loop)
+            sys.set_asyncgen_hooks(*hooks)
+
+    selector.select = select_without_loop  # type: ignore[method-assign]
+    return selector
+
+
 def _is_from_elsewhere(_: logging.LogRecord) -> bool:
     """Keeps the loop from logging. A handler may hold its lock while it waits for this very loop."""
     return not isinstance(asyncio._get_running_loop(), _ExitProofLoop)
@@ -66,7 +95,7 @@ class LoopThread:
     """
 
     def __init__(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
-        self.loop = _ExitProofLoop()
+        self.loop = _ExitProofLoop(_sharing_selector())
         self._process = current_process()
         self._thread = threading.Thread(
             target=self._serve, args=[last_work], name="freshet", daemon=True
@@ -83,7 +112,7 @@ class LoopThread:
         self._poll: asyncio.TimerHandle | None = None
         self._has_stopped = False
         # A queue for each call of `close` that waits for the loop to stop.
-        self._closers: list[SimpleQueue[None]] = []
+        self._closers: list[queue.SimpleQueue[None]] = []
         self._failure: BaseException | None = None
         # Whether a call of `close` has seen the closing through.
         self._has_reported = False
@@ -137,7 +166,7 @@ class LoopThread:
             self.is_closed = True
         with suppress(RuntimeError):  # The loop has stopped already.
             self.loop.call_soon_threadsafe(self._stopping.set)
-        stopped: SimpleQueue[None] = SimpleQueue()
+        stopped: queue.SimpleQueue[None] = queue.SimpleQueue()
         self._closers.append(stopped)
         if not self._has_stopped:
             stopped.get()
@@ -179,7 +208,7 @@ class LoopThread:
             work.close()
             raise RuntimeError("this reading began before fork(); begin another in this process")
         started: list[asyncio.Task[T]] = []
-        ended: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
+        ended: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
 
         def start() -> None:
             started.append(self.loop.create_task(work))
