@@ -568,7 +568,7 @@ class Plain(TestCase):
 
         class Churning(httpx.AsyncHTTPTransport):
             async def handle_async_request(self, request):
-                if churns:
+                if churns and b"look_up" not in request.content:
                     churns.pop()
                     await asyncio.to_thread(other.create, "churned/name")
                     await asyncio.to_thread(other.delete, "churned/name")
@@ -761,6 +761,7 @@ class Asyncio(IsolatedAsyncioTestCase):
             ({"stream": "a", "read": page}, self.client.tail(["a", "b"])),
             ({"position": "same", "up_to_date": False}, self.client.feed("")),
         ]:
-            self.network.plan[:] = [answer(200, line, refusal("unavailable"))] * 100
+            away = {"stream": "b", **refusal("unavailable")}
+            self.network.plan[:] = [answer(200, line, away)] * 100
             with fails_with("unavailable"):
                 await anext(reading)

@@ -144,7 +144,9 @@ impl Handler {
                 let items = items.into_iter().map(|it| it.item).collect();
                 let path = head.uri.path().to_owned();
                 let call = Call { path, headers: head.headers, body, items, reply };
-                if !call.items.is_empty() && call.items.iter().all(|item| item.op == Op::LookUp) {
+                if !call.items.is_empty()
+                    && call.items.iter().all(|item| matches!(item.op, Op::LookUp | Op::LookUpName))
+                {
                     call.acknowledge();
                 } else {
                     _ = self.calls.send(call);
@@ -180,7 +182,7 @@ impl Call {
                 epoch: StreamEpoch(1),
                 tag: freshet_core::StreamTag::of(Default::default()),
             }),
-            Op::LookUp => Answer::LookedUp { last_deletion: Default::default() },
+            Op::LookUp | Op::LookUpName => Answer::LookedUp { last_deletion: Default::default() },
             _ => panic!("not an append"),
         };
         let outcomes = Vec::from_iter(self.items.iter().map(answer).map(Ok));

@@ -24,7 +24,7 @@ struct CopyingProxy {
     node_url: String,
     http: reqwest::Client,
     copies: Arc<Mutex<Vec<reqwest::Request>>>,
-    /// Streams of which one is created and deleted before each call is forwarded.
+    /// Streams of which one is created and deleted before each change is forwarded.
     churn: Arc<Mutex<Vec<Stream>>>,
     /// The answer to the next request with this text is lost, and another writer appends to this stream.
     loss: Arc<Mutex<Option<(&'static str, Stream)>>>,
@@ -75,7 +75,9 @@ impl CopyingProxy {
             frames.flow_control().release_capacity(frame.len())?;
             body.extend(frame);
         }
-        let churned = self.churn.lock().unwrap().pop_if(|_| !head.method.is_safe());
+        let is_look_up = freshet_core::batch::decode_items(&body.clone().into())
+            .is_ok_and(|items| items.iter().any(|it| it.item.op == Op::LookUpName));
+        let churned = self.churn.lock().unwrap().pop_if(|_| !head.method.is_safe() && !is_look_up);
         if let Some(stream) = churned {
             stream.create(ContentType::JSON).await?;
             stream.delete().await?;
