@@ -6,8 +6,8 @@
 
 **The cause.** A creation takes the newer deletion from a `deleted_since`, and did so even after an attempt in doubt.
 
-**The fix.** After such an attempt, `deleted_since` ends a fork as `unknown`. A plain `create` still goes on, since it brings back no record.
+**The fix.** A fork looks its name up first. After an attempt in doubt, `deleted_since` ends a fork as `unknown`. A plain `create` still goes on, since it brings back no record.
 
-**Its cost.** A fork also ends as `unknown` if its first answer is lost, and that would have told of an old deletion. The caller may fork again. A look-up would avoid that, but a token that may only fork cannot make one. A browser that resends a request by itself hides the doubt.
+**Its cost.** A look-up for each fork. A token that may only fork cannot make one. Its fork also ends as `unknown` if the first answer is lost, and would have told of an old deletion. A browser that resends a request by itself hides the doubt.
 
 **The test** is the shared case "a fork whose answer is lost is made once, and not again after its erasure".

@@ -2,6 +2,7 @@
 
 import type { Cluster, Effect, NodeRequest } from "./cluster.js";
 import { type ErrorFields, foreignAnswer, FreshetError, hasCode, isTransient } from "./error.js";
+import { checkName } from "./records.js";
 import type { Backoff } from "./retry.js";
 import { awakeNow, RESPONSE_TIMEOUT_MS } from "./timing.js";
 
@@ -42,6 +43,21 @@ const LARGE_UPLOAD_BYTES = 64 << 10;
 export function lookUp(stream: string, forCreation: boolean): Item {
   const json = `{"look_up":{"stream":${JSON.stringify(stream)}${forCreation ? ',"create":true' : ""}}}`;
   return { stream, effect: "none", json };
+}
+
+/** The last deletion of a name as of now, whether or not a stream has that name. */
+export async function lastDeletionOf(cluster: Cluster, stream: string): Promise<string> {
+  checkName(stream);
+  const owner = cluster.router.ownerOf(stream);
+  const { last } = (await sendBatch<LookedUp>(cluster, [lookUp(stream, true)], { owner }))[0]!;
+  if (last instanceof FreshetError) throw notLookedUp(last);
+  return last.last_deletion;
+}
+
+/** The error for a failed look-up. That changes nothing, so its lost answer leaves no doubt. */
+export function notLookedUp(cause: FreshetError): FreshetError {
+  if (cause.code !== "unknown") return cause;
+  return new FreshetError({ code: "unavailable", message: cause.message }, { cause });
 }
 
 /**

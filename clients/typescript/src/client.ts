@@ -1,5 +1,6 @@
 // The client: the calls on one stream, listing, and the way to producers, tails and feeds.
 
+import { lastDeletionOf } from "./batch.js";
 import { Claim } from "./claim.js";
 import { type ClientOptions, Cluster, LAST_DELETION_HEADER, NO_DELETION } from "./cluster.js";
 import { Dispatchers, type ProducerOptions } from "./dispatcher.js";
@@ -97,7 +98,11 @@ export class Freshet {
     const { source, before } = options;
     const headers: Record<string, string> = {
       "stream-forked-from": streamPath(source),
-      [LAST_DELETION_HEADER]: NO_DELETION,
+      // A token that may only fork can look nothing up, and learns of a deletion from a refusal.
+      [LAST_DELETION_HEADER]: await lastDeletionOf(this.#cluster, stream).catch((error) => {
+        if (hasCode(error, "forbidden", "gone")) return NO_DELETION;
+        throw error;
+      }),
     };
     if (before !== undefined) {
       headers["stream-fork-offset"] =

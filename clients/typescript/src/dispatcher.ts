@@ -140,15 +140,6 @@ export class Dispatcher {
     while (this.isFull) await new Promise<void>((go) => this.#waitingForRoom.push(go));
   }
 
-  /** The last deletion of a name as of now, whether or not a stream has that name. */
-  async lastDeletionOf(stream: string): Promise<string> {
-    checkName(stream);
-    const owner = this.#cluster.router.ownerOf(stream);
-    const [attempts] = await sendBatch<LookedUp>(this.#cluster, [lookUp(stream, true)], { owner });
-    if (attempts!.last instanceof FreshetError) throw attempts!.last;
-    return attempts!.last.last_deletion;
-  }
-
   /** The queue of a claim, which its holder keeps for as long as it writes. */
   claimedQueue(stream: string, claim: ClaimedOpening): StreamQueue {
     return new StreamQueue(stream, this.#context, claim);

@@ -10,6 +10,7 @@ import {
   type Item,
   type LookedUp,
   lookUp,
+  notLookedUp,
   sendBatch,
 } from "./batch.js";
 import { type Cluster, NO_DELETION } from "./cluster.js";
@@ -101,7 +102,7 @@ export class Executor {
     steps.forEach((step, place) => {
       const { last } = attempts[place] as Attempts<LookedUp>;
       if (!(last instanceof FreshetError)) step.lastDeletion = last.last_deletion;
-      else step.outcome = last.code === "unknown" ? notLookedUp(last) : last;
+      else step.outcome = notLookedUp(last);
     });
   }
 
@@ -214,9 +215,4 @@ function distribute({ operation, parts, outcome }: Step, results: unknown[]): vo
 function notSent(): FreshetError {
   const message = "it was not sent, since an earlier change to its stream is in doubt";
   return new FreshetError({ code: "unavailable", message });
-}
-
-/** A look-up changes nothing, so its lost answer leaves no doubt. */
-function notLookedUp(cause: FreshetError): FreshetError {
-  return new FreshetError({ code: "unavailable", message: cause.message }, { cause });
 }

@@ -2,6 +2,7 @@
 //
 // It is a handle on a dispatcher, and keeps only which of its own records are unsettled or have failed.
 
+import { lastDeletionOf } from "./batch.js";
 import type { Freshet } from "./client.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { asInvalid, FreshetError, hasCode } from "./error.js";
@@ -99,7 +100,7 @@ export class Producer<T = unknown> {
   ): Promise<void> {
     // A deletion while the first value is awaited counts too, so the name is looked up meanwhile.
     const isBound = this.#claimed !== undefined || sequence.lastDeletion !== undefined;
-    const atStart = isBound ? undefined : this.#dispatcher.lastDeletionOf(stream);
+    const atStart = isBound ? undefined : lastDeletionOf(this.client.cluster, stream);
     atStart?.catch(() => {});
     for await (const value of values) {
       sequence.lastDeletionAtStart ??= await atStart?.catch((error) => {

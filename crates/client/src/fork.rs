@@ -1,13 +1,14 @@
 //! Forking a stream. This uses a PUT of the stream protocol, since batch calls cannot fork.
 
 use bytes::Bytes;
-use freshet_core::stream::{ContentType, Expiry, Info, Refusal, Retention, Settings};
+use freshet_core::batch::Item;
+use freshet_core::stream::{Answer, ContentType, Expiry, Info, Op, Refusal, Retention, Settings};
 use freshet_core::{LogicalTime, NodeEpoch, Offset, StreamEpoch, StreamId, StreamName, Timestamp};
 use http::{HeaderMap, Method};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::Error;
 use crate::cluster::ClusterHandle;
+use crate::{Error, batch};
 
 /// The characters to escape in a name. Slashes are left alone, since a proxy may refuse them
 /// escaped.
@@ -32,7 +33,7 @@ pub async fn create(
     let mut backoff = cluster.backoff();
     let mut failed = None;
     let mut in_doubt = false;
-    let mut known_deletion = LogicalTime::default();
+    let mut known_deletion = last_deletion_of(cluster, name).await?;
     loop {
         let condition = known_deletion.to_string();
         let headers = [&headers[..], &[("freshet-last-deletion", condition.as_str())]].concat();
@@ -63,6 +64,19 @@ pub async fn create(
             return Err(if in_doubt { Error::UNKNOWN } else { failure.error });
         }
         failed = Some(node);
+    }
+}
+
+/// A token that may only fork can look nothing up, and learns of a deletion from a refusal instead.
+async fn last_deletion_of(
+    cluster: &ClusterHandle,
+    name: &StreamName,
+) -> Result<LogicalTime, Error> {
+    let look_up = Item { name: name.clone(), op: Op::LookUpName };
+    match batch::send(cluster, [look_up.into()]).await.remove(0) {
+        Ok(Answer::LookedUp { last_deletion }) => Ok(last_deletion),
+        Err(error) if error.is_transient() => Err(error),
+        _ => Ok(LogicalTime::default()),
     }
 }
 

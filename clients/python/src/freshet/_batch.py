@@ -11,6 +11,7 @@ from typing import Any
 from . import _timing
 from ._cluster import Cluster, Effect, Request
 from ._error import FreshetError, foreign_answer, parse_error
+from ._records import check_name
 from ._retry import Backoff
 
 # The items and the bytes at which a call is full. Several small calls use more of a node's cores.
@@ -47,6 +48,23 @@ def look_up(stream: str, for_creation: bool) -> Item:
     """The item that tells a name's last deletion. Unless for a creation, the stream must exist."""
     create = ',"create":true' if for_creation else ""
     return Item(stream, "none", f'{{"look_up":{{"stream":{quote(stream)}{create}}}}}')
+
+
+async def last_deletion_of(cluster: Cluster, stream: str) -> str:
+    """The last deletion of a name as of now, whether or not a stream has that name."""
+    check_name(stream)
+    item = look_up(stream, for_creation=True)
+    await send_batch(cluster, [item], cluster.router.owner_of(stream))
+    if isinstance(item.last, FreshetError):
+        raise not_looked_up(item.last)
+    return str(item.last["last_deletion"])
+
+
+def not_looked_up(cause: FreshetError) -> FreshetError:
+    """The error for a failed look-up. That changes nothing, so its lost answer leaves no doubt."""
+    if cause.code != "unknown":
+        return cause
+    return FreshetError("unavailable", cause.message)._in_place_of(cause)
 
 
 async def send_batch(cluster: Cluster, items: Sequence[Item], owner: str | None) -> None:

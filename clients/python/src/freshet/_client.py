@@ -11,6 +11,7 @@ from urllib.parse import urlencode
 import httpx
 
 from . import _tail, _timing
+from ._batch import last_deletion_of
 from ._batch_items import BatchItem, BatchResult, to_operation
 from ._cluster import LAST_DELETION_HEADER, NO_DELETION, Cluster, Request, Token
 from ._dispatcher import ProducerOptions
@@ -254,6 +255,12 @@ class AsyncFreshet:
         No record is copied. It is no error if the same fork exists.
         """
         headers = {"stream-forked-from": stream_path(source), LAST_DELETION_HEADER: NO_DELETION}
+        try:
+            headers[LAST_DELETION_HEADER] = await last_deletion_of(self._cluster, stream)
+        except FreshetError as error:
+            # A token that may only fork can look nothing up, and learns of a deletion from a refusal.
+            if error.code not in ("forbidden", "gone"):
+                raise
         if before is not None:
             headers["stream-fork-offset"] = (
                 before if isinstance(before, str) else offset_at(before, ANY_STREAM)

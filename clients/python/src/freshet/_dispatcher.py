@@ -121,14 +121,6 @@ class Dispatcher:
         self._settle(record, error)
         self._wake_waiters()
 
-    async def last_deletion_of(self, stream: str) -> str:
-        """The last deletion of a name as of now, whether or not a stream has that name."""
-        item = look_up(stream, for_creation=True)
-        await send_batch(self._cluster, [item], self._router.owner_of(stream))
-        if isinstance(item.last, FreshetError):
-            raise item.last
-        return str(item.last["last_deletion"])
-
     def claimed_queue(self, stream: str, claim: ClaimedOpening) -> StreamQueue:
         """The queue of a claim, which its holder keeps for as long as it writes."""
         return StreamQueue(stream, self._context, claim)

@@ -12,7 +12,7 @@ from functools import partial
 from itertools import count
 from typing import Any, TypeVar, cast
 
-from ._batch import CALL_BYTES, CALL_ITEMS, Item, look_up, send_batch
+from ._batch import CALL_BYTES, CALL_ITEMS, Item, look_up, not_looked_up, send_batch
 from ._cluster import NO_DELETION, Cluster
 from ._error import DeletedSince, FreshetError, after_doubt, stream_deleted
 from ._operations import Appended, AtomicAppend, Operation
@@ -102,11 +102,8 @@ class Executor:
         for step, item in zip(steps, items):
             if not isinstance(item.last, FreshetError):
                 step.last_deletion = item.last["last_deletion"]
-            elif item.last.code == "unknown":
-                # A look-up changes nothing, so its lost answer leaves no doubt.
-                step.error = FreshetError("unavailable", item.last.message)._in_place_of(item.last)
             else:
-                step.error = item.last
+                step.error = not_looked_up(item.last)
 
     async def _perform(self, steps: list[_Step], doubted: set[str]) -> None:
         taken: list[tuple[str, int]] = []

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import lru_cache
 from typing import Any, Unpack
 
+from ._batch import last_deletion_of
 from ._cluster import Cluster
 from ._dispatcher import Dispatcher, ProducerOptions
 from ._error import FreshetError
@@ -27,6 +28,7 @@ class SharedProducerState:
     """What a client's producers have in common, in one process."""
 
     def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
         self._busy: set[Dispatcher] = set()
         # For each producer or sequence, the failures that nobody was told of. Closing raises them.
         self.unreported: dict[object, FreshetError] = {}
@@ -111,7 +113,9 @@ class ProducerHandle:
         sequence = RecordSequence()
         if not self.claimed and not isinstance(values, list | tuple):
             try:
-                sequence.last_deletion_at_start = await self.dispatcher.last_deletion_of(stream)
+                sequence.last_deletion_at_start = await last_deletion_of(
+                    self._shared.cluster, stream
+                )
             except FreshetError as error:
                 self._note_failure(stream, sequence, error)
                 self.report_sequence(sequence)
