@@ -86,8 +86,8 @@ export class Producer<T = unknown> {
       else await this.#takeAsTheyCome(stream, values, sequence, take);
       text?.rest().forEach(enqueue);
     } finally {
-      if (cohort) leave(cohort);
       await allSettled;
+      if (cohort) leave(cohort);
     }
     if (sequence.failure) throw sequence.failure;
   }
