@@ -6,9 +6,9 @@
 
 **The cause.** gevent makes the client's thread a greenlet, and asyncio allows one running loop for each real thread. And a client that was imported before gevent's patching waited on a real queue, which stopped every greenlet.
 
-**The fix.** The loop gives up its hold on the thread while it waits in its selector, which is when other greenlets run. The queue's class is looked up when it is used.
+**The fix.** A tracer of greenlets' switches takes each loop's state along with its greenlet. To do that only around the selector's wait failed, since a loop is also switched out when it starts a thread. The queue's class is looked up when it is used.
 A real thread was not used, since it would run the application's token function outside gevent's own thread.
 
-**Its cost.** A few cheap calls for each turn of the loop.
+**Its cost.** Under gevent, a call for each switch of greenlets.
 
 **The test** is `test_under_gevent_a_preloaded_client_works_beside_others`.

@@ -8,8 +8,6 @@ import asyncio
 import concurrent.futures.thread  # Once the program has begun to exit, this cannot be imported.
 import logging
 import queue
-import selectors
-import sys
 import threading
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
@@ -18,6 +16,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from . import _timing
 from ._callback_thread import CallbackThread
+from ._greenlets import keep_loops_to_their_greenlets
 from ._process import current_process
 
 T = TypeVar("T")
@@ -54,29 +53,6 @@ class _ExitProofLoop(asyncio.SelectorEventLoop):
         return asyncio.wrap_future(outcome, loop=self)
 
 
-def _sharing_selector() -> selectors.BaseSelector:
-    """A selector that gives up its loop's hold on the thread while it waits.
-
-    Under gevent the loop's thread is a greenlet, and all others run during that wait. asyncio allows
-    one running loop for each real thread, so no second client could start.
-    """
-    selector = selectors.DefaultSelector()
-    select = selector.select
-
-    def select_without_loop(timeout: float | None = None) -> Any:
-        loop, hooks = asyncio._get_running_loop(), sys.get_asyncgen_hooks()
-        asyncio._set_running_loop(None)
-        sys.set_asyncgen_hooks(None, None)
-        try:
-            return select(timeout)
-        finally:
-            asyncio._set_running_loop(loop)
-            sys.set_asyncgen_hooks(*hooks)
-
-    selector.select = select_without_loop  # type: ignore[method-assign]
-    return selector
-
-
 def _is_from_elsewhere(_: logging.LogRecord) -> bool:
     """Keeps the loop from logging. A handler may hold its lock while it waits for this very loop."""
     return not isinstance(asyncio._get_running_loop(), _ExitProofLoop)
@@ -95,7 +71,8 @@ class LoopThread:
     """
 
     def __init__(self, last_work: Callable[[], Coroutine[Any, Any, None]]) -> None:
-        self.loop = _ExitProofLoop(_sharing_selector())
+        keep_loops_to_their_greenlets(_ExitProofLoop)
+        self.loop = _ExitProofLoop()
         self._process = current_process()
         self._thread = threading.Thread(
             target=self._serve, args=[last_work], name="freshet", daemon=True
