@@ -6,6 +6,8 @@ from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from ssl import SSLContext
 from urllib.request import getproxies
 
+# httpx would import this at its first request, in whichever loops or greenlets get there together.
+import httpcore  # noqa: F401
 import httpx
 
 from . import _timing
