@@ -101,15 +101,20 @@ async fn a_proxys_answer_to_a_fork_is_not_taken_for_the_streams() {
 async fn a_change_in_doubt_stays_unknown_and_is_never_sent_again() {
     let mut node = Node::start().await;
     let stream = node.client(Config::default()).await.stream("a").unwrap();
+    let plan = r#"{"streams": [{"name": "a", "id": "1.1"}], "planned": "0=a"}"#;
+    // Each change, with the answers to the requests that prepare it.
     let changes = [
-        stream.erase().map_ok(drop).boxed(),
-        stream.delete().boxed(),
-        stream.close().map_ok(drop).boxed(),
-        stream.trim(Seq(0)).map_ok(drop).boxed(),
+        (stream.erase().map_ok(drop).boxed(), vec![plan, r#"{"deleted": 0, "kept": []}"#, plan]),
+        (stream.delete().boxed(), vec![]),
+        (stream.close().map_ok(drop).boxed(), vec![]),
+        (stream.trim(Seq(0)).map_ok(drop).boxed(), vec![]),
     ];
-    for change in changes {
+    for (change, preparations) in changes {
         let mut is_in_doubt = false;
         let next_call = async {
+            for answer in preparations {
+                node.next_call().await.answer_with(answer.into());
+            }
             node.next_call().await.refuse();
             node.next_call().await.answer_as_proxy(StatusCode::BAD_GATEWAY);
             is_in_doubt = true;
