@@ -75,7 +75,7 @@ impl CopyingProxy {
             frames.flow_control().release_capacity(frame.len())?;
             body.extend(frame);
         }
-        let is_look_up = freshet_core::batch::decode_items(&body.clone().into())
+        let is_look_up = freshet_core::batch::decode_items(&body)
             .is_ok_and(|items| items.iter().any(|it| it.item.op == Op::LookUpName));
         let churned = self.churn.lock().unwrap().pop_if(|_| !head.method.is_safe() && !is_look_up);
         if let Some(stream) = churned {
