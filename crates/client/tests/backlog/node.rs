@@ -144,9 +144,7 @@ impl Handler {
                 let items = items.into_iter().map(|it| it.item).collect();
                 let path = head.uri.path().to_owned();
                 let call = Call { path, headers: head.headers, body, items, reply };
-                if !call.items.is_empty()
-                    && call.items.iter().all(|item| matches!(item.op, Op::LookUp | Op::LookUpName))
-                {
+                if !call.items.is_empty() && call.items.iter().all(|item| item.op == Op::LookUp) {
                     call.acknowledge();
                 } else {
                     _ = self.calls.send(call);

@@ -92,7 +92,10 @@ async fn a_proxys_answer_to_a_fork_is_not_taken_for_the_streams() {
     let source = StreamName::new("source").unwrap();
     let no_route = Error::Rejected { status: 404, message: String::new() };
     for (status, error) in [(StatusCode::OK, Error::UNKNOWN), (StatusCode::NOT_FOUND, no_route)] {
-        let answering = async { node.next_call().await.answer_as_proxy(status) };
+        let answering = async {
+            node.next_call().await.acknowledge();
+            node.next_call().await.answer_as_proxy(status)
+        };
         assert_eq!(tokio::join!(stream.fork_from(&source, None), answering).0, Err(error));
     }
 }
