@@ -14,3 +14,4 @@ A node that was short of CPU answered both requests with 204, so no client could
 **Its cost.** One round trip for each new connection to an owner, or two over HTTP/1.1. In a failover, that is paid only for a new owner which the client had not used before.
 
 **The test** is the shared case "a stranger at an owner's address gets neither the token nor a record", from which the Rust client had been excepted.
+The review's script `command_gives_its_token_to_a_stranger.py` now shows no harm.

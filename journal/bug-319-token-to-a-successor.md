@@ -19,3 +19,4 @@ So outside Node.js, or with a `fetch` that has its own connections, a stranger t
 **Its cost.** Two small requests before a call to an owner that has been silent for a second, or that needs a new connection. A busy client pays nothing.
 
 **The test** is the shared case "a stranger that takes a known owner's address gets neither the token nor a record".
+The review's script `idle_client_gives_its_token_to_a_dead_owners_successor.py` now shows no harm.

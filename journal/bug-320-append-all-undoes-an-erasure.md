@@ -14,3 +14,4 @@ If an append is refused for a sequence's look-up, that sequence fails. Other pro
 **Its cost.** One look-up for each `appendAll` of an iterator. TypeScript makes it while the first value is awaited, and Python before it asks for that value. A free name's look-up can go out of date after five minutes, and the call then fails with `not_found`.
 
 **The test** is the shared case "an appendAll that awaits its first value brings no erased stream back, and fills no later one".
+The review's script `append_all_brings_back_an_erased_stream.py` now shows no harm.

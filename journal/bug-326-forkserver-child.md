@@ -11,3 +11,4 @@
 **Its cost.** None.
 
 **The test** is `test_every_kind_of_child_flushes_a_client_that_its_module_has_made`.
+The review's script `python_forkserver_child_drops_queued_records.py` now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** A walk over each value. A value with a `Date` or another class is serialised twice.
 
 **The test** is "an error with properties, and headers that are no plain object, are refused".
+The review's script `typescript_stores_errors_and_headers_without_their_content.py` now shows no harm.

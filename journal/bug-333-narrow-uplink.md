@@ -12,3 +12,4 @@ To begin with a narrow window would avoid the first timeout too. It was not buil
 **Its cost.** Nothing until a call times out. On a narrow link, the first 15 s are still lost. A full call must get through by itself within 15 s, which takes about 0.7 Mbit/s.
 
 **The test** is the shared case "large calls that have timed out together go again one at a time".
+The review's script `producers_fail_on_a_narrow_uplink.py` now shows no harm.

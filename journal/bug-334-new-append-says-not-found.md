@@ -12,3 +12,4 @@ A producer's own later records and a backlog still fail. They were probably give
 **Its cost.** A comparison for each record.
 
 **The test** is the shared case "a new producer looks a deleted name up again, though an old record's answer is on its way".
+The review's script `append_to_a_recreated_stream_says_not_found.py` now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** The stream's own followers then read by themselves, and so fail only after a second patience.
 
 **The test** is the shared case "a stream that stays unavailable ends alone, and the tail's others go on".
+The review's script `follow_of_a_healthy_stream_fails_with_another.py` now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** None. A call can still wait 15 s for the function, as it can for a node.
 
 **The test** is `test_calls_that_wait_for_a_token_together_share_its_failure`.
+The review's script `python_calls_outlast_their_patience_behind_a_silent_token_function.py` has all six calls fail after 15 s. It still counted one harm, since two threads printed their times as "1515".

@@ -11,3 +11,4 @@
 **Its cost.** None.
 
 **The test** is in `settings_change_one_at_a_time`.
+The review's script `fork_command_leaves_out_keep_last.py` now shows no harm.

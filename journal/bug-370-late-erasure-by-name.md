@@ -15,3 +15,4 @@ After a lost answer it could not tell that from its own deletion, and would eras
 **Its cost.** An erasure by name takes four requests instead of one, and a third record in the erasure log. The clients need nodes of this release for it. A plain `POST /v1/erase?stream=` still names no ID.
 
 **The tests** are the shared cases "no late copy of a name's erasure harms a later stream, or one under that name" and "the erasure of a free name refuses a first record that is on its way".
+The review's script `late_erasure_by_name_destroys_a_later_stream.py` now shows no harm.

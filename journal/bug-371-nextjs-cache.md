@@ -12,3 +12,4 @@ When Next.js meets the option while it renders ahead of time, it throws from `fe
 **Its cost.** Next.js renders a page that uses the client for each request.
 
 **The test** is in `clients/typescript/test/frameworks.test.js`.
+The review's script `nextjs_cache_gives_stale_reads.py` now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** One more check for an append that has options.
 
 **The test** is "a condition that a call cannot keep is refused before any request".
+The review's script `typescript_producer_drops_conditions_in_silence.py` now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** New connections for each loop. Those of an ended loop are left to the garbage collector.
 
 **The test** is `test_an_async_client_works_in_one_event_loop_after_another`.
+The review's script `python_async_client_fails_in_a_second_event_loop.py` now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** A program that awaits neither `append` nor `flush` no longer learns of a failure.
 
 **The test** is "a failed append that nobody awaits is left to flush, and ends no process".
+The review's script `unawaited_append_kills_the_process.py` now shows no harm.

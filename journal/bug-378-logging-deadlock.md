@@ -11,3 +11,4 @@
 **Its cost.** Those lines are not logged. The application's own use of httpx, and `AsyncFreshet`, log as before.
 
 **The test** is `test_a_logging_handler_may_wait_for_the_client`.
+The review's script `python_logging_handler_deadlocks_its_client.py` now shows no harm.

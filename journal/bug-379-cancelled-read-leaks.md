@@ -12,3 +12,4 @@ To cancel each request just once was tried first. It still leaked 22 connections
 **Its cost.** A task for each such request. A cancelled call still receives its answer, and drops it.
 
 **The test** is `test_a_read_that_is_cancelled_again_and_again_closes_its_response`.
+The review's script `python_leaks_connections_when_a_reader_leaves.py` now shows no harm.

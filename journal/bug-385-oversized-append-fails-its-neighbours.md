@@ -11,3 +11,4 @@
 **Its cost.** Two more rounds for each halving, only after such a refusal.
 
 **The test** is the shared case "in a batch, a record over the nodes' limit fails no other append of its stream".
+The review's script `one_oversized_append_fails_its_neighbours_in_a_batch.py` now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** A claim in flight at a failover can end as `unknown`. Freshet's clients then repeat it with its condition.
 
 **The test** is `a_claim_that_was_stored_unheard_is_neither_denied_nor_made_again`.
+The review's script `one_claim_fences_twice_in_a_failover.py` now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** With no node at its URL, a command fails only after its `--patience`, by default 60 s. On a terminal it says meanwhile what it waits for.
 
 **The test** is the shared case "a proxy's 503 or 408 is retried, even for a client's very first request".
+The review's script `command_gives_up_at_once_if_its_first_request_fails.py` now shows no harm, and nor does `command_takes_a_proxys_408_as_final.py`.

@@ -11,3 +11,4 @@
 **Its cost.** A look-up for each fork. A token that may only fork cannot make one. Its fork also ends as `unknown` if the first answer is lost, and would have told of an old deletion. A browser that resends a request by itself hides the doubt.
 
 **The test** is the shared case "a fork whose answer is lost is made once, and not again after its erasure".
+The finder's script now shows no harm.

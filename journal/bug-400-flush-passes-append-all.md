@@ -11,3 +11,4 @@
 **Its cost.** An array is queued whole, even if the buffer is full.
 
 **The test** is "neither a later append nor a flush passes the values that appendAll was given".
+The finder's script now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** None.
 
 **The test** is "a tail gives its start to a stream that has none of its own", with its twin in `test_runtimes.py`.
+The finder's script now shows no harm.

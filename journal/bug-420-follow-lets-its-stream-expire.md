@@ -11,3 +11,4 @@
 **Its cost.** Two small requests a second for each follower that is behind. A loop that is behind, and spends more than the TTL on one record, still loses its stream.
 
 **The test** is "a stream does not expire while its follower works through a backlog".
+The finder's script now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** None.
 
 **The test** is the shared case "the erasure of a prefix that fails after its first page does not say that nothing was done".
+The finder's script now shows no harm.

@@ -11,3 +11,4 @@
 **Its cost.** It relies on `threading._shutdown`, which is private.
 
 **The test** is `test_a_child_flushes_the_records_of_a_thread_that_outlasts_its_target`, with the one after it.
+The finder's script now shows no harm.
