@@ -10,7 +10,7 @@ from functools import cache
 from typing import Any
 
 
-def keep_loops_to_their_greenlets(kind: type[asyncio.AbstractEventLoop]) -> None:
+def keep_loops_to_their_greenlets(kind: type) -> None:
     """Does nothing unless gevent has replaced threads. It leaves loops of another `kind` alone."""
     monkey = sys.modules.get("gevent.monkey")
     if monkey and monkey.is_module_patched("threading"):
@@ -18,7 +18,7 @@ def keep_loops_to_their_greenlets(kind: type[asyncio.AbstractEventLoop]) -> None
 
 
 @cache
-def _trace_switches(kind: type[asyncio.AbstractEventLoop], _real_thread: int) -> None:
+def _trace_switches(kind: type, _real_thread: int) -> None:
     def on_switch(event: str, greenlets: tuple[Any, Any]) -> None:
         origin, target = greenlets
         if isinstance(loop := asyncio._get_running_loop(), kind):
