@@ -83,7 +83,7 @@ pub struct NodeConfig {
 pub struct Tuning {
     /// The number of WAL slots that may be in flight beyond the durable prefix.
     pub window: u16,
-    /// The most bytes of earlier batches, not yet durable, that a WAL object carries along.
+    /// The most bytes of earlier batches, not yet durable, up to which a WAL object carries spare copies.
     pub carry_bytes: usize,
     /// The growth of the WAL that triggers a checkpoint early. It bounds the work of a failover.
     pub checkpoint_bytes: usize,

@@ -126,8 +126,6 @@ pub const LONGEST_DELAY_SAMPLE: Duration = Duration::from_millis(1500);
 /// The time in which the carry limit grows from nothing to its usual value. It spans about two
 /// checkpoints, so the limit stays low if each checkpoint meets congestion.
 pub const CARRY_REGROWTH: Duration = Duration::from_secs(9);
-/// After this long without a cut of the carry limit, the store has shown that it is not narrow.
-pub const CARRY_CALM: Duration = CARRY_REGROWTH.saturating_mul(2);
 
 // The contract's tests
 

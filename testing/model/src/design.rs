@@ -23,7 +23,7 @@ pub struct Design {
     pub flaw: Option<Flaw>,
 }
 
-/// Whether an object carries the batches that are not durable.
+/// Whether an object carries spare copies of the batches that are not durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Carry {
     Always,

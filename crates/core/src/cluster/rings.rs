@@ -42,7 +42,8 @@ pub struct Rings {
     /// Each bucket has had the key of every slot from the stated prefix up to this one. A key that is
     /// missing before it has been lost. One that is missing from it on may never have been made.
     pub ready: [BatchNo; MOST_WAL_BUCKETS],
-    /// Whether a batch is acknowledged only once two objects tell of it.
+    /// Whether a batch is acknowledged only once two objects hold it. Earlier releases also
+    /// acknowledged a batch that one object held and a second stated.
     pub has_two_objects: bool,
 }
 

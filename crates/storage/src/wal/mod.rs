@@ -46,7 +46,7 @@ pub use object::{
     WalHeader, WalObjectKind, blank_body, decode_batch, encode_batch, fence_body,
 };
 pub use progress::{ProgressReport, REPORT_KEYS, UncommittedCheckpoint};
-pub use protocol::{CutSlot, PendingBatch, WalShape, WriterProtocol};
+pub use protocol::{CutSlot, WalShape, WriterProtocol};
 pub use reader::{BatchRange, WalReader};
 pub use ring_store::{Landing, RingStore};
 pub use sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};

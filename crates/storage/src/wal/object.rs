@@ -120,7 +120,8 @@ pub fn blank_body(node: NodeEpoch, random: u64) -> Bytes {
 pub struct WalHeader {
     /// The batches before this one may have been acknowledged.
     pub durable: BatchNo,
-    /// Each batch before this one was in an object that had landed.
+    /// Each batch before this one was in an object that had landed. Only earlier releases, which acknowledged
+    /// some batches on this statement, state more than `durable`.
     pub landed: BatchNo,
     pub rings: Rings,
     /// Each batch's number and the size of its frame.

@@ -7,8 +7,8 @@
 //! | A slot's key | A key is used again only once a marker shows its last slot trimmed. If not, a new ring begins. | A batch would be overwritten that a recovery or a rebuild needs. |
 //! | When a slot may be cut | It is less than a window past the durable prefix. | A sealer's fences would not stop the writer. |
 //! | | The keys of a whole window after it are ready. | A sealer could not tell a lost key from one that was never made. |
-//! | | The window's last slot states a landed prefix beyond the durable one. | A window of batches that are too large to carry would never be acknowledged. |
-//! | When a batch is durable | Two landed objects hold it, or a landed object states that it had landed. All earlier batches are durable. | One forgotten write would look like the WAL's end. |
+//! | What an object must carry | The oldest batches that lack a copy. Usually that is the batch before its own. | The window could fill with batches that would never be durable. |
+//! | When a batch is durable | Two landed objects hold it, and all earlier batches are durable. | One lost or forgotten object would lose it. |
 //!
 //! In several buckets an object has landed once a majority has it. Those are two copies already, so
 //! one object is enough there.
@@ -19,6 +19,10 @@ use freshet_core::BatchNo;
 use freshet_core::cluster::{MOST_WAL_BUCKETS, RingKey, Rings};
 
 use super::buckets::majority_of;
+
+/// The most batches that an object must carry. One spoiled slot leaves two without their copy. The limit
+/// bounds an object's size after a run of spoiled slots.
+const MOST_REQUIRED_COPIES: usize = 2;
 
 /// What is fixed for the life of a WAL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -44,22 +48,17 @@ pub struct CutSlot {
     pub covers: Vec<BatchNo>,
 }
 
-/// A batch that has been cut, and is not durable yet.
+/// The objects of a batch that has been cut, and is not durable yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct PendingBatch {
-    pub number: BatchNo,
-    /// Whether a second object that holds it has been cut.
-    pub is_carried: bool,
-    holders: LandedHolders,
-}
-
-/// The landed objects that hold a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum LandedHolders {
-    None,
-    /// The object of this slot.
-    One(BatchNo),
-    Enough,
+enum PendingBatch {
+    Unsafe {
+        /// How many objects with the batch have landed or still may.
+        copies: usize,
+        /// The slot of the one that has landed.
+        landed: Option<BatchNo>,
+    },
+    /// Enough have landed, so the batch is durable once all before it are.
+    Safe,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -75,11 +74,8 @@ pub struct WriterProtocol {
     pending: VecDeque<PendingBatch>,
     /// The batch after the last one that is not empty. Nobody waits for the batches from here on.
     awaited_end: BatchNo,
-    /// The prefixes that the last object to be cut states.
+    /// The durable prefix that the last object to be cut states.
     stated_durable: BatchNo,
-    stated_landed: BatchNo,
-    /// The highest landed prefix that a landed object states.
-    witnessed: BatchNo,
 }
 
 /// Keys.
@@ -102,8 +98,6 @@ impl WriterProtocol {
             pending: VecDeque::new(),
             awaited_end: BatchNo(0),
             stated_durable: BatchNo(0),
-            stated_landed: BatchNo(0),
-            witnessed: BatchNo(0),
         }
     }
 
@@ -237,8 +231,13 @@ impl WriterProtocol {
 
     /// The first batch that no landed object holds.
     pub fn landed(&self) -> BatchNo {
-        let unlanded = self.pending.iter().find(|batch| batch.holders == LandedHolders::None);
-        unlanded.map_or(self.next_slot(), |batch| batch.number)
+        let is_unlanded = |it| matches!(it, PendingBatch::Unsafe { landed: None, .. });
+        self.pending_where(is_unlanded).next().unwrap_or(self.next_slot())
+    }
+
+    /// How many landed objects make a batch durable.
+    pub fn required_copies(&self) -> usize {
+        1 + usize::from(self.shape.has_two_objects)
     }
 
     pub fn next_slot(&self) -> BatchNo {
@@ -251,16 +250,27 @@ impl WriterProtocol {
     }
 
     /// The batches that one more copy would bring nearer to being durable, oldest first.
-    pub fn worth_carrying(&self) -> impl Iterator<Item = PendingBatch> {
-        self.pending.iter().copied().filter(|batch| !self.is_safe(batch))
+    pub fn worth_carrying(&self) -> impl Iterator<Item = BatchNo> {
+        self.pending_where(|batch| batch != PendingBatch::Safe)
     }
 
-    /// The first batch that somebody waits for, and that would not be durable even if every object that
-    /// has been cut were to land. It needs another object, which carries it or is cut once it has landed.
-    pub fn lacks_second_object(&self) -> Option<BatchNo> {
-        let unstated = self.stated_landed..self.awaited_end;
-        let mut alone = self.worth_carrying().filter(|it| !it.is_carried).map(|it| it.number);
-        alone.find(|batch| self.shape.has_two_objects && unstated.contains(batch))
+    /// Those of them that one slow object can be holding up.
+    pub fn worth_rescuing(&self) -> impl Iterator<Item = BatchNo> {
+        self.worth_carrying().take(self.required_copies())
+    }
+
+    /// The batches that the next object carries in any case. They would not be durable even if every object
+    /// that is on its way were to land.
+    pub fn must_carry(&self) -> impl Iterator<Item = BatchNo> {
+        let required = self.required_copies();
+        let lacks_copy =
+            move |it| matches!(it, PendingBatch::Unsafe { copies, .. } if copies < required);
+        self.pending_where(lacks_copy).take(MOST_REQUIRED_COPIES)
+    }
+
+    /// Whether somebody waits for a batch that needs a further slot to be cut.
+    pub fn needs_carrier(&self) -> bool {
+        self.must_carry().any(|batch| batch < self.awaited_end)
     }
 
     /// Whether the last batches that are not empty are durable, and no object says so.
@@ -270,35 +280,31 @@ impl WriterProtocol {
 
     /// Whether the window has room for the next slot.
     pub fn has_room(&self) -> bool {
-        let keeps_last_slot = self.shape.has_two_objects && self.landed() == self.durable;
-        self.pending.len() + usize::from(keeps_last_slot) < self.shape.window.into()
-    }
-
-    /// Whether the next slot is the window's last, which must state the whole landed prefix.
-    pub fn is_at_last_slot(&self) -> bool {
-        self.pending.len() + 1 >= self.shape.window.into()
+        self.pending.len() < self.shape.window.into()
     }
 
     pub fn may_cut(&self) -> bool {
         self.has_room() && self.has_keys()
     }
 
-    /// Cuts the next slot. Its object holds a new batch, and those of the batches that are
-    /// [worth carrying](Self::worth_carrying) for which `carry` is true.
+    /// Cuts the next slot. Its object holds a new batch, the batches that it [must carry](Self::must_carry), and
+    /// those of the others that are [worth carrying](Self::worth_carrying) for which `carry` is true.
     pub fn cut(&mut self, is_empty: bool, mut carry: impl FnMut(BatchNo) -> bool) -> CutSlot {
         assert!(self.has_room(), "a slot past the window could not be fenced");
         assert!(self.has_keys(), "a sealer would take keys that were never made for lost ones");
-        let (slot, durable, landed) = (self.next_slot(), self.durable, self.landed());
-        let mut covers = Vec::from_iter(self.worth_carrying().map(|batch| batch.number));
-        covers.retain(|&batch| carry(batch));
-        covers.iter().for_each(|&batch| self.pending[(batch - durable) as usize].is_carried = true);
+        let (slot, durable) = (self.next_slot(), self.durable);
+        let required = Vec::from_iter(self.must_carry());
+        let mut covers = Vec::from_iter(self.worth_carrying());
+        covers.retain(|batch| required.contains(batch) || carry(*batch));
         covers.push(slot);
-        let holders = LandedHolders::None;
-        self.pending.push_back(PendingBatch { number: slot, is_carried: false, holders });
+        self.pending.push_back(PendingBatch::Unsafe { copies: 0, landed: None });
+        self.count_copies(&covers, |copies| copies + 1);
         if !is_empty {
             self.awaited_end = slot + 1;
         }
-        (self.stated_durable, self.stated_landed) = (durable, landed);
+        self.stated_durable = durable;
+        // A sealer reports the loss of any batch that is stated, so none is stated while it has one copy.
+        let landed = durable;
         CutSlot { slot, key: self.key(slot), durable, landed, rings: self.rings.clone(), covers }
     }
 
@@ -306,23 +312,39 @@ impl WriterProtocol {
     pub fn note_landed(&mut self, cut: &CutSlot) {
         assert!(cut.slot < self.next_slot(), "an object landed before it was cut");
         for &batch in cut.covers.iter().filter(|&&batch| batch >= self.durable) {
-            let holders = &mut self.pending[(batch - self.durable) as usize].holders;
-            let is_alone = [LandedHolders::None, LandedHolders::One(cut.slot)].contains(holders);
-            let needs_another = is_alone && self.shape.has_two_objects;
-            *holders =
-                if needs_another { LandedHolders::One(cut.slot) } else { LandedHolders::Enough };
+            let batch = &mut self.pending[(batch - self.durable) as usize];
+            if let PendingBatch::Unsafe { landed, .. } = batch
+                && (*landed.get_or_insert(cut.slot) != cut.slot || !self.shape.has_two_objects)
+            {
+                *batch = PendingBatch::Safe;
+            }
         }
-        self.witnessed = self.witnessed.max(cut.landed);
-        assert!(self.witnessed <= self.landed(), "an object states more than has landed");
-        while self.pending.front().is_some_and(|batch| self.is_safe(batch)) {
-            self.pending.pop_front();
+        while self.pending.pop_front_if(|batch| *batch == PendingBatch::Safe).is_some() {
             self.durable = self.durable + 1;
         }
         self.advance_ready();
     }
 
-    /// Whether the batch is durable once all before it are.
-    fn is_safe(&self, batch: &PendingBatch) -> bool {
-        batch.holders == LandedHolders::Enough || batch.number < self.witnessed
+    /// Notes, once, that the slot's object will never land. Later objects make up for its copies.
+    pub fn note_spoiled(&mut self, cut: &CutSlot) {
+        self.count_copies(&cut.covers, |copies| copies - 1);
+    }
+
+    fn count_copies(&mut self, batches: &[BatchNo], count: impl Fn(usize) -> usize) {
+        for (number, batch) in (self.durable.0..).map(BatchNo).zip(&mut self.pending) {
+            if let PendingBatch::Unsafe { copies, .. } = batch
+                && batches.contains(&number)
+            {
+                *copies = count(*copies);
+            }
+        }
+    }
+
+    fn pending_where(
+        &self,
+        is_meant: impl Fn(PendingBatch) -> bool,
+    ) -> impl Iterator<Item = BatchNo> {
+        let numbered = (self.durable.0..).map(BatchNo).zip(&self.pending);
+        numbered.filter_map(move |(number, &batch)| is_meant(batch).then_some(number))
     }
 }

@@ -1,4 +1,7 @@
 //! The bytes of the batches that are not durable yet, and the choice of which an object carries. No I/O.
+//!
+//! The protocol gives each batch the copies that make it durable. The limits here are on *spare* copies, which
+//! only keep a slow PUT from delaying anybody.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,11 +10,7 @@ use freshet_core::cluster::ClusterVersion;
 use freshet_core::{BatchNo, NodeEpoch};
 
 use super::object::SlotObject;
-use super::protocol::{PendingBatch, WriterProtocol};
-
-/// A batch up to this size gets its second copy however short of bandwidth the store seems. That takes
-/// little more than the request which would have to state the batch otherwise.
-const ALWAYS_COPIED_BYTES: usize = 2 << 10;
+use super::protocol::WriterProtocol;
 
 /// A batch that has landed, and has been sent this often, will hardly need one more copy. It is left out
 /// of [`RESTING_SLOTS`] objects, and carried again only if no second copy has landed by then.
@@ -53,16 +52,8 @@ impl WalWindow {
         self.adoptions = adoptions;
     }
 
-    /// Whether the limits on carry let an object carry `batch`, if it carries no other.
-    pub fn can_carry(&self, batch: BatchNo) -> bool {
-        let frame = &self.frames[&batch];
-        frame.bytes.len() <= ALWAYS_COPIED_BYTES.min(self.carry_bytes)
-            || frame.is_empty
-            || self.carry_batches > 0 && frame.bytes.len() <= self.carry_bytes
-    }
-
     /// Cuts the next slot for the batch with this `frame`, and makes its object. With `rescue`, that
-    /// carries the oldest batch that has not landed, whatever the limits.
+    /// carries the oldest batches that are waiting for a PUT, whatever the limits.
     pub fn cut(
         &mut self,
         protocol: &mut WriterProtocol,
@@ -72,16 +63,10 @@ impl WalWindow {
     ) -> SlotObject {
         let mut carried = self.choose_carried(protocol, rescue);
         let is_all_carried = carried.len() == protocol.worth_carrying().count();
-        let may_rest = if is_all_carried && !rescue && !protocol.is_at_last_slot() {
-            protocol.landed()
-        } else {
-            protocol.durable()
-        };
-        let first_resting = self.leave_out_resting(&mut carried, may_rest);
-        let mut cut = protocol.cut(is_empty, |batch| carried.contains(&batch));
-        // An object that stated a resting batch could get it acknowledged with a single copy. To state less
-        // is always safe.
-        cut.landed = first_resting.unwrap_or(cut.landed);
+        let may_rest =
+            if is_all_carried && !rescue { protocol.landed() } else { protocol.durable() };
+        self.leave_out_resting(&mut carried, may_rest);
+        let cut = protocol.cut(is_empty, |batch| carried.contains(&batch));
         self.frames.insert(cut.slot, BatchFrame { bytes: frame, is_empty, copies: 1, rests: 0 });
         let frames = cut.covers.iter().map(|batch| self.frames[batch].bytes.clone()).collect();
         SlotObject::new(self.node, self.version, cut, self.adoptions.clone(), frames)
@@ -93,14 +78,8 @@ impl WalWindow {
         self.frames = self.frames.split_off(&protocol.durable());
     }
 
-    /// Takes those batches before `end` out of `carried` that have [ample copies](AMPLE_COPIES), and returns
-    /// the first of them.
-    fn leave_out_resting(
-        &mut self,
-        carried: &mut BTreeSet<BatchNo>,
-        end: BatchNo,
-    ) -> Option<BatchNo> {
-        let mut first = None;
+    /// Takes those batches before `end` out of `carried` that have [ample copies](AMPLE_COPIES).
+    fn leave_out_resting(&mut self, carried: &mut BTreeSet<BatchNo>, end: BatchNo) {
         carried.retain(|&batch| {
             let frame = self.frames.get_mut(&batch).expect("the batch is not durable");
             let rests = batch < end
@@ -109,32 +88,29 @@ impl WalWindow {
                 && !frame.is_empty;
             if rests {
                 frame.rests += 1;
-                first.get_or_insert(batch);
             } else {
                 frame.copies += 1;
             }
             !rests
         });
-        first
     }
 
-    /// If not all batches fit, those that have no second copy yet come first, and then the oldest.
+    /// The batches that are carried in any case count against the limits. The oldest others get what is left.
     fn choose_carried(&self, protocol: &WriterProtocol, rescue: bool) -> BTreeSet<BatchNo> {
-        let rescued = rescue.then(|| protocol.landed());
+        let rescued = protocol.worth_rescuing().filter(|_| rescue);
+        let certain = BTreeSet::from_iter(protocol.must_carry().chain(rescued));
         let mut batches = Vec::from_iter(protocol.worth_carrying());
-        batches.sort_by_key(|batch| (Some(batch.number) != rescued, batch.is_carried));
+        batches.sort_by_key(|batch| !certain.contains(batch));
         let (mut bytes_left, mut batches_left) = (self.carry_bytes, self.carry_batches);
-        let takes = |batch: &&PendingBatch| {
-            let BatchFrame { bytes, is_empty, .. } = &self.frames[&batch.number];
-            let is_cheap = !batch.is_carried && bytes.len() <= ALWAYS_COPIED_BYTES;
-            let fits = Some(batch.number) == rescued
-                || bytes.len() <= bytes_left && (batches_left > 0 || is_cheap);
+        let takes = |batch: &BatchNo| {
+            let BatchFrame { bytes, is_empty, .. } = &self.frames[batch];
+            let fits = certain.contains(batch) || bytes.len() <= bytes_left && batches_left > 0;
             if fits && !is_empty {
                 bytes_left = bytes_left.saturating_sub(bytes.len());
                 batches_left = batches_left.saturating_sub(1);
             }
             fits || *is_empty
         };
-        batches.iter().filter(takes).map(|batch| batch.number).collect()
+        batches.into_iter().filter(takes).collect()
     }
 }

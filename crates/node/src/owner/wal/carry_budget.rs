@@ -23,8 +23,8 @@ pub(super) struct CarryBudget {
 }
 
 impl CarryBudget {
-    /// Whether the next object may carry. It may exceed the budget, so that a batch of any size
-    /// gets one copy.
+    /// Whether the next object may carry spare copies. It may exceed the budget, so that a batch of any
+    /// size can be rescued.
     pub fn has_room(&mut self, now: Instant) -> bool {
         while self.landed.pop_front_if(|(at, _)| now - *at > CARRY_CREDIT_LIFETIME).is_some() {}
         let earned = self.landed.iter().map(|(_, bytes)| bytes).sum::<usize>();

@@ -16,12 +16,12 @@ use super::batch::{TenantCharge, WalBatch};
 use crate::owner::lanes::OwnCacheLines;
 use crate::timing::owner::{LAG_REFUSAL_HOLD, WAL_TARGET_LAG};
 
-/// The bytes of entries at which a batch is full, and is cut ahead of its time. One request to S3
-/// takes about 150 ms to transfer that, and every later batch waits for it.
-const FULL_BATCH_BYTES: usize = 12 << 20;
+/// The bytes of entries at which a batch is full, and is cut ahead of its time. An object holds two
+/// such batches. One request to S3 takes about 150 ms to transfer those, and every later batch waits for it.
+const FULL_BATCH_BYTES: usize = 6 << 20;
 /// The most full batches that wait for the writer. They absorb a burst, or a wait for room in the
 /// window. They last longer than a relay pauses after a refusal, so the WAL does not run dry then.
-const MAX_FULL_BATCHES: usize = 10;
+const MAX_FULL_BATCHES: usize = 20;
 /// The size of its answers at which the open batch accepts nothing more. They can add up to that
 /// only while the window is full, so that no batch can be cut.
 const MAX_ANSWER_BYTES: usize = 32 << 20;

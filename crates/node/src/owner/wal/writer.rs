@@ -111,8 +111,6 @@ struct WriterConditions {
     pause: Duration,
     /// Whether the carry budget has room.
     may_carry: bool,
-    /// Somebody waits for a batch that has not landed, although no PUT is in flight: a slot was spoiled.
-    is_stranded: bool,
 }
 
 /// Why a batch is cut.
@@ -130,7 +128,7 @@ impl WalWriter<'_> {
         let host = &self.context.host;
         let mut puts = FuturesUnordered::new();
         loop {
-            let conditions = self.observe(puts.is_empty());
+            let conditions = self.observe();
             let now = conditions.now;
             if self.is_stuck(puts.is_empty()) {
                 return;
@@ -157,7 +155,8 @@ impl WalWriter<'_> {
                     self.carry_budget.note_ended(host.now(), &object, landing);
                     match landing {
                         Some(Landing::Fenced) => return,
-                        Some(Landing::Spoiled) | None => {}
+                        Some(Landing::Spoiled) => self.wal.rings.step(|it| it.note_spoiled(&object.cut)),
+                        None => {}
                         Some(Landing::Landed) => self.note_landed(&object),
                     }
                 }
@@ -179,15 +178,14 @@ impl WalWriter<'_> {
 
     /// Reads the state of the store and of the batches in flight, and updates the backpressure and the
     /// limit on carry.
-    fn observe(&mut self, has_no_puts: bool) -> WriterConditions {
+    fn observe(&mut self) -> WriterConditions {
         let now = self.context.host.now();
         let capacity = self.wal.buckets.log_capacity();
         let lacks_keys = !self.wal.rings.read(WriterProtocol::has_keys) && self.is_wanted();
         self.lacks_keys_since = lacks_keys.then(|| self.lacks_keys_since.unwrap_or(now));
         self.publish_lag();
         // A large batch takes a while to transfer even to a store that has capacity to spare.
-        let oldest = self.in_flight.iter().find(|(_, batch)| !batch.is_empty());
-        let transfer = oldest.map_or(Duration::ZERO, |(_, it)| slow_transfer(it.entry_bytes));
+        let transfer = slow_transfer(self.oldest_object_bytes());
         let age = self.in_flight_since().map_or(Duration::ZERO, |since| now - since);
         let lag = age.saturating_sub(transfer);
         let was_reached = self.wal.unsent.limits.has_reached_lag_limit();
@@ -227,16 +225,7 @@ impl WalWriter<'_> {
         } else {
             0
         });
-        let is_stranded = has_no_puts && self.in_flight_since().is_some();
-        WriterConditions {
-            now,
-            capacity,
-            has_backpressure,
-            hedge_after,
-            pause,
-            may_carry,
-            is_stranded,
-        }
+        WriterConditions { now, capacity, has_backpressure, hedge_after, pause, may_carry }
     }
 
     /// When the oldest batch was cut that somebody waits for. Nobody waits for an empty one.
@@ -248,6 +237,13 @@ impl WalWriter<'_> {
     /// Since when somebody has been waiting for the oldest batch in flight.
     fn in_flight_since(&self) -> Option<Instant> {
         Some(self.in_flight.front()?.0.max(self.awaited_since()?))
+    }
+
+    /// About the size of the oldest object that somebody waits for, without its spare copies.
+    fn oldest_object_bytes(&self) -> usize {
+        let batches = self.landed.iter().chain(&self.in_flight).map(|(_, batch)| batch);
+        let copies = self.wal.rings.read(WriterProtocol::required_copies);
+        batches.filter(|it| !it.is_empty()).take(copies).map(|it| it.entry_bytes).sum()
     }
 
     fn is_wanted(&self) -> bool {
@@ -275,9 +271,8 @@ impl WalWriter<'_> {
         let hedge_at = scheduled.max(self.last_cut + conditions.hedge_after);
         let needs = [
             self.wal.unsent.has_full_batch().then_some(conditions.now),
-            (self.wal.unsent.has_work() || conditions.is_stranded || is_filling)
-                .then_some(scheduled),
-            self.second_object_due_at(&conditions.capacity),
+            (self.wal.unsent.has_work() || is_filling).then_some(scheduled),
+            self.carrier_due_at(&conditions.capacity),
             self.awaited_since().map(|_| hedge_at),
         ];
         let (due, reason) = match needs.into_iter().flatten().min() {
@@ -292,40 +287,34 @@ impl WalWriter<'_> {
         Some((due.max(allowed), reason))
     }
 
-    /// When to cut the second object of a batch that has none. A busy writer's next batch serves as that.
-    /// `None` also while a batch that cannot be carried has yet to land.
-    fn second_object_due_at(&self, capacity: &LogCapacity) -> Option<Instant> {
-        let (batch, landed) = self.wal.rings.read(|it| (it.lacks_second_object(), it.landed()));
-        let can_carry = self.window.can_carry(batch?);
-        let patience = match () {
-            () if !can_carry && batch? >= landed => return None,
-            () if self.is_last_batch_lone => Duration::ZERO,
-            () if can_carry || self.wal.unsent.has_work() => WAL_HEDGE_AFTER,
-            // The object is tiny, so a store that is short of bandwidth is no reason to put it off.
-            () => self.rate.interval().min(WAL_HEDGE_AFTER),
-        };
+    /// When to cut a further object for a batch that lacks a copy. A busy writer's next batch serves as that.
+    fn carrier_due_at(&self, capacity: &LogCapacity) -> Option<Instant> {
+        if !self.wal.rings.read(WriterProtocol::needs_carrier) {
+            return None;
+        }
+        let patience = if self.is_last_batch_lone { Duration::ZERO } else { WAL_HEDGE_AFTER };
         // On a slow store, a short gap in the appends is not worth an object that repeats all of the carry.
-        let gap = if can_carry { capacity.baseline * 2 / 3 } else { Duration::ZERO };
+        let gap = capacity.baseline * 2 / 3;
         Some(self.schedule.next_cut.max(self.last_cut + gap).min(self.last_cut + patience))
     }
 
     /// Cuts the open batch, and returns the object that holds it and the batches that it carries.
     fn cut(&mut self, conditions: &WriterConditions) -> SlotObject {
-        let &WriterConditions { now, hedge_after, may_carry, is_stranded, .. } = conditions;
+        let &WriterConditions { now, hedge_after, may_carry, .. } = conditions;
         let (host, rings) = (&self.context.host, &self.wal.rings);
         let batch = self.wal.unsent.cut();
         let is_awaited = self.awaited_since().is_some();
-        if batch.is_empty() && is_awaited && (is_stranded || now - self.last_cut >= hedge_after) {
+        if batch.is_empty() && is_awaited && now - self.last_cut >= hedge_after {
             host.note(Event::BatchHedged);
         }
         self.last_cut = now;
         self.rate.note_cut(now, batch.answers.iter().map(HeldAnswers::count).sum());
         self.is_last_batch_lone = !is_awaited && now >= self.crowded_until;
-        // A batch that is too large to be carried is sent again each time that its age doubles.
+        // A batch that is too large for spare copies is sent again each time that its age doubles.
         let is_overdue = |since: Instant| {
             now - self.last_rescue.max(since) >= hedge_after.max(self.last_rescue - since)
         };
-        let rescue = is_stranded || may_carry && self.in_flight_since().is_some_and(is_overdue);
+        let rescue = may_carry && self.awaited_since().is_some_and(is_overdue);
         if rescue {
             self.last_rescue = now;
         }

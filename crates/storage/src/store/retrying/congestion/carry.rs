@@ -1,14 +1,10 @@
-//! How many earlier batches each object of the log may carry.
+//! How many earlier batches each object of the log may carry. The copies that make a batch durable are
+//! carried whatever this limit is.
 //!
 //! The limit counts batches, not bytes in flight. So the WAL's bandwidth stays a fixed multiple of
 //! the rate of appends, and does not grow when the store slows down. The limit is halved on
 //! congestion, and grows back with the cube of the time since, as CUBIC's window does: it stays low
 //! while a narrow store keeps cutting it, and is soon whole once that is over.
-//!
-//! A store that is slow for a while delays its requests just as a narrow one does, and a batch that is not
-//! carried has only one copy. So if PUTs have stayed late without any carry, the first cuts after a calm are
-//! *undone* once PUTs are prompt again, as TCP undoes those of a spurious timeout. A store that is really narrow
-//! has the limit cut anew, and those cuts stand.
 
 use freshet_host::Instant;
 
@@ -17,14 +13,10 @@ use crate::timing;
 
 /// About how many batches an object carries on a healthy store, at the default rate of PUTs.
 const USUAL_BATCHES: f64 = 4.0;
-/// A limit this low has been cut twice more after all carry had stopped.
-const CUT_IN_VAIN_BELOW: f64 = 0.2;
 
 #[derive(Default)]
 pub(super) struct CarryLimit {
     cut: Option<LimitCut>,
-    /// Whether no round has been prompt since the first cut after a calm.
-    may_undo: bool,
 }
 
 impl CarryLimit {
@@ -45,15 +37,6 @@ impl CarryLimit {
     }
 
     pub fn halve(&mut self, now: Instant) {
-        self.may_undo |= self.cut.is_none_or(|cut| now - cut.at > timing::CARRY_CALM);
         self.cut = Some(LimitCut { at: now, to: self.batches(now).min(USUAL_BATCHES) / 2.0 });
-    }
-
-    /// Notes a round in which the log's PUTs were prompt.
-    pub fn note_prompt(&mut self) {
-        let was_in_vain = self.cut.is_some_and(|cut| cut.to < CUT_IN_VAIN_BELOW);
-        if std::mem::take(&mut self.may_undo) && was_in_vain {
-            self.cut = self.cut.map(|cut| LimitCut { to: f64::INFINITY, ..cut });
-        }
     }
 }

@@ -5,7 +5,7 @@
 //! requests are late (a delay signal, as in TCP Vegas and LEDBAT), and a *pacer*, whose rate is cut
 //! when the store throttles. A cut of one window also cuts those of the less important classes.
 //! Requests that have to wait are queued fairly by tenant.
-//! Redundancy is paid from spare capacity: carry and hedges are the first to go.
+//! Redundancy is paid from spare capacity: spare copies and hedges are the first to go.
 //!
 //! `journal/store-congestion.md` has the measurements, and what else was tried.
 
@@ -31,9 +31,6 @@ use self::latency::LatencyEstimator;
 use self::queue::AttemptId;
 pub(crate) use self::queue::Requesters;
 use crate::{StoreError, StorePriority, timing};
-
-/// The carry that second copies take: the last batch, and an earlier one whose copy has not landed.
-const SECOND_COPY_BATCHES: f64 = 2.0;
 
 /// What the controller needs to know of a request. Sizes are in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -74,9 +71,6 @@ struct CongestionState {
     /// In the order of [`StorePriority::ALL`].
     classes: [PriorityClass; StorePriority::ALL.len()],
     carry: CarryLimit,
-    /// The same limit with only those cuts at which the log itself was late. Each batch keeps its second
-    /// copy while this allows one, whatever happens to other requests.
-    carry_by_log: CarryLimit,
     puts: LatencyEstimator,
     gets: LatencyEstimator,
     /// A moving average of how late the log's requests are.
@@ -101,7 +95,6 @@ impl CongestionController {
         let state = CongestionState {
             classes: StorePriority::ALL.map(PriorityClass::new),
             carry: CarryLimit::default(),
-            carry_by_log: CarryLimit::default(),
             puts: LatencyEstimator::default(),
             gets: LatencyEstimator::default(),
             log_delay: Duration::ZERO,
@@ -151,9 +144,7 @@ impl CongestionController {
 
     pub fn has_spare(&self, priority: StorePriority) -> bool {
         let (mut state, now) = self.current();
-        // What the log spends spare capacity on is a batch's second copy.
-        let carry = if priority == StorePriority::Log { &state.carry_by_log } else { &state.carry };
-        let is_congested = carry.was_cut_recently(now);
+        let is_congested = state.carry.was_cut_recently(now);
         let class = state.class(priority);
         !is_congested
             && class.waiting() == 0
@@ -163,13 +154,12 @@ impl CongestionController {
 
     pub fn log_capacity(&self) -> LogCapacity {
         let (mut state, now) = self.current();
-        let second_copy = state.carry_by_log.batches(now).min(SECOND_COPY_BATCHES);
         let log = state.class(StorePriority::Log);
         LogCapacity {
             is_throttled: log.pacer.interval(now) > timing::DISPATCH_EVERY / 8,
             wait: log.pacer.wait(now, log.waiting()),
             is_backed_up: state.is_log_backed_up(now),
-            carried_batches: state.carry.batches(now).max(second_copy) as usize,
+            carried_batches: state.carry.batches(now) as usize,
             carry_share: state.carry.share(now),
             queueing_delay: state.queueing_delay(now),
             baseline: state.puts.baseline,
@@ -180,10 +170,8 @@ impl CongestionController {
     /// that congestion: carry stops while PUTs are late, and the small PUTs that follow are prompt.
     pub fn give_up_carry(&self) {
         let (mut state, now) = self.current();
-        if state.is_log_backed_up(now) {
-            let CongestionState { carry, carry_by_log, .. } = &mut *state;
-            let whole = [carry, carry_by_log].into_iter().filter(|it| it.share(now) >= 1.0);
-            whole.for_each(|limit| limit.halve(now));
+        if state.is_log_backed_up(now) && state.carry.share(now) >= 1.0 {
+            state.carry.halve(now);
         }
     }
 
@@ -246,22 +234,13 @@ impl CongestionState {
         let delay = self.queueing_delay(now);
         let congested = self.classes.each_mut().map(|class| class.end_round(now, rounds, delay));
         let is_congested = |priority| congested[priority as usize];
-        let is_log_prompt =
-            self.class(StorePriority::Log).signal.is_mostly_prompt() && !self.is_log_backed_up(now);
         let Some(most_important) = StorePriority::ALL.into_iter().find(|&it| is_congested(it))
         else {
-            if is_log_prompt {
-                self.carry.note_prompt();
-                self.carry_by_log.note_prompt();
-            }
             return false;
         };
         // Carry is given up first. The classes that appends wait for yield only once it is gone.
         let has_carry = self.carry.batches(now) >= 1.0;
         self.carry.halve(now);
-        if !is_log_prompt {
-            self.carry_by_log.halve(now);
-        }
         for priority in StorePriority::ALL {
             let makes_way =
                 most_important < priority && !(has_carry && priority.holds_up_appends());
