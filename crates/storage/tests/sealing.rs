@@ -329,17 +329,19 @@ async fn a_second_hole_is_not_excused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_loss_of_a_batch_that_was_too_large_to_carry_is_not_excused() {
+async fn a_batch_beyond_the_limit_on_carry_outlasts_one_object_and_the_loss_of_both_shows() {
     for is_forgotten in [false, true] {
-        let mut writer = Writer::shaped(TWO_OBJECTS, 0).await;
-        writer.write_many(3).await;
-        assert_eq!(writer.durable(), 2);
-        if is_forgotten {
-            writer.roll_back(1..2).await
-        } else {
-            writer.lose(1..2).await
+        for (harmed, found) in [(1..2, (vec![0, 1, 2, 3], false)), (1..3, (vec![0], true))] {
+            let mut writer = Writer::shaped(TWO_OBJECTS, 0).await;
+            writer.write_many(4).await;
+            assert_eq!(writer.durable(), 3);
+            if is_forgotten {
+                writer.roll_back(harmed).await
+            } else {
+                writer.lose(harmed).await
+            }
+            assert_eq!(writer.seal(0).await, found);
         }
-        assert_eq!(writer.seal(0).await, (vec![0], true));
     }
 }
 

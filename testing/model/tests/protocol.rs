@@ -66,7 +66,7 @@ mod promises {
     }
 
     #[test]
-    fn hold_for_batches_that_are_all_too_large_to_carry() {
+    fn hold_for_batches_that_get_no_spare_copies() {
         holds(Design { carry: Carry::Never, batches: 4, ..one_bucket() });
     }
 
@@ -99,6 +99,12 @@ mod promises {
     }
 
     #[test]
+    fn hold_if_any_one_write_is_undone_whatever_is_carried() {
+        let carry = Carry::Sometimes;
+        holds(Design { carry, faults: ANY_WRITE, is_patient: true, ..one_bucket() });
+    }
+
+    #[test]
     fn hold_if_one_late_put_replaces_a_newer_lap() {
         holds(Design { faults: &[Fault::IgnoredCondition], is_patient: true, ..two_laps() });
     }
@@ -116,17 +122,6 @@ mod promises {
 
 mod limits {
     use super::*;
-
-    #[test]
-    fn the_loss_of_a_batch_that_was_not_carried_is_reported() {
-        let carry = Carry::Sometimes;
-        loses_nothing_in_silence(Design {
-            carry,
-            faults: ANY_WRITE,
-            is_patient: true,
-            ..one_bucket()
-        });
-    }
 
     #[test]
     fn the_loss_of_two_keys_is_reported() {

@@ -33,6 +33,11 @@ enum Floor {
 impl Floor {
     const BOTH: [Self; 2] = [Self::OneObject, Self::TwoObjects];
 
+    /// How often the log must send each record.
+    fn copies(self) -> f64 {
+        if self == Self::OneObject { 1.0 } else { 2.0 }
+    }
+
     fn p99(self) -> Duration {
         Duration::from_millis(if self == Self::OneObject { 150 } else { 170 })
     }
@@ -144,7 +149,8 @@ async fn appends_beyond_the_stores_bandwidth_are_refused_and_the_rest_stay_quick
 async fn appends_beyond_the_stores_bandwidth_wait_if_their_clients_do() {
     for floor in Floor::BOTH {
         let cluster = Cluster::start(floor).await;
-        let short = cluster.load_from(Requester::default(), bandwidth(0.8), 4).await;
+        let narrow = bandwidth(0.8 * floor.copies());
+        let short = cluster.load_from(Requester::default(), narrow, 4).await;
         cluster.recovers().await;
         assert!(cluster.rig.host.count(Event::Overloaded) > 0, "the log never lagged");
         assert_eq!(short.refused, 0);
@@ -268,12 +274,14 @@ async fn a_store_that_stalls_again_and_again_gets_every_append() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_batch_has_two_copies_again_two_seconds_after_a_slow_spell() {
+async fn every_batch_has_two_copies_during_and_after_slow_spells_and_on_a_narrow_store() {
     let cluster = Cluster::start(Floor::TwoObjects).await;
     let spell = Limits { extra_latency: Duration::from_millis(600), ..Limits::default() };
-    cluster.load_from(Requester::default(), spell, 6).await;
-    cluster.load(Limits::default(), 2).await;
-    assert_new_batches_have_two_copies(&cluster, cluster.load(Limits::default(), 3)).await;
+    let calm = (Limits::default(), 3);
+    for (limits, seconds) in [(spell, 6), calm, (spell, 6), calm, (bandwidth(2.0), 6)] {
+        let load = cluster.load_from(Requester::default(), limits, seconds);
+        assert_new_batches_have_two_copies(&cluster, load).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -281,12 +289,7 @@ async fn every_batch_gets_two_copies_while_only_the_uploads_of_runs_are_stuck() 
     let cluster = Cluster::start(Floor::TwoObjects).await;
     let stuck = Limits { run_puts_stuck_for: Some(Duration::from_secs(60)), ..Limits::default() };
     for _ in 0..6 {
-        // Carry is limited, so a batch can be acknowledged while its copies are still on their way.
-        let load = async {
-            cluster.load(stuck, 3).await;
-            cluster.rig.host.sleep(Duration::from_millis(500)).await;
-        };
-        assert_new_batches_have_two_copies(&cluster, load).await;
+        assert_new_batches_have_two_copies(&cluster, cluster.load(stuck, 3)).await;
     }
     assert!(cluster.rig.host.count(Event::StoreCongested) > 2);
 }

@@ -140,9 +140,9 @@ async fn a_large_batch_is_sent_again_only_once_it_has_had_time_to_transfer() {
     let _answer = node.call(name(0), random_append(&rig.host, 8 << 20));
     upload.caught(1).await;
     rig.host.sleep(Duration::from_millis(350)).await;
-    assert_eq!(writes(), before + 1);
+    assert_eq!(writes(), before + 2, "only the two copies that make it durable");
     rig.host.sleep(Duration::from_millis(100)).await;
-    assert_eq!(writes(), before + 2);
+    assert_eq!(writes(), before + 3);
 }
 
 #[tokio::test(start_paused = true)]

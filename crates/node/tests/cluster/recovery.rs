@@ -176,10 +176,10 @@ async fn a_recovery_does_not_wait_for_a_listing_of_the_log() {
     assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
 }
 
-/// Leaves a log whose batches are carried, or are too large for that. Returns the first append's own object.
+/// Leaves a log whose batches are carried, or have one copy each. Returns the first append's own object.
 async fn leave_a_log_with_carry(rig: &mut Rig, is_carried: bool) -> WalObject {
     if !is_carried {
-        rig.config.tuning.carry_bytes = 0;
+        (rig.config.log_single_copy, rig.config.tuning.carry_bytes) = (true, 0);
     }
     leave_a_log(rig).await;
     let holders = holders_of_change(&*rig.store, 1).await;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::Command;
 use freshet_core::stream::Refusal;
+use freshet_host::Event;
 use freshet_node::Node;
 use freshet_storage::{Put, StoreError};
 use futures::FutureExt;
@@ -154,8 +155,8 @@ async fn no_late_duplicate_of_a_put_replaces_anything() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_loss_of_a_batch_that_was_too_large_to_carry_is_reported() {
-    for harm in Harm::ALL {
+async fn a_batch_beyond_the_limit_on_carry_outlasts_any_one_of_its_objects() {
+    for (harm, victim) in Harm::ALL.into_iter().flat_map(|harm| [(harm, 0), (harm, 1)]) {
         let mut rig = Rig::new();
         rig.config.tuning.carry_bytes = 1000;
         let (node, faults) = rig.start_faulty().await;
@@ -167,10 +168,32 @@ async fn the_loss_of_a_batch_that_was_too_large_to_carry_is_reported() {
         drop(node);
         let mut holders = before.later_objects(&*rig.store).await;
         holders.retain(|it| !it.batches.is_empty());
-        assert_eq!(holders.len(), 1);
-        holders[0].harm(&*rig.store, harm).await;
-        let read = read_after_failover(&rig).await;
-        assert!(matches!(read, Err(Refusal::Damaged(_))), "{harm:?}: {read:?}");
+        holders[victim].harm(&*rig.store, harm).await;
+        assert_eq!(read_after_failover(&rig).await.unwrap(), [record], "{harm:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_writer_without_carry_makes_up_for_the_copies_that_lost_keys_have_refused() {
+    for lost in [4..5, 4..8] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        rig.config.tuning.carry_bytes = 0;
+        let (node, faults) = rig.start_faulty().await;
+        create(&node, &name(0)).await;
+        let epoch = node.epoch();
+        rig.store.delete(&blank_keys(&*rig.store).await[lost]).await.unwrap();
+        faults.delay_writes(Duration::from_millis(50));
+        join_all((0..50).map(async |counter: u32| {
+            rig.host.sleep(Duration::from_millis(10) * counter).await;
+            append(&node, &name(0), counter.into(), "x").await;
+        }))
+        .await;
+        assert!(node.epoch() == epoch && rig.host.count(Event::SlotFoundSpoiled) > 0);
+        let objects = wal_objects(&*rig.store).await;
+        for batch in objects.iter().flat_map(|it| &it.batches) {
+            assert!(objects.iter().filter(|it| it.batches.contains(batch)).count() > 1, "{batch}");
+        }
     }
 }
 
