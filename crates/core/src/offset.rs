@@ -82,6 +82,11 @@ impl Offset {
         text
     }
 
+    /// The text, unless the offset names no stream, as from a node of 0.2.0 that sends no tags.
+    pub fn text_to_save(self) -> Option<String> {
+        self.tag.names_a_stream().then(|| self.to_string())
+    }
+
     /// Whether `other` is a position in the same stream, and no later one.
     pub fn reaches(self, other: Self) -> bool {
         self.tag == other.tag && other.seq <= self.seq

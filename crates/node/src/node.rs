@@ -26,7 +26,7 @@ use crate::admission::Requester;
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
 use crate::fatal::Fatal;
-use crate::metadata::{Claimant, IfEmpty, check_release};
+use crate::metadata::{Claimant, IfEmpty, ReleaseCheck};
 use crate::relay::{OrderedCalls, Tail, TailSet};
 use crate::streams::Streams;
 use crate::supervisor::Supervisor;
@@ -97,16 +97,19 @@ impl Node {
         let if_empty = if config.must_exist { IfEmpty::Fail } else { IfEmpty::CreateCluster };
         let context =
             NodeContext::open(host, store, open_log_store, database, config, if_empty).await?;
+        let release_check = ReleaseCheck::default();
         let claim = async {
             let snapshot = context.metadata.snapshot(&Wanted::Epochs).await;
-            let map = context.map_watcher.reach_snapshot(&snapshot).await;
-            let checked = check_release(&context.host, &context.metadata, &map).await;
+            context.map_watcher.reach_snapshot(&snapshot).await;
+            let checked = release_check
+                .stopped_members(&context.host, &context.metadata, &context.map_watcher)
+                .await;
             context.fatal.unwrap_or_stop(checked).await;
             context.claims.claim_bucket(Claimant::Starting).await
         };
         context.run_unjoined(claim).await?;
         context.open_log_folder(&context.claims.pairing());
-        let supervisor = Supervisor::new(context, network);
+        let supervisor = Supervisor::new(context, network, release_check);
         let running = supervisor.context.host.spawn(ThreadPool::Requests, supervisor.clone().run());
         let joined = until(&supervisor.status, |status| status.epoch.as_ref().map(drop));
         supervisor.context.fatal.run_until_stopped(joined).await?;

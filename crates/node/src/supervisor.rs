@@ -16,7 +16,7 @@ use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::{Fatal, Mismatch};
 use crate::listener::listen_forever;
-use crate::metadata::seal_outdated_members;
+use crate::metadata::ReleaseCheck;
 use crate::owner::{ForkRefTask, Owner};
 use crate::relay::Relay;
 use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
@@ -26,6 +26,7 @@ pub(crate) struct Supervisor {
     pub context: Arc<NodeContext>,
     pub relay: Arc<Relay>,
     network: Arc<dyn Network>,
+    release_check: ReleaseCheck,
     pub status: watch::Sender<SupervisorState>,
     /// Notified to make the node end its epoch and stop.
     pub leave: Notify,
@@ -59,10 +60,14 @@ impl Drop for StopOnDrop {
 }
 
 impl Supervisor {
-    pub fn new(context: Arc<NodeContext>, network: Arc<dyn Network>) -> Arc<Self> {
+    pub fn new(
+        context: Arc<NodeContext>,
+        network: Arc<dyn Network>,
+        release_check: ReleaseCheck,
+    ) -> Arc<Self> {
         let relay = Relay::new(context.clone(), network.clone());
         let status = watch::Sender::default();
-        Arc::new(Self { context, relay, network, status, leave: Notify::new() })
+        Arc::new(Self { context, relay, network, release_check, status, leave: Notify::new() })
     }
 
     /// The current epoch's owner, or `None` between epochs.
@@ -211,7 +216,11 @@ impl Supervisor {
             versions: SupportedVersions::THIS_RELEASE,
             release: config.release.clone(),
         };
-        seal_outdated_members(&context.metadata, &context.map()).await;
+        let NodeContext { host, metadata, map_watcher, .. } = &**context;
+        let stopped = self.release_check.stopped_members(host, metadata, map_watcher).await;
+        for node in context.fatal.unwrap_or_stop(stopped).await {
+            metadata.seal_with_retries(node).await;
+        }
         context.log_upgrade(&context.claims.pairing()).await;
         let epoch = context.metadata.join(member).await;
         self.relay.peers.set_own_epoch(epoch);

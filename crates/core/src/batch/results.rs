@@ -29,3 +29,31 @@ pub fn decode_results(bytes: &[u8]) -> Result<Vec<Outcome>, DecodeError> {
     }
     Ok(outcomes)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stream::Ack;
+    use crate::{Seq, StreamEpoch, StreamId};
+
+    #[test]
+    fn an_answer_without_tags_gives_no_offset_to_save() {
+        let (records, tag) = (Some(Seq(0)..Seq(1)), StreamTag::of(StreamId::default()));
+        let ack = Ack {
+            records,
+            duplicate: false,
+            highest_counter: None,
+            closed_at: None,
+            epoch: StreamEpoch(1),
+            tag,
+        };
+        let outcomes = vec![Ok(Answer::Deleted), Ok(Answer::Appended(ack))];
+        let (mut tagged, mut untagged) = (Vec::new(), Vec::new());
+        encode_tagged_results(&outcomes, &mut tagged);
+        crate::batch::encode(&outcomes, &mut untagged);
+
+        assert_eq!(decode_results(&tagged), Ok(outcomes));
+        let Ok(Answer::Appended(ack)) = &decode_results(&untagged).unwrap()[1] else { panic!() };
+        assert_eq!(ack.offsets().unwrap().end.text_to_save(), None);
+    }
+}

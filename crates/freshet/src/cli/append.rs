@@ -145,7 +145,7 @@ pub async fn append(
 fn report(flags: &StreamFlags, stored: StoredPrefix, close: bool) -> anyhow::Result<()> {
     let (name, records) = (&flags.name, count(stored.records, "record"));
     let (first, next) = stored.offsets.as_ref().map(|it| (it.start.seq, it.end.seq)).unzip();
-    let next_offset = stored.offsets.map(|it| it.end.to_string());
+    let next_offset = stored.offsets.and_then(|it| it.end.text_to_save());
     flags.format.print(
         json!({
             "stream": name,

@@ -213,7 +213,7 @@ pub async fn close(flags: StreamFlags) -> anyhow::Result<()> {
     let name = &flags.name;
     let next = flags.open().await?.close().await.about(name)?;
     let text = format!("{name} is closed after {}", count(next.seq.0, "record"));
-    let closed = json!({ "stream": name, "next": next.seq, "next_offset": next.to_string(), "closed": true });
+    let closed = json!({ "stream": name, "next": next.seq, "next_offset": next.text_to_save(), "closed": true });
     flags.format.print(closed, text)
 }
 

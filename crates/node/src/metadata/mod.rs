@@ -4,7 +4,7 @@
 //! - [`MapWatcher`] follows the command log and keeps the node's copy of the cluster map.
 //! - [`MetadataClient`] makes every other call to the database.
 //! - [`ClusterClock`] keeps the cluster's time of day.
-//! - [`check_release`] detects running nodes of a release that is too old to work beside.
+//! - [`ReleaseCheck`] detects running nodes of a release that is too old to work beside.
 //! - [`RollbackCheck`] detects a database that was restored from an old backup.
 //! - [`BucketClaims`] detects a copy of the database or of the bucket.
 //! - [`BucketCheck`] detects a bucket that was emptied or swapped under a running node.
@@ -28,6 +28,6 @@ pub(crate) use clock::ClusterClock;
 pub use identity::ClusterIdentity;
 pub(crate) use identity::IfEmpty;
 pub(crate) use map_watcher::MapWatcher;
-pub(crate) use release_check::{check_release, seal_outdated_members};
+pub(crate) use release_check::ReleaseCheck;
 pub(crate) use retry::retry_until_answered;
 pub(crate) use rollback_check::RollbackCheck;

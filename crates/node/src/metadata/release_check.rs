@@ -10,8 +10,11 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::{ClusterMap, SupportedVersions};
 use freshet_core::timing::silent_after;
 use freshet_host::Host;
+use freshet_meta::Wanted;
+use parking_lot::Mutex;
 
 use super::client::MetadataClient;
+use super::map_watcher::MapWatcher;
 use crate::fatal::Fatal;
 use crate::timing::control::{LONGEST_DATABASE_TIMEOUT, RELEASE_CHECK_INTERVAL};
 
@@ -23,21 +26,46 @@ fn outdated_members(map: &ClusterMap) -> BTreeSet<NodeEpoch> {
     map.live().filter(|(_, member)| is_outdated(member.versions)).map(|(node, _)| node).collect()
 }
 
-/// Fails if an outdated member is sending heartbeats. This writes nothing.
+/// The outdated members that this node has seen to be stopped. It seals no others.
+#[derive(Default)]
+pub(crate) struct ReleaseCheck {
+    stopped: Mutex<BTreeSet<NodeEpoch>>,
+}
+
+impl ReleaseCheck {
+    /// Returns the outdated members, or fails if one is sending heartbeats. This writes nothing.
+    pub async fn stopped_members(
+        &self,
+        host: &Host,
+        metadata: &MetadataClient,
+        map_watcher: &MapWatcher,
+    ) -> Result<BTreeSet<NodeEpoch>, Fatal> {
+        loop {
+            let (outdated, members) =
+                map_watcher.peek(|map| (outdated_members(map), map.members.len()));
+            if outdated.is_subset(&self.stopped.lock()) {
+                return Ok(outdated);
+            }
+            expect_silence(host, metadata, &outdated, members).await?;
+            *self.stopped.lock() = outdated;
+            // A node that has restarted meanwhile is a new member.
+            map_watcher.reach_snapshot(&metadata.snapshot(&Wanted::Epochs).await).await;
+        }
+    }
+}
+
+/// Fails if one of the `outdated` sends a heartbeat.
 ///
 /// A member's silence counts only while the database answers. After an outage a running member may first wait for
 /// a lost call to time out, so the database must answer without a break for longer than that.
-pub(crate) async fn check_release(
+async fn expect_silence(
     host: &Host,
     metadata: &MetadataClient,
-    map: &ClusterMap,
+    outdated: &BTreeSet<NodeEpoch>,
+    members: usize,
 ) -> Result<(), Fatal> {
-    let outdated = outdated_members(map);
-    if outdated.is_empty() {
-        return Ok(());
-    }
     let began = host.now();
-    let wait = silent_after(map.members.len()) + LONGEST_DATABASE_TIMEOUT;
+    let wait = silent_after(members) + LONGEST_DATABASE_TIMEOUT;
     let mut answering_since = began;
     while host.now() - answering_since < wait {
         host.sleep(RELEASE_CHECK_INTERVAL).await;
@@ -52,10 +80,4 @@ pub(crate) async fn check_release(
         }
     }
     Ok(())
-}
-
-pub(crate) async fn seal_outdated_members(metadata: &MetadataClient, map: &ClusterMap) {
-    for node in outdated_members(map) {
-        metadata.seal_with_retries(node).await;
-    }
 }

@@ -81,6 +81,24 @@ async fn an_outage_of_the_database_makes_no_running_node_of_an_earlier_release_p
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_of_an_earlier_release_that_restarts_during_the_check_is_not_sealed() {
+    let rig = Rig::new();
+    join(&rig, EARLIER_JOIN).await;
+    let restart_earlier_node = async {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let joined = rig.database.join(LogPosition(0), 8, EARLIER_JOIN.into()).await;
+        let Ok(WriteOutcome::Done(LogPosition(epoch))) = joined else { panic!("{joined:?}") };
+        for _ in 0..300 {
+            rig.database.write_heartbeat(NodeEpoch(epoch), EARLIER_REPORT.into()).await.unwrap();
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+        NodeEpoch(epoch)
+    };
+    let (started, restarted) = tokio::join!(rig.try_start(), restart_earlier_node);
+    assert_eq!(started.err(), Some(Fatal::OtherRelease(restarted)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_first_start_seals_a_killed_node_of_an_earlier_release_and_raises_the_version() {
     let rig = Rig::new();
     let earlier = join(&rig, EARLIER_JOIN).await;

@@ -1,0 +1,11 @@
+# Bug 427: a node of 0.1.0 that restarted during the release check was sealed
+
+**Found by** an independent test of [bug 301's fix](bug-301-release-check-in-an-outage.md), which had made the window 8 s longer. Release 0.2.0 has the bug too.
+
+**How it showed.** A new node was started while the only old node was down. The old one came back and served, and was then sealed. The cluster's version rose for good.
+
+**Cause.** The check watched the members of the map at its start, but the seals went by the newest map. A restarted node is a new member.
+
+**Fix.** A node seals only the members that it has itself watched. After each wait it reads the map again, and watches any further outdated member too.
+
+**Test.** `a_node_of_an_earlier_release_that_restarts_during_the_check_is_not_sealed`.
