@@ -177,6 +177,11 @@ pub(crate) fn parse_wal_receipt(key: &str) -> Option<(NodeEpoch, BatchNo)> {
     Some((NodeEpoch(node.parse().ok()?), BatchNo(batch.parse().ok()?)))
 }
 
+/// What the keys of a node's reports and end copies begin with.
+pub fn progress_prefix(node: NodeEpoch) -> String {
+    format!("{PROGRESS}{node}-")
+}
+
 pub(crate) fn progress_report(node: NodeEpoch, turn: u64) -> String {
     format!("{PROGRESS}{node}-{turn}")
 }

@@ -42,8 +42,8 @@ pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);
 
 // WAL recovery
 
-/// How long the last key of a node's progress reports is waited for, once the others have answered.
-pub const LAST_PROGRESS_REPORT_WAIT: Duration = Duration::from_millis(200);
+/// How long the keys of a node's progress reports are read before a listing is asked whether they exist.
+pub const PROGRESS_REPORT_PATIENCE: Duration = Duration::from_millis(200);
 /// How much of a bucket's bandwidth the reads of a WAL's earlier batches may ask for at once.
 pub const WAL_READS_IN_FLIGHT: Duration = Duration::from_millis(600);
 const _: () = assert!(WAL_READS_IN_FLIGHT.as_millis() < ATTEMPT_TIMEOUT.as_millis());

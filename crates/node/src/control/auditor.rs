@@ -3,13 +3,16 @@
 //! An audit looks into every key of the WAL, for objects beyond the end that the recovery found. It runs
 //! after the failover, so that no client waits for it, and before the sweep, which would delete them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::heartbeat_interval;
 use freshet_core::cluster::{ClusterMap, Command, FailedAudit, FinishedLog};
+use freshet_host::ThreadPool;
 use freshet_storage::wal::{GapReport, audit};
-use futures::future::{join, join_all};
+use futures::FutureExt;
+use futures::future::join;
 
 use crate::context::NodeContext;
 use crate::timing::control::GAP_REPORT_CHECK_INTERVAL;
@@ -51,29 +54,43 @@ impl WalAuditor {
         }
     }
 
+    /// An audit waits for as long as any key of its WAL fails. So each runs by itself, and those that have ended
+    /// share a commit.
     async fn audit_forever(&self) -> ! {
-        let context = &self.context;
-        let is_due = |map: &ClusterMap| {
-            map.coordinator() == Some(self.own) && map.unaudited_logs().next().is_some()
+        let NodeContext { host, map_watcher, metadata, .. } = &*self.context;
+        let due = |map: &ClusterMap| {
+            let wals = map.unaudited_logs().filter(|_| map.coordinator() == Some(self.own));
+            Vec::from_iter(wals.take(PARALLEL_AUDITS).cloned())
         };
-        let audit_one = |wal: FinishedLog| async move {
-            let buckets = context.log_stores.buckets(&wal.log_buckets);
-            let damage = audit(&buckets, &wal, context.map().rings(wal.node)).await;
-            if let Some(damage) = &damage {
-                tracing::error!(node = %wal.node, damage, "stopped a sealed node's shards");
-                let gone_on = context.map().unaudited_ranges(wal.node).to_vec();
-                let report = GapReport { stated_end: wal.end, gone_on, reason: damage.clone() };
-                report.save(&context.bucket, wal.node).await;
-            }
-            (wal.node, damage)
-        };
+        let mut running = BTreeMap::new();
         loop {
-            let map = context.map_watcher.wait_for(is_due).await;
-            let audits =
-                join_all(map.unaudited_logs().take(PARALLEL_AUDITS).cloned().map(audit_one));
-            let results = context.bucket_check.check_during(audits).await;
-            context.metadata.propose_and_wait(&Command::Audited(results)).await;
-            context.host.sleep(heartbeat_interval(&map)).await;
+            let map = map_watcher.wait_for(|map| !running.is_empty() || !due(map).is_empty()).await;
+            let keep_or_begin = |wal: FinishedLog| {
+                let node = wal.node;
+                let begin =
+                    || host.spawn(ThreadPool::Compute, audit_one(self.context.clone(), wal));
+                (node, running.remove(&node).unwrap_or_else(|| begin().shared()))
+            };
+            running = due(&map).into_iter().map(keep_or_begin).collect();
+            host.sleep(heartbeat_interval(&map)).await;
+            let ended =
+                running.iter().filter_map(|(&node, it)| Some((node, it.clone().now_or_never()?)));
+            let results = Vec::from_iter(ended);
+            if !results.is_empty() {
+                metadata.propose_and_wait(&Command::Audited(results)).await;
+            }
         }
     }
+}
+
+/// Returns a description of the loss, if the audit finds one.
+async fn audit_one(context: Arc<NodeContext>, wal: FinishedLog) -> Option<String> {
+    let buckets = context.log_stores.buckets(&wal.log_buckets);
+    let survey = audit(&buckets, &wal, context.map().rings(wal.node));
+    let damage = context.bucket_check.check_during(survey).await?;
+    tracing::error!(node = %wal.node, damage, "stopped a sealed node's shards");
+    let gone_on = context.map().unaudited_ranges(wal.node).to_vec();
+    let report = GapReport { stated_end: wal.end, gone_on, reason: damage.clone() };
+    report.save(&context.bucket, wal.node).await;
+    Some(damage)
 }

@@ -48,7 +48,7 @@ impl EndCopy {
         let bucket = bucket.with_priority(StorePriority::Recovery);
         let key = keys::end_copy(writer, &batches);
         for _ in 0..READS_BEFORE_DAMAGE {
-            let found = bucket.try_get(&key, USUAL_BYTES, None).await.ok()??;
+            let found = bucket.get(&key, USUAL_BYTES).await?;
             if let Some(copy) = frame::read(&found).and_then(|it| Self::from_bytes(&it).ok()) {
                 let is_whole = copy.frames.len() as u64 == batches.end - batches.start;
                 return (copy.batches == batches && is_whole).then_some(copy);

@@ -38,7 +38,7 @@ impl GapReport {
 
     /// The report of `node`'s WAL, if it has a sound one.
     pub async fn read(bucket: &RetryingStore, node: NodeEpoch) -> Option<Self> {
-        let found = bucket.try_get(&keys::gap_report(node), 0, None).await.ok()??;
+        let found = bucket.get(&keys::gap_report(node), 0).await?;
         Self::from_bytes(&frame::read(&found)?).ok()
     }
 

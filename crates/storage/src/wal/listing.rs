@@ -71,8 +71,7 @@ impl WalListing {
         if objects.iter().any(|it| last.contains(&it.key)) {
             objects.retain(|it| !recent.contains(&it.key));
         }
-        let survey = WalSurvey::of_keys(&self.store, self.log, objects);
-        self.store.host().timeout(timing::SLOW_LOG_BUCKET_WAIT, survey).await.unwrap_or_default()
+        WalSurvey::of_keys(&self.store, self.log, objects).await
     }
 
     /// Whether `key`, which is that of a slot in the final window, lacks that slot's object.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::protocol::CutSlot;
 use crate::compression::{compress, decompress};
-use crate::{Unreadable, frame};
+use crate::frame;
 
 const MAGIC: [u8; 3] = *b"FWL";
 /// Version 10. The byte counts on from the digits of the earlier versions.
@@ -204,8 +204,6 @@ pub enum Contents {
     Lapped,
     /// It may have been any of the others.
     Unreadable,
-    /// The same, since the store refuses to give it.
-    Denied(Unreadable),
     /// Sound, but in a format that only another release can read.
     Foreign(u8),
     /// The writer's object. [`WalHeader`] explains what it states.

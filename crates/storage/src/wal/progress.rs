@@ -13,9 +13,8 @@ use bytes::Bytes;
 use freshet_core::cluster::{Rings, Shard};
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{BatchNo, NodeEpoch};
-use futures::StreamExt;
+use futures::FutureExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
 use crate::lsm::Table;
@@ -68,18 +67,29 @@ impl ProgressReport {
         body.into()
     }
 
-    /// The latest sound report of `node`, or an empty one. One key that does not answer is left out.
+    /// The latest sound report of `node`, or an empty one.
+    ///
+    /// A key that does not answer is waited for, unless a listing lacks it. Most nodes never write a report, so
+    /// one failing key alone holds up no failover.
     pub async fn latest(bucket: &RetryingStore, node: NodeEpoch) -> Self {
         let bucket = bucket.with_priority(StorePriority::Recovery);
-        let read = async |turn| {
-            let found =
-                bucket.try_get(&keys::progress_report(node, turn), 0, None).await.ok()??;
-            Self::from_bytes(&frame::read(&found)?).ok()
+        let listing = async {
+            bucket.host().sleep(timing::PROGRESS_REPORT_PATIENCE).await;
+            let prefix = keys::progress_prefix(node);
+            bucket.list(keys::PROGRESS, &prefix..&format!("{prefix}{}", keys::END)).await
         };
-        let mut reads = FuturesUnordered::from_iter((0..REPORT_KEYS).map(read));
-        let mut reports: Vec<_> = reads.by_ref().take(REPORT_KEYS as usize - 1).collect().await;
-        let last = bucket.host().timeout(timing::LAST_PROGRESS_REPORT_WAIT, reads.next()).await;
-        reports.extend(last.flatten());
+        let listing = listing.shared();
+        let read = async |turn| {
+            let key = keys::progress_report(node, turn);
+            let is_listed = listing.clone().map(|listed| listed.iter().any(|it| it.key == key));
+            let found = tokio::select! {
+                biased;
+                found = bucket.get(&key, 0) => found,
+                false = is_listed => None,
+            };
+            Self::from_bytes(&frame::read(&found?)?).ok()
+        };
+        let reports = join_all((0..REPORT_KEYS).map(read)).await;
         reports.into_iter().flatten().max_by_key(|report| report.serial).unwrap_or_default()
     }
 

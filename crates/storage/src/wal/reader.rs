@@ -32,7 +32,7 @@ use super::sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sea
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use crate::keys::WalKeys;
 use crate::store::retrying::ReadPace;
-use crate::{Tag, Unreadable, timing};
+use crate::{Tag, timing};
 
 /// How many slots beyond the final window are read. With that window they cover the writer's
 /// [reach](WalKeys::reach).
@@ -77,8 +77,6 @@ pub struct WalReader {
     batches: BTreeMap<BatchNo, BufferedBatch>,
     /// The size of those that are [`BufferedBatch::Held`].
     held_bytes: u64,
-    /// The slots whose keys the store refuses to give.
-    denials: BTreeMap<BatchNo, Unreadable>,
     /// The version of an object that only another release can read.
     foreign_version: Option<u8>,
     /// Since when a conclusion has stood at this end, but for the answers that it can do without.
@@ -169,7 +167,6 @@ impl WalReader {
             tags: BTreeMap::new(),
             batches: BTreeMap::new(),
             held_bytes: 0,
-            denials: BTreeMap::new(),
             foreign_version: None,
             concluded: None,
             listing: has_listing.then(|| begin_listing(buckets, log).shared()),
@@ -351,7 +348,8 @@ impl WalReader {
         else {
             return false;
         };
-        let read = self.first..end + u64::from(self.log.window) + LOOK_AHEAD;
+        // The keys that were read ahead may not have answered.
+        let read = self.first..end + u64::from(self.log.window);
         let (buckets, rings, log, trim) =
             (&self.buckets, self.sealer.rings(), self.log, self.first);
         let overdue = buckets.host().sleep(self.listing_due - buckets.host().now());
@@ -383,9 +381,6 @@ impl WalReader {
         };
         let name = SlotKey::describe(self.log, self.rings(), from);
         let mut reason = format!("{name} is lost or unreadable, and may have been acknowledged");
-        if let Some(denial) = self.denials.values().next() {
-            reason += &format!(" ({denial})");
-        }
         for loss in self.buckets.losses() {
             reason += &format!(" ({} is missing, so its bucket does not count)", loss.key);
         }
@@ -422,7 +417,6 @@ impl WalReader {
     fn pass_batch(&mut self) {
         let slot = self.next();
         self.sealer.pass_batch();
-        self.denials.remove(&slot);
         self.abandon(slot);
     }
 
@@ -599,10 +593,6 @@ impl WalReader {
             KeyAnswer::Open(tag) => {
                 self.tags.insert(place, tag);
                 KeyFinding::Open
-            }
-            KeyAnswer::Denied(denial) => {
-                self.denials.insert(slot, denial);
-                KeyFinding::Unusable
             }
             KeyAnswer::Foreign(version) => {
                 self.foreign_version = Some(version);

@@ -62,7 +62,7 @@ impl RingSearch {
 
     async fn if_begun(&self, ring: BatchNo) -> Option<BatchNo> {
         let key = self.log.key(RingKey { ring, index: 0 });
-        self.store.try_get_tagged(&key, 1, Some(1)).await.ok()?.map(|_| ring)
+        self.store.get_front(&key, 1).await.map(|_| ring)
     }
 
     /// Surveys the rings with these `firsts`, but for those that are wholly trimmed.

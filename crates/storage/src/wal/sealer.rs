@@ -90,7 +90,7 @@ pub enum KeyFinding {
     /// A blank, a torn upload or an earlier lap, which the writer may replace.
     Open,
     Missing,
-    /// A later lap, damaged bytes, or an object that the store refuses to give.
+    /// A later lap, or damaged bytes.
     Unusable,
     /// No object, in a bucket whose cookie was missing afterwards.
     BucketLost,

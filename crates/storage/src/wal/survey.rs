@@ -3,6 +3,8 @@
 //! A [`Sealer`](super::Sealer) looks only a little beyond the end that it finds, so a long run of writes
 //! that the store has forgotten can pass for that end. A survey finds whatever lies further on. It costs a
 //! GET for each key, so a failover surveys only [the newest keys](super::listing), and the [`audit`] all of them.
+//!
+//! Any one key may hold the only trace of forgotten writes. So a survey waits for each, however long its reads fail.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +21,7 @@ use super::visit::{SMALLEST_READ, SlotKey};
 use super::{WalBucket, WalBuckets};
 use crate::keys::{self, WalKeys};
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{ListedObject, RetryingStore, StorePriority, timing};
+use crate::{ListedObject, RetryingStore, StorePriority};
 
 /// The most keys of one WAL that are asked for at once, in each bucket.
 pub(super) const PARALLEL_KEYS: usize = 128;
@@ -132,12 +134,8 @@ pub(super) async fn written_slots(
         let preamble = read_front(store, &key, SMALLEST_READ, Preamble::parse).await?;
         (preamble.kind == WalObjectKind::Batches).then_some((preamble.slot, key))
     };
-    let all_but_one = listed.len().saturating_sub(1);
     let reads = Vec::from_iter(listed.into_iter().map(slot_of));
-    let mut reads = stream::iter(reads).buffer_unordered(PARALLEL_KEYS);
-    let mut slots: Vec<_> = reads.by_ref().take(all_but_one).collect().await;
-    // One key can fail for good. Its batches are in another object, or else a reader of the WAL waits for it.
-    slots.extend(store.host().timeout(timing::SILENT_KEY_PATIENCE, reads.next()).await.flatten());
+    let slots: Vec<_> = stream::iter(reads).buffer_unordered(PARALLEL_KEYS).collect().await;
     slots.into_iter().flatten().collect()
 }
 
@@ -149,7 +147,7 @@ async fn read_front<T>(
     parse: impl Fn(&Bytes) -> Option<T>,
 ) -> Option<T> {
     for _ in 0..READS_BEFORE_DAMAGE {
-        if let Some(parsed) = parse(&store.try_get(key, bytes, Some(bytes)).await.ok()??) {
+        if let Some(parsed) = parse(&store.get_front(key, bytes).await?.body) {
             return Some(parsed);
         }
     }
@@ -187,7 +185,7 @@ pub(crate) async fn latest_adoptions(buckets: &WalBuckets) -> Vec<Bytes> {
         let receipts = store.list_all_unless_deleted(keys::WAL_RECEIPTS).await;
         let by_node = receipts.iter().filter_map(|it| Some((parse_receipt(it)?.0, it.key.clone())));
         for last_receipt in BTreeMap::from_iter(by_node).into_values() {
-            named.extend(store.try_get(&last_receipt, 0, None).await.ok().flatten());
+            named.extend(store.get(&last_receipt, 0).await);
         }
         named
     };

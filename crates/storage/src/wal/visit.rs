@@ -14,7 +14,7 @@ use super::sealer::ReadPurpose;
 use super::{WalBucket, earlier};
 use crate::keys::WalKeys;
 use crate::store::retrying::{READS_BEFORE_DAMAGE, ReadPace};
-use crate::{RetryingStore, StorePriority, Tag, Tagged, Unreadable};
+use crate::{RetryingStore, StorePriority, Tag, Tagged};
 
 /// The fewest bytes that are asked for. They cover a blank, a fence, and the preamble of any other object.
 pub(super) const SMALLEST_READ: u64 = 128;
@@ -41,7 +41,6 @@ pub(super) enum KeyAnswer {
     LaterLap,
     Missing,
     Damaged,
-    Denied(Unreadable),
     /// Sound, but in a format that only another release can read.
     Foreign(u8),
     /// No object, in a bucket that has been emptied.
@@ -179,20 +178,14 @@ impl SlotKey {
 
     async fn read_once(&self, limit: u64) -> KeyAnswer {
         let mut backoff = Backoff::new(self.store.host(), "a read of the log");
-        let get = || self.store.try_get_tagged(&self.key, limit, Some(limit));
         loop {
-            let mut found = get().await;
-            if matches!(found, Ok(None)) && self.store.look_for_landmark().await {
-                found = get().await;
-            }
-            match found {
+            match self.store.get_front(&self.key, limit).await {
                 // It would pass for a torn upload, and a fence would then replace a whole object.
-                Ok(Some(found)) if (found.body.len() as u64) < found.size.min(limit) => {
+                Some(found) if (found.body.len() as u64) < found.size.min(limit) => {
                     backoff.wait("the answer is shorter than the object").await;
                 }
-                Ok(Some(found)) => return self.classify(found),
-                Ok(None) => return KeyAnswer::Missing,
-                Err(denial) => return KeyAnswer::Denied(denial),
+                Some(found) => return self.classify(found),
+                None => return KeyAnswer::Missing,
             }
         }
     }
@@ -220,7 +213,6 @@ impl SlotKey {
             Contents::Fence => KeyAnswer::Fence,
             Contents::Lapped => KeyAnswer::LaterLap,
             Contents::Unreadable => KeyAnswer::Damaged,
-            Contents::Denied(denial) => KeyAnswer::Denied(denial),
             Contents::Foreign(version) => KeyAnswer::Foreign(version),
         }
     }

@@ -114,7 +114,9 @@ impl ShardRefuser {
             }
             let is_stuck = std::mem::replace(&mut answers, recovery_budget.answers()) == answers;
             if replay.as_mut().output_mut().is_none() && is_stuck {
-                let wals = shards[0].deferred.iter().map(|log| keys::log_prefix(log.wal.node));
+                let wals = shards[0].deferred.iter().map(|log| log.wal.node);
+                // The copy of a WAL's last batches lies among its progress reports.
+                let wals = wals.flat_map(|it| [keys::log_prefix(it), keys::progress_prefix(it)]);
                 failing.extend(wals.map(|prefix| log_stores.longest_failing(&prefix)));
             }
             if let Some(reason) = failing.into_iter().flatten().next()

@@ -143,7 +143,7 @@ impl Compaction {
         let (bucket, hash, id) = (&self.run_reader.bucket_for_compaction(), page.hash, page.stream);
         let check = |source: RecordSource| async move {
             match source.clone().check(bucket, hash, id).await {
-                Err(error) if error.is_damage() => Ok(None),
+                Err(error) if error.is_loss() => Ok(None),
                 checked => checked.map(|()| Some(source)),
             }
         };

@@ -340,7 +340,7 @@ impl<'a> Cursor<'a> {
         end: Option<Box<str>>,
         index: Option<Arc<Index>>,
     ) -> Result<(), ReadError> {
-        let Some(lost) = self.lost.as_mut().filter(|_| error.is_damage()) else {
+        let Some(lost) = self.lost.as_mut().filter(|_| error.is_loss()) else {
             return Err(error);
         };
         let end = end.or_else(|| self.tables.front().map(|next| next.first_name.clone()));

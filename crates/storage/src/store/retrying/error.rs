@@ -30,7 +30,13 @@ impl ReadError {
     /// Whether the stored object itself is corrupt, missing or forbidden, so that a retry cannot
     /// help until somebody has repaired it.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Gone(_) | Self::Damaged(_) | Self::Unreadable(_))
+        self.is_loss() || matches!(self, Self::Unreadable(_))
+    }
+
+    /// Whether the object is known to be corrupt or missing. Only then may its records be given up: a
+    /// forbidden object may be sound, and another node may be allowed to read it.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::Gone(_) | Self::Damaged(_))
     }
 }
 

@@ -34,6 +34,17 @@ impl RetryingStore {
         self.retry_forever(key, StoreRequest::GetUpTo(bytes), call).await.map(|it| it.body)
     }
 
+    /// Like [`Self::get`], for at most the first `limit` bytes. A denial tells nothing about the object, so it is
+    /// retried for ever, as a read without an answer is.
+    pub(crate) async fn get_front(&self, key: &str, limit: u64) -> Option<Tagged> {
+        let call = |store| get_if_present(store, key.to_owned(), Some(0..limit));
+        let get = || self.retry_forever(key, StoreRequest::GetUpTo(limit), &call);
+        match get().await {
+            None if self.look_for_landmark().await => get().await,
+            found => found,
+        }
+    }
+
     /// [`Store::written_at`], retrying for ever. It is `None` too if the object is absent.
     pub(crate) async fn written_at(&self, key: &str) -> Option<Timestamp> {
         let call = |store: Arc<dyn Store>| {
