@@ -463,20 +463,86 @@ async fn forgotten_writes_in_more_than_a_window_of_slots_are_found_without_a_rep
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_gap_is_found_though_the_reads_of_the_only_object_beyond_it_fail_at_first() {
-    for harm in [Harm::Lost, Harm::Forgotten] {
-        let log = DeadLog::of(28, false).await;
-        log.harm(6..29, harm).await;
-        log.writes[28][0].restore(&*log.rig.store).await;
-        let faults = log.faults();
-        faults.fail_reads(log.key(28), StoreError::Failed("500".to_owned()));
-        let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
-        let read = read_all(&new_owner, &name(0)).await;
-        // Forgotten writes leave no trace but that object, so only the audit can find them.
-        assert!(read.is_err() || harm == Harm::Forgotten, "{read:?}");
+async fn the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail() {
+    let errors = [StoreError::Failed("500".to_owned()), StoreError::Denied("403".to_owned())];
+    // The object is among the keys that a sealer reads ahead, or beyond them.
+    for (last, harm) in
+        [28, 50].into_iter().flat_map(|it| [(it, Harm::Lost), (it, Harm::Forgotten)])
+    {
+        for error in errors.clone() {
+            let log = DeadLog::of(last, false).await;
+            log.harm(6..last + 1, harm).await;
+            log.writes[last][0].restore(&*log.rig.store).await;
+            let faults = log.faults();
+            faults.fail_reads(log.key(last), error);
+            let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+            for _ in 0..3 {
+                let read = read_all(&new_owner, &name(0)).await;
+                // Lost keys show the gap by themselves.
+                let is_reported = harm == Harm::Lost && matches!(read, Err(Refusal::Damaged(_)));
+                assert!(is_reported || read == Err(Refusal::Unavailable), "{last}: {read:?}");
+            }
+            faults.mend_reads();
+            log.rig.until("the stop", async || new_owner.map().has_stopped(log.node)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_waits_for_an_object_that_it_cannot_read_and_holds_up_no_other_audit() {
+    for error in [StoreError::Failed("500".to_owned()), StoreError::Denied("403".to_owned())] {
+        let log = DeadLog::of(130, false).await;
+        log.harm(6..131, Harm::Forgotten).await;
+        let (rig, faults) = (&log.rig, log.faults());
+        let listings = faults.hold("list log/1-");
+        let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        rig.until("the failover", async || owns(&node, &name(0))).await;
+        log.writes[130][0].restore(&*rig.store).await;
+        faults.fail_reads(log.key(130), error);
+        drop(listings);
+
+        let other = rig.try_start().await.unwrap();
+        let epoch = other.epoch().unwrap();
+        rig.until("a move", async || node.map().shards_of(epoch).next().is_some()).await;
+        drop(other);
+        rig.until("its recovery", async || !node.map().members.contains_key(&epoch)).await;
+        rig.host.sleep(Duration::from_secs(30)).await;
+        assert_eq!(Vec::from_iter(node.map().unaudited_logs().map(|it| it.node)), [log.node]);
 
         faults.mend_reads();
-        log.rig.until("the stop", async || new_owner.map().has_stopped(log.node)).await;
+        rig.until("the stop", async || node.map().has_stopped(log.node)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_progress_report_that_cannot_be_read_is_waited_for_only_if_it_exists() {
+    let errors = [StoreError::Failed("500".to_owned()), StoreError::Denied("403".to_owned())];
+    for (error, exists) in errors.iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let (node, faults) = rig.start_faulty().await;
+        create(&node, &name(0)).await;
+        let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
+        let _outage = faults.hold("sql");
+        append(&node, &name(0), 0, "paid").await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+        drop(node);
+        before.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+        let mut reports = rig.keys(keys::PROGRESS).await;
+        let report = reports.pop().unwrap();
+        rig.store.delete(&reports).await.unwrap();
+
+        let (prefix, turn) = report.split_at(report.len() - 1);
+        let absent = format!("{prefix}{}", if turn == "0" { 1 } else { 0 });
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
+        faults.fail_reads(if exists { &report } else { &absent }, error.clone());
+        let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        if exists {
+            assert_eq!(read_all(&node, &name(0)).await, Err(Refusal::Unavailable));
+            faults.mend_reads();
+        }
+        let read = read_all(&node, &name(0)).await;
+        assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
     }
 }
 
@@ -871,31 +937,61 @@ async fn a_sweep_waits_for_an_audit_that_is_slow() {
 #[tokio::test(start_paused = true)]
 async fn a_log_that_the_store_refuses_to_give_is_named_with_the_error_and_replayed_once_it_does() {
     let log = DeadLog::of(3, false).await;
-    let faults = log.faults();
-    faults.fail_reads("log/", StoreError::Denied("403".to_owned()));
-    let new_owner = log.start_until_stopped(faults.clone()).await;
-    let slots = log.rig.keys("log/").await;
+    let (faults, slots) = (log.faults(), log.rig.keys("log/1-32/").await);
+    faults.fail_reads("log/1-", StoreError::Denied("403".to_owned()));
+    let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    assert_eq!(read_all(&new_owner, &name(0)).await, Err(Refusal::Unavailable));
+    let is_named = async || {
+        let heartbeats = new_owner.heartbeats();
+        let mut failing = heartbeats.values().flat_map(|heartbeat| &heartbeat.report.failing);
+        failing.any(|it| slots.contains(&it.key) && it.error.contains("403"))
+    };
+    log.rig.until("a report", is_named).await;
+    new_owner.propose(Command::Resume(log.node)).await.unwrap();
     log.rig.host.sleep(Duration::from_secs(10)).await;
-    let read = read_all(&new_owner, &name(0)).await;
-    let says_why = |why: &String| why.contains(log.key(0)) && why.contains("403");
-    assert!(matches!(&read, Err(Refusal::Damaged(why)) if says_why(why)), "{read:?}");
-    assert_eq!(log.rig.keys("log/").await, slots, "retries fence no further");
+    assert_eq!(log.rig.keys("log/1-32/").await, slots, "retries fence no further");
 
     faults.mend_reads();
     assert_eq!(log.read_once_served(&new_owner).await, bodies(3));
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_loss_of_an_object_that_the_store_refuses_to_give_can_be_accepted() {
-    let log = DeadLog::of(3, false).await;
-    for carrier in &log.writes[3][1..] {
-        carrier.harm(&*log.rig.store, Harm::Lost).await;
+async fn an_object_that_the_store_refuses_to_give_is_given_up_only_once_it_is_deleted() {
+    for (is_deleted, last) in [(false, "2"), (true, SKIPPED)] {
+        let log = DeadLog::of(3, false).await;
+        log.lose(3..4).await;
+        let faults = log.faults();
+        let new_owner = log.start_until_stopped(faults.clone()).await;
+        faults.fail_reads(log.key(3), StoreError::Denied("403".to_owned()));
+        log.writes[3][0].restore(&*log.rig.store).await;
+        new_owner.propose(Command::Resume(log.node)).await.unwrap();
+        log.rig.host.sleep(Duration::from_secs(60)).await;
+        if is_deleted {
+            log.writes[3][0].harm(&*log.rig.store, Harm::Lost).await;
+        }
+        faults.mend_reads();
+        assert_eq!(log.read_once_served(&new_owner).await, ["0", "1", last]);
     }
-    let faults = log.faults();
-    faults.fail_reads(log.key(3), StoreError::Denied("403".to_owned()));
-    let new_owner = log.start_until_stopped(faults).await;
-    new_owner.propose(Command::Resume(log.node)).await.unwrap();
-    assert_eq!(log.read_once_served(&new_owner).await, ["0", "1", SKIPPED]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_denied_a_log_leaves_its_recovery_and_its_shards_to_another() {
+    for denied in [0, 1] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(20);
+        let survivors = [rig.start_faulty().await, rig.start_faulty().await];
+        let doomed = rig.start(1).await.remove(0);
+        let names = Vec::from_iter((0..100).map(name).filter(|it| owns(&doomed, it)));
+        assert!(!names.is_empty());
+        join_all(names.iter().map(|name| create(&doomed, name))).await;
+        join_all(names.iter().map(|name| append(&doomed, name, 0, "kept"))).await;
+        let wal = keys::log_prefix(doomed.epoch().unwrap());
+        survivors[denied].1.fail_reads(&wal, StoreError::Denied("403".to_owned()));
+        drop(doomed);
+        for read in join_all(names.iter().map(|name| read_all(&survivors[0].0, name))).await {
+            assert_eq!(read.unwrap(), ["kept"]);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -103,9 +103,17 @@ async fn an_unreadable_object_is_named_with_its_error_and_heals_once_it_can_be_r
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_salvage_gives_up_an_unreadable_object_and_nothing_else() {
+async fn a_salvage_gives_up_an_unreadable_object_only_once_it_is_deleted_and_nothing_else() {
     let (scene, key) = Scene::with_old_and_new_stream().await;
-    let (scene, _) = scene.restart_failing(&key, denied()).await;
+    let (scene, faults) = scene.restart_failing(&key, denied()).await;
+    let before = scene.shard();
+    scene.node.propose(Command::AcceptLoss(before.id())).await.unwrap();
+    scene.rig.until("a new epoch", async || scene.shard().epoch > before.epoch).await;
+    scene.until_reported(&format!("{key} cannot be read")).await;
+    faults.mend_reads();
+    assert_eq!(scene.history(0).await, ["old"]);
+
+    scene.rig.store.delete(&[key]).await.unwrap();
     scene.accept_loss().await;
     assert_eq!(read_all(&scene.node, &scene.names[0]).await, Err(Refusal::NotFound));
     assert_eq!(scene.append(1, "next").await, Seq(2));
