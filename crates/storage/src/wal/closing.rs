@@ -1,7 +1,8 @@
-//! Ending a WAL on an operator's word: one whose loss is accepted, or the copy of one that was running.
+//! Ending a WAL on an operator's word: one that is repaired, one whose loss is accepted, or the copy of one that was running.
 
 use freshet_core::BatchNo;
-use freshet_core::cluster::WalGap;
+use freshet_core::cluster::{DeferredLog, WalGap};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::earlier::parse_receipt;
@@ -13,7 +14,7 @@ use super::survey::{PARALLEL_KEYS, WalSurvey, written_slots};
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
 use super::{RecoveryBudget, WalBucket, WalBuckets, add_stored_witnesses};
 use crate::keys::WalKeys;
-use crate::{ListedObject, Put, RetryingStore, StorePriority, keys};
+use crate::{ListedObject, Put, RetryingStore, StorePriority, keys, timing};
 
 /// Stops the writer of a WAL whose loss has been accepted.
 ///
@@ -22,18 +23,31 @@ use crate::{ListedObject, Put, RetryingStore, StorePriority, keys};
 /// they are, so that a later recovery finds the same gap.
 pub async fn fence_all_keys(buckets: &WalBuckets, log: WalKeys, trim: BatchNo) {
     let fence_bucket = move |bucket: WalBucket, listed: Vec<ListedObject>| async move {
-        let fence = async |key: String| {
-            let key = SlotKey::in_ring(&bucket, log, trim, key);
-            if let KeyAnswer::Open(tag) = key.read(SMALLEST_READ, ReadPurpose::Seal).await {
-                key.fence(Some(tag), SMALLEST_READ).await;
-            }
-        };
+        let fence = |key: String| fence_if_open(SlotKey::in_ring(&bucket, log, trim, key));
         let listed = listed.into_iter().map(|it| it.key);
         let fences =
             Vec::from_iter(listed.filter(|key| WalKeys::parse_key(key).is_some()).map(fence));
         stream::iter(fences).buffer_unordered(PARALLEL_KEYS).count().await;
     };
     buckets.list_and_ask(&log.folder(), StorePriority::Recovery, fence_bucket).await;
+}
+
+/// Fences the final window of a recovered WAL again. An operator who has restored its lost objects may also have
+/// put back what its fences had replaced, and its writer may still be running.
+pub async fn restore_fences(buckets: &WalBuckets, log: &DeferredLog) {
+    let (end, keys) = (log.wal.end, WalKeys { node: log.wal.node, window: log.wal.window });
+    let fence_bucket = |bucket: WalBucket| {
+        let key =
+            |slot| Some(SlotKey::in_ring(&bucket, keys, slot, keys.key(log.rings.key(slot)?)));
+        join_all(slots(end..end + u64::from(keys.window)).filter_map(key).map(fence_if_open))
+    };
+    buckets.ask_all(timing::LAST_LOG_BUCKET_WAIT, fence_bucket).await;
+}
+
+async fn fence_if_open(key: SlotKey) {
+    if let KeyAnswer::Open(tag) = key.read(SMALLEST_READ, ReadPurpose::Seal).await {
+        key.fence(Some(tag), SMALLEST_READ).await;
+    }
 }
 
 /// The first batch that the copy of a WAL, in the main `store`, lacks although it may have been acknowledged.

@@ -33,7 +33,7 @@ mod window;
 
 pub use buckets::{WalBucket, WalBuckets};
 pub use budget::RecoveryBudget;
-pub use closing::{end_copied_wal, fence_all_keys, gap_in_copied_wal};
+pub use closing::{end_copied_wal, fence_all_keys, gap_in_copied_wal, restore_fences};
 pub use deferred::{DeferredReader, WantedEntries};
 pub(crate) use earlier::parse_receipt;
 pub use end_copy::EndCopy;

@@ -192,7 +192,7 @@ impl fmt::Display for ClusterStatus {
             write!(f, "\nthe shards of node {node_epoch} are stopped: {reason}")?;
             let advice = match retried {
                 true => {
-                    "restore the log's objects, newest first; `freshet cluster retry` reads it now"
+                    "restore that key and any missing ones, but no others; `freshet cluster retry` reads it now"
                 }
                 false => {
                     "its streams have gone on, so the log cannot be replayed; copy it if you need it"

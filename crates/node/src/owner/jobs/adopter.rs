@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::cluster::{
-    ClusterMap, Command, Damage, Heartbeats, Job, Plan, ReplayOutcome, Shard, deferred_logs,
+    ClusterMap, Command, Damage, DeferredLog, Heartbeats, Job, Plan, ReplayOutcome, Shard,
+    deferred_logs,
 };
 use freshet_core::stream::ShardOutage;
 use freshet_core::{Generation, HashRange, NameHash};
@@ -15,6 +16,7 @@ use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::{DeferredShard, MarkedShard};
+use freshet_storage::wal::restore_fences;
 use freshet_storage::{ReadError, StorePriority};
 use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
@@ -26,7 +28,7 @@ use super::gc::GarbageCollector;
 use super::number_skip::{end_era, skip_numbers};
 use super::order_check::{OrderCheck, repair_runs};
 use super::refusal::ShardRefuser;
-use super::replay::{ReplayedRuns, WalReplayer};
+use super::replay::{ReplayedLog, ReplayedRuns, WalReplayer};
 use crate::context::NodeContext;
 use crate::outage_log::{OutageLog, outages_in};
 use crate::owner::serve::StreamServer;
@@ -318,8 +320,7 @@ impl Adopter {
         let mut accepted_end = map.jobs().accepted_end(job);
         let is_gap_known = map.jobs().gap(job).is_some();
         let logs = deferred_logs(shards);
-        let replays =
-            logs.iter().map(|(log, shards)| self.early_replays.replay(log, shards, is_gap_known));
+        let replays = logs.iter().map(|(log, shards)| self.replay_log(log, shards, is_gap_known));
         let mut runs = ReplayedRuns::default();
         for ((replayed, gap), (log, _)) in
             join_all(Vec::from_iter(replays)).await.into_iter().zip(&logs)
@@ -337,6 +338,19 @@ impl Adopter {
             return (runs, ReplayOutcome::Stopped(log.wal.node, gap));
         }
         (runs, ReplayOutcome::Whole)
+    }
+
+    async fn replay_log(
+        &self,
+        log: &DeferredLog,
+        shards: &[Shard],
+        is_gap_known: bool,
+    ) -> ReplayedLog {
+        let replayed = self.early_replays.replay(log, shards, is_gap_known).await;
+        if is_gap_known {
+            restore_fences(&self.context.log_stores.buckets(&log.wal.log_buckets), log).await;
+        }
+        replayed
     }
 
     /// Returns `false` if the `outcome` stops the shards.
