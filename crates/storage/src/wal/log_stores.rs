@@ -4,6 +4,7 @@
 //! flags say, and a rolling restart can move a cluster's WALs to other buckets.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use freshet_core::LogPosition;
@@ -35,12 +36,14 @@ pub struct LogStores {
     folder: OnceLock<String>,
     /// By the bucket's URL. Each has a congestion controller of its own.
     opened: Mutex<BTreeMap<String, RetryingStore>>,
+    has_prepared: AtomicBool,
 }
 
 impl LogStores {
     /// The log buckets of the cluster whose main store is `main`.
     pub fn new(main: &RetryingStore, opener: StoreOpener) -> Self {
-        Self { main: main.clone(), opener, folder: OnceLock::new(), opened: Mutex::default() }
+        let (folder, opened, has_prepared) = Default::default();
+        Self { main: main.clone(), opener, folder, opened, has_prepared }
     }
 
     /// Names [the cluster's folder](crate::keys::log_bucket_folder), once and before any other call. A node
@@ -70,8 +73,12 @@ impl LogStores {
     /// An old cookie that has been lost is harmless, since it keeps its bucket from being counted. A
     /// bucket for which `map` has none is left out. Only a cluster's first node waits for all, so that a
     /// wrong URL is noticed.
+    ///
+    /// A restart is how an operator has an emptied bucket used again. So a process's first epoch gives a slow
+    /// bucket time for a new cookie. Appends may be waiting for its later epochs, which give it little.
     pub async fn prepare(&self, urls: &[String], map: &ClusterMap) -> LogBuckets {
         let host = self.main.host();
+        let is_rejoining = self.has_prepared.swap(true, Relaxed);
         let known = |url: &String| map.log_buckets().find(|it| it.url == *url).cloned();
         let mut buckets = Vec::from_iter(urls.iter().map(known));
         let create = async |(index, url): (usize, &String)| {
@@ -84,7 +91,7 @@ impl LogStores {
             let has_majority = urls.len() - pending.len() >= majority_of(urls.len());
             let created = if !has_majority || map.position == LogPosition(0) {
                 pending.next().await
-            } else if buckets.iter().all(Option::is_some) {
+            } else if is_rejoining && buckets.iter().all(Option::is_some) {
                 host.timeout(timing::LAST_LOG_BUCKET_WAIT, pending.next()).await.flatten()
             } else {
                 host.timeout(timing::FIRST_COOKIE_WAIT, pending.next()).await.flatten()
