@@ -381,6 +381,10 @@ impl WalReader {
         };
         let name = SlotKey::describe(self.log, self.rings(), from);
         let mut reason = format!("{name} is lost or unreadable, and may have been acknowledged");
+        if from >= self.sealer.stated() {
+            reason +=
+                " (no record is known to be lost: nothing shows that the missing keys were used)";
+        }
         for loss in self.buckets.losses() {
             reason += &format!(" ({} is missing, so its bucket does not count)", loss.key);
         }
