@@ -61,6 +61,7 @@ mod rollbacks;
 mod roots;
 mod rows;
 mod seeded;
+mod short_pages;
 mod short_store;
 mod shortened_retention;
 mod skipped_numbers;
@@ -76,6 +77,7 @@ mod ttl_in_outages;
 mod versions;
 mod wal;
 mod wal_damage;
+mod wal_repair;
 mod wiretap;
 mod writers;
 

@@ -217,6 +217,11 @@ async fn two_lost_unused_keys_stop_the_shards_and_a_resume_keeps_every_record() 
     rig.store.delete(&blank_keys(&*rig.store).await[..2]).await.unwrap();
     let node = rig.try_start().await.unwrap();
     rig.until("the stop", async || node.map().has_stopped(dead)).await;
+    let read = read_all(&node, &name(0)).await;
+    assert!(
+        matches!(&read, Err(Refusal::Damaged(why)) if why.contains("no record is known to be lost")),
+        "{read:?}"
+    );
     node.propose(Command::Resume(dead)).await.unwrap();
     rig.until("the end of the stop", async || !node.map().has_stopped(dead)).await;
     assert_eq!(history(&node, &name(0)).await, [&RECORDS[..], &[SKIPPED]].concat());
@@ -353,4 +358,46 @@ async fn a_run_of_forgotten_writes_of_any_length_stops_the_shards_before_they_ar
         assert!(matches!(read, Err(Refusal::Damaged(_))), "{appends}: {read:?}");
         assert_eq!(faults.calls("sql finish"), [""; 0], "only the audit has found the loss");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_waits_for_a_slow_key_that_has_the_last_batch() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    rig.config.log_single_copy = true;
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let objects = append_and_die(&rig, node, &faults, Duration::from_millis(150)).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    rig.store = faults.clone();
+    let slow = faults.hold(format!("get {}", objects.last().unwrap().key).leak());
+    let answer = async {
+        slow.caught(1).await;
+        rig.host.sleep(Duration::from_secs(5)).await;
+        drop(slow);
+    };
+    let vault = Vault::of(&rig);
+    let (backup, ()) = tokio::join!(vault.take(), answer);
+    let (_rig, restored) = vault.restore(&backup).await;
+    assert_eq!(read_all(&restored, &name(0)).await.unwrap(), RECORDS);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 309")]
+async fn a_forgotten_write_is_noticed_beside_the_lost_key_of_the_other_copy() {
+    let (rig, node, faults) = start().await;
+    let [own, carrier] = append_once_and_die(&rig, node, &faults).await;
+    own.harm(&*rig.store, Harm::Forgotten).await;
+    carrier.harm(&*rig.store, Harm::Lost).await;
+    assert_ne!(read_after_failover(&rig).await, Ok(Vec::new()), "bug 309");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 310")]
+async fn two_lost_keys_that_were_never_used_stop_no_shard() {
+    let (rig, node, faults) = start().await;
+    append_and_die(&rig, node, &faults, Duration::ZERO).await;
+    rig.store.delete(&blank_keys(&*rig.store).await[..2]).await.unwrap();
+    let read = read_after_failover(&rig).await;
+    assert!(read.is_ok(), "bug 310: {read:?}");
 }

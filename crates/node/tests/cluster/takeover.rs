@@ -230,3 +230,23 @@ async fn a_new_writer_uses_its_next_keys_while_the_blanks_of_later_ones_still_qu
         append(&node, &name(0), counter, "record").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 302")]
+async fn a_resume_keeps_what_the_next_owner_has_appended_to_a_stream_that_lost_nothing() {
+    let rig = without_checkpoints();
+    leave_a_wal(&rig).await;
+    let damaged = rig.start(1).await.remove(0);
+    rig.until_replayed(&damaged).await;
+    create(&damaged, &name(1)).await;
+    let lost = damaged.epoch().unwrap();
+    drop(damaged);
+    drop(take_over(&rig, 1, "second").await);
+    lose_wal(&rig, lost).await;
+
+    let last = rig.try_start().await.unwrap();
+    rig.until("the stop", async || last.map().has_stopped(lost)).await;
+    last.propose(Command::Resume(lost)).await.unwrap();
+    rig.until("the resumption", async || !last.map().has_stopped(lost)).await;
+    assert_eq!(history(&last, &name(0)).await, ["first", "second", SKIPPED], "bug 302");
+}

@@ -653,3 +653,26 @@ async fn a_standby_that_finds_its_bucket_emptied_during_a_recovery_joins_again()
     drop((uploads, finish));
     rig.until("a new epoch", async || standby.epoch().is_some_and(|it| it != node)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_takes_up_an_emptied_bucket_though_that_is_slow() {
+    let rig = rig_with(&ZONES);
+    let _not_yet_restarted = rig.start(1).await;
+    rig.log_stores.empty("a");
+    rig.log_stores.bring_up("a", Duration::from_millis(400));
+    let restarted = rig.start(1).await.remove(0);
+    rig.log_stores.bring_up("a", FAST);
+    let name = stream_at(&restarted).await;
+    rig.log_stores.take_down("b");
+    append(&restarted, &name, 1, "second").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 7")]
+async fn no_stream_is_served_without_the_records_that_only_a_slow_bucket_still_has() {
+    let rig = rig_with(&ZONES);
+    let name = leave_one_copy(&rig, Harm::Forgotten).await;
+    rig.log_stores.bring_up("b", Duration::from_secs(2));
+    let read = read_all(&rig.try_start().await.unwrap(), &name).await;
+    assert_ne!(read, Ok(vec!["first".to_owned()]), "bug 7");
+}

@@ -1215,8 +1215,10 @@ async fn a_long_run_of_forgotten_writes_stops_the_shards_though_no_listing_is_an
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_ring_that_no_witness_has_told_of_is_found_though_no_listing_is_answered() {
+/// Reads a stream after the store has forgotten all but the last objects of a ring that no witness has told of.
+async fn read_without_a_listing_of_an_untold_ring(
+    loses_first_key: bool,
+) -> Result<Vec<String>, Refusal> {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_millis(500);
     let (node, faults) = rig.start_faulty().await;
@@ -1228,13 +1230,27 @@ async fn a_ring_that_no_witness_has_told_of_is_found_though_no_listing_is_answer
     drop(node);
     let objects = wal_objects(&*rig.store).await;
     let ring_of = |key: &str| keys::WalKeys::parse_key(key).unwrap().1.ring;
-    assert!(ring_of(&objects[objects.len() - 4].key).0 > 400);
+    let newest_ring = ring_of(&objects[objects.len() - 4].key);
+    assert!(newest_ring.0 > 400);
     for object in &objects[12..objects.len() - 4] {
-        object.harm(&*rig.store, Harm::Forgotten).await;
+        let is_lost = loses_first_key && object.slot == newest_ring;
+        object.harm(&*rig.store, if is_lost { Harm::Lost } else { Harm::Forgotten }).await;
     }
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     let _listings = faults.hold("list log/");
     let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
-    let read = read_all(&new_owner, &name(0)).await;
+    read_all(&new_owner, &name(0)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ring_that_no_witness_has_told_of_is_found_though_no_listing_is_answered() {
+    let read = read_without_a_listing_of_an_untold_ring(false).await;
     assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 7")]
+async fn a_ring_that_no_witness_has_told_of_is_found_though_its_first_key_is_lost_too() {
+    let read = read_without_a_listing_of_an_untold_ring(true).await;
+    assert!(read.is_err(), "bug 7: {read:?}");
 }
