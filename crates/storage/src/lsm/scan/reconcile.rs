@@ -32,6 +32,11 @@ impl NameRow {
         matches!(self.head.origin, Origin::Deleted { .. })
     }
 
+    /// The time of a tombstone that a backup has written. A client's always counts.
+    fn deletion_by_backup(&self) -> Option<LogicalTime> {
+        self.head.cleared().filter(|cleared| cleared.batch == BatchNo(u64::MAX))
+    }
+
     /// A row that only ends an era or skips numbers has none, and may have outlived its stream.
     fn has_change(&self) -> bool {
         self.head.is_fresh_start() || self.head.changed > Timestamp(0)
@@ -58,7 +63,10 @@ pub(super) fn reconcile_heads(
     rows.sort_by_key(|row| (row.rank, !row.has_change(), row.head.changed));
 
     let mut head = add_up(id, rows);
-    let Some(tombstone) = rows.iter().find(|row| row.is_tombstone()) else { return Some(head) };
+    let tombstones = rows.iter().filter(|row| row.is_tombstone());
+    let Some(tombstone) = tombstones.min_by_key(|row| row.deletion_by_backup().is_some()) else {
+        return Some(head);
+    };
     if !is_used_though_left_out(&head, tombstone, rows) {
         return Some(tombstone.head.clone());
     }
@@ -89,9 +97,7 @@ fn add_up(id: StreamId, rows: &[NameRow]) -> StreamHead {
 
 /// Whether the `tombstone` is a backup's, and clients of the restored cluster may have added to its fork.
 fn is_used_though_left_out(fork: &StreamHead, tombstone: &NameRow, rows: &[NameRow]) -> bool {
-    let Some(cleared) = tombstone.head.cleared().filter(|it| it.batch == BatchNo(u64::MAX)) else {
-        return false;
-    };
+    let Some(cleared) = tombstone.deletion_by_backup() else { return false };
     let has_later_records = |row: &NameRow| {
         row.rank >= tombstone.rank && row.sources.iter().any(|source| !source.extent.is_lost())
     };
@@ -226,6 +232,9 @@ mod tests {
         assert_eq!(reconciled(left_out()).await, (Vec::new(), 0));
         let used = left_out().into_iter().chain([row(3, 1, 1..2, 30)]).collect();
         assert_eq!(reconciled(used).await, (vec![10, 30], 1));
+        let deleted =
+            left_out().into_iter().chain([row(3, 1, 1..2, 30), tombstone(4, 7)]).collect();
+        assert_eq!(reconciled(deleted).await, (Vec::new(), 0));
         assert_eq!(reconciled(vec![tombstone(1, 7), row(1, 1, 0..1, 10)]).await, (Vec::new(), 0));
     }
 }
