@@ -13,6 +13,7 @@ use freshet_core::stream::{Answer, Append, Expiry, Op, Outcome, Refusal};
 use freshet_core::{Bodies, LogicalTime, Seq, StreamName, erasure_log};
 use freshet_node::{Node, StreamOutcome, StreamSelection};
 use freshet_storage::backup::{Backup, BackupError, ErasedStreams, LeftOut};
+use freshet_storage::markers::MarkerBody;
 use freshet_storage::{Put, frame};
 
 use crate::backups::Vault;
@@ -649,4 +650,31 @@ async fn an_erasure_that_begins_after_a_name_keeps_the_deleted_streams_behind_it
     let streams = node.streams(Tenant::DEFAULT);
     streams.erase_prefix("users/4/", Some(named("users/4/a")), &|_| true).await.unwrap();
     assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/z"], "bug 361");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_does_not_pass_over_the_erasures_in_a_later_backup_with_joined_runs() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    write(&node, &["users/4/chat"]).await;
+    let vault = Vault::of(&rig);
+    let earlier = vault.take().await;
+    for prefix in ["users/4/", "users/5/"] {
+        erase(&node, prefix).await;
+        rig.until_trimmed().await;
+    }
+    drop(node);
+    for key in rig.keys("marks/").await {
+        let stored = frame::read(&rig.store.get(&key, None).await.unwrap()).unwrap();
+        let mut marker = MarkerBody::from_bytes(&stored).unwrap();
+        let tables = marker.shards.iter_mut().flat_map(|shard| &mut shard.tables);
+        tables.for_each(|table| table.rank.batch.0 = u64::MAX);
+        let mut joined = Vec::new();
+        frame::write(&mut joined, |payload| payload.extend(marker.to_bytes()));
+        rig.store.put(&key, vec![joined.into()], Put::Overwrite).await.unwrap();
+    }
+    let later = vault.take().await;
+    assert!(matches!(vault.verify(&later).await, Err(BackupError::OutOfOrder(_))));
+    let found = LeftOut::find(&vault.backups, &earlier).await;
+    assert!(matches!(found, Err(BackupError::UnknownErasures(_))), "{found:?}");
 }

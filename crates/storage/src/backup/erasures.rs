@@ -63,6 +63,9 @@ impl<'a> KnownErasures<'a> {
             match self.add_backup(store, &key).await {
                 added @ (Ok(())
                 | Err(BackupError::Unavailable(_) | BackupError::TrimmedErasures)) => return added,
+                Err(error @ BackupError::OutOfOrder(_)) => {
+                    return Err(error.in_search_for_erasures());
+                }
                 Err(BackupError::Format(error)) if error.needs_later_release() => {
                     return Err(error.into());
                 }
@@ -75,6 +78,7 @@ impl<'a> KnownErasures<'a> {
     async fn add_backup(&self, store: &BackupStore, key: &str) -> Result<(), BackupError> {
         let backup = store.read_listed(key).await?.ok_or(BackupError::NoBackup)?;
         let reader = BackupReader::new(store, &backup);
+        reader.manifest_with(&erasure_log::name()).await?;
         let log = SavedLog::open(&reader).await?;
         self.check_trim(log.stream.head.first)?;
         self.add_log(reader.seed, |from| log.read(from)).await.map(drop)

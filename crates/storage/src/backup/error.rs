@@ -87,6 +87,16 @@ pub enum BackupError {
 }
 
 impl BackupError {
+    /// The error with the advice that fits a restore which is looking for erased streams.
+    pub(super) fn in_search_for_erasures(self) -> Self {
+        match self {
+            Self::OutOfOrder(_) => Self::UnknownErasures(
+                "an earlier release has left a backup's runs out of order".to_owned(),
+            ),
+            error => error,
+        }
+    }
+
     /// The error for a failed read of what the cluster wrote.
     pub(super) fn in_cluster(error: ReadError) -> Self {
         match error {

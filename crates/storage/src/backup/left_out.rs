@@ -39,7 +39,8 @@ impl LeftOut {
         if erasures.is_empty() {
             return Ok(Self::default());
         }
-        let ancestry = &Ancestry::read(reader).await?;
+        let ancestry =
+            &Ancestry::read(reader).await.map_err(BackupError::in_search_for_erasures)?;
         let if_erased = move |saved: SavedStream| async move {
             let ancestors = ancestry.ancestors_of(reader, &saved).await;
             let ancestors = ancestors.map_err(BackupError::in_backup)?;

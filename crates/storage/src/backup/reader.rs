@@ -127,14 +127,27 @@ impl BackupReader {
 
     pub(super) async fn head(&self, name: &StreamName) -> Result<StreamHead, ReadError> {
         let hash = self.seed.hash(name);
-        let manifest = match self.manifest_of(hash).await {
-            // So a backup without erasures needs no repair to show that.
-            Err(BackupError::OutOfOrder(_)) if !self.may_have(hash).await? => {
-                return Ok(StreamHead::default());
+        match self.manifest_with(name).await.map_err(as_read_error)? {
+            Some(manifest) => self.run_reader.head(Tenant::DEFAULT, manifest, name, hash).await,
+            None => Ok(StreamHead::default()),
+        }
+    }
+
+    /// The manifest in which to look the name up, or `None` if its runs are out of order and lack the name. So a backup
+    /// without erasures needs no repair to show that.
+    pub(super) async fn manifest_with(
+        &self,
+        name: &StreamName,
+    ) -> Result<Option<&Manifest>, BackupError> {
+        let hash = self.seed.hash(name);
+        match self.manifest_of(hash).await {
+            Err(BackupError::OutOfOrder(_))
+                if !self.may_have(hash).await.map_err(BackupError::in_backup)? =>
+            {
+                Ok(None)
             }
-            manifest => manifest.map_err(as_read_error)?,
-        };
-        self.run_reader.head(Tenant::DEFAULT, manifest, name, hash).await
+            manifest => manifest.map(Some),
+        }
     }
 
     /// Whether any table's filter has the hash. That holds whatever the order of the rows is.
