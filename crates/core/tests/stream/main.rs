@@ -2,6 +2,7 @@
 
 mod claims;
 mod configuring;
+mod copies;
 mod folding;
 mod forks;
 mod lifetime;
