@@ -18,8 +18,14 @@ pub const SECOND_LOOK_FOR_LANDMARK_AFTER: Duration = Duration::from_secs(1);
 /// The HTTP client's own timeout. It is only a backstop, since [`crate::RetryingStore`] times
 /// attempts itself and lets slow ones run on.
 pub const LONGEST_STORE_REQUEST: Duration = Duration::from_secs(600);
-/// The timeout of a request for a token or a session. Every other request to the store waits for it.
+/// The timeout of a request for a token or a session. Other requests to the store may be waiting for it.
 pub const LONGEST_CREDENTIALS_REQUEST: Duration = Duration::from_secs(10);
+/// The age at which a session of S3 Express is renewed, which leaves time for many attempts.
+pub const RENEW_SESSION_AFTER: Duration = Duration::from_secs(180);
+/// How long such a session is used. It lasts 300 s, and the rest is for a request to reach the store.
+pub const SESSION_USABLE_FOR: Duration = Duration::from_secs(280);
+/// How long a request for a session may go unanswered before another is sent beside it.
+pub const SESSION_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a read that somebody waits for is retried, from its first failure.
 pub const READ_PATIENCE: Duration = Duration::from_secs(5);
 /// How long an adoption waits for a filter whose object keeps failing. Most streams may not need it.

@@ -1,6 +1,8 @@
 //! What is sent to Google Cloud Storage and to Azure, and what is made of answers that their
 //! emulators never give.
 
+#[path = "providers/sessions.rs"]
+mod sessions;
 #[path = "providers/tags.rs"]
 mod tags;
 
@@ -409,4 +411,15 @@ async fn an_error_keeps_its_code_and_message_and_no_secret_that_the_answer_quote
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_request_names_its_bucket_in_the_virtual_hosted_style_too() {
+    let builder =
+        AmazonS3Builder::new().with_skip_signature(true).with_virtual_hosted_style_request(true);
+    let s3 =
+        Provider::start(|url| ObjectStoreBackend::s3(builder.clone().with_endpoint(url), "b/p"))
+            .await;
+    let (head, _) = s3.conditional_put(412).await;
+    assert!(head.starts_with("PUT /b/p/key "), "{head}");
 }

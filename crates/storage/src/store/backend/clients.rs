@@ -8,9 +8,9 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
-use super::express;
 use super::old_versions::{VersionApi, VersionListing};
 use super::uploads::UploadChecksum;
+use super::{endpoints, express};
 use crate::timing;
 
 pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<(impl ObjectStore, VersionListing)> {
@@ -33,20 +33,28 @@ pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<(impl ObjectStore,
     }
     builder = builder.with_bucket_name(bucket).with_retry(no_retries());
     builder = builder.with_http_connector(UploadChecksum::S3);
-    if express::is_directory_bucket(bucket) {
-        builder = express::configure(builder, bucket)?;
-    }
-    let client = builder.clone().build()?;
     let setting = |key| builder.get_config_value(&key);
     let region = setting(AmazonS3ConfigKey::Region).unwrap_or_else(|| "us-east-1".to_owned());
-    let url = match setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint))
-    {
-        Some(endpoint) if is_on(setting(AmazonS3ConfigKey::VirtualHostedStyleRequest)) => endpoint,
-        Some(endpoint) => below(&endpoint, bucket),
-        None => format!("https://s3.{region}.amazonaws.com/{bucket}"),
-    };
+    let skip_signature = setting(AmazonS3ConfigKey::SkipSignature);
+    let is_virtual_hosted = is_on(setting(AmazonS3ConfigKey::VirtualHostedStyleRequest));
+    let url = setting(AmazonS3ConfigKey::S3Endpoint)
+        .or(setting(AmazonS3ConfigKey::Endpoint))
+        .map(|endpoint| endpoints::bucket_url(&endpoint, bucket, &region, is_virtual_hosted));
+    if let Some(url) = &url {
+        // In this style, the client takes its endpoint for the bucket's whole URL.
+        builder = builder.with_virtual_hosted_style_request(true);
+        builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, url);
+    }
+    if express::zone_of(bucket).is_some() {
+        builder = builder.with_s3_express(true);
+        if !is_on(skip_signature.clone()) {
+            builder = express::with_sessions(builder, url.clone(), region.clone())?;
+        }
+    }
+    let client = builder.build()?;
+    let url = url.unwrap_or_else(|| format!("https://s3.{region}.amazonaws.com/{bucket}"));
     let api = VersionApi::S3 { credentials: client.credentials().clone(), region };
-    Ok(with_prefix(client, prefix, api, url, setting(AmazonS3ConfigKey::SkipSignature)))
+    Ok(with_prefix(client, prefix, api, url, skip_signature))
 }
 
 pub fn gcs(

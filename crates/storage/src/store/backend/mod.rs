@@ -3,6 +3,7 @@
 
 mod answers;
 mod clients;
+mod endpoints;
 mod errors;
 mod express;
 mod old_versions;
@@ -56,7 +57,7 @@ impl ObjectStoreBackend {
 
     /// Opens `path`, which is `bucket` or `bucket/prefix`. `builder` has the endpoint and credentials.
     pub fn s3(builder: AmazonS3Builder, path: &str) -> object_store::Result<Self> {
-        let is_express = express::is_directory_bucket(clients::split(path).0);
+        let is_express = express::zone_of(clients::split(path).0).is_some();
         let (objects, versions) = clients::s3(builder, path)?;
         let versions = (!is_express).then(|| versions.into());
         Ok(Self {
