@@ -6,14 +6,18 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use async_trait::async_trait;
 use aws_config::environment::EnvironmentVariableRegionProvider;
 use aws_config::meta::region::RegionProviderChain;
-use aws_config::profile::ProfileFileRegionProvider;
-use aws_config::{BehaviorVersion, SdkConfig};
+use aws_config::profile::{ProfileFileCredentialsProvider, ProfileFileRegionProvider};
+use aws_config::provider_config::ProviderConfig;
+use aws_config::{BehaviorVersion, Region, SdkConfig};
 use aws_credential_types::Credentials;
-use aws_credential_types::provider::ProvideCredentials;
+use aws_credential_types::provider::{ProvideCredentials, SharedCredentialsProvider};
+use aws_runtime::env_config::EnvConfigValue;
+use aws_types::os_shim_internal::{Env, Fs};
+use aws_types::service_config::ServiceConfigKey;
 use object_store::CredentialProvider;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 use tokio::sync::{OnceCell, watch};
@@ -22,20 +26,57 @@ use tracing::warn;
 
 use crate::timing;
 
+const DEFAULT_REGION: &str = "us-east-1";
+
 /// The settings of an S3 client. All of a process's buckets share them, and so their credentials.
 pub async fn client_settings() -> AmazonS3Builder {
     static SETTINGS: OnceCell<AmazonS3Builder> = OnceCell::const_new();
     SETTINGS.get_or_init(load_client_settings).await.clone()
 }
 
-/// Also starts the task that refreshes the credentials.
 async fn load_client_settings() -> AmazonS3Builder {
     let config = load_config().await;
-    let mut settings = AmazonS3Builder::from_env();
-    let from_profile = [
-        (AmazonS3ConfigKey::Region, config.region().map(AsRef::as_ref)),
-        (AmazonS3ConfigKey::Endpoint, config.endpoint_url()),
-    ];
+    // This finds an endpoint for S3 alone first, and then one for all services.
+    let key = ServiceConfigKey::builder()
+        .service_id("S3")
+        .env("AWS_ENDPOINT_URL")
+        .profile("endpoint_url");
+    let key = key.build().expect("the key has all its parts");
+    let endpoint = config.service_config().and_then(|services| services.load_config(key));
+    let region = config.region().map(AsRef::as_ref);
+    complete(AmazonS3Builder::from_env(), region, endpoint.as_deref(), CredentialSource::UsualChain)
+}
+
+/// Completes `settings` from the named profile alone, whatever the usual variables say.
+pub async fn with_profile(
+    settings: AmazonS3Builder,
+    name: String,
+) -> anyhow::Result<AmazonS3Builder> {
+    let env = Env::real();
+    let profiles = aws_config::profile::load(
+        &Fs::real(),
+        &env,
+        &Default::default(),
+        Some(name.clone().into()),
+    )
+    .await?;
+    ensure!(profiles.get_profile(&name).is_some(), "there is no AWS profile {name}");
+    let endpoint = EnvConfigValue::new().service_id("S3").profile("endpoint_url");
+    let endpoint = endpoint.load(&env, Some(&profiles)).map(|(url, _source)| url);
+    let region = profiles.get("region");
+    let of_sts = Region::new(region.unwrap_or(DEFAULT_REGION).to_owned());
+    Ok(complete(settings, region, endpoint.as_deref(), CredentialSource::Profile(name, of_sts)))
+}
+
+/// Fills in what `settings` lack, and starts the task that refreshes the credentials.
+fn complete(
+    mut settings: AmazonS3Builder,
+    region: Option<&str>,
+    endpoint: Option<&str>,
+    source: CredentialSource,
+) -> AmazonS3Builder {
+    let from_profile =
+        [(AmazonS3ConfigKey::Region, region), (AmazonS3ConfigKey::Endpoint, endpoint)];
     for (key, value) in from_profile {
         if let (None, Some(value)) = (settings.get_config_value(&key), value) {
             settings = settings.with_config(key, value);
@@ -45,7 +86,7 @@ async fn load_client_settings() -> AmazonS3Builder {
         return settings;
     }
     let (sender, latest) = watch::channel(None);
-    tokio::spawn(keep_refreshing(sender));
+    tokio::spawn(keep_refreshing(source, sender));
     settings.with_credentials(Arc::new(LatestCredentials(latest)))
 }
 
@@ -54,7 +95,7 @@ async fn load_client_settings() -> AmazonS3Builder {
 async fn load_config() -> SdkConfig {
     let region = RegionProviderChain::first_try(EnvironmentVariableRegionProvider::new())
         .or_else(ProfileFileRegionProvider::new())
-        .or_else("us-east-1");
+        .or_else(DEFAULT_REGION);
     aws_config::defaults(BehaviorVersion::latest()).region(region).load().await
 }
 
@@ -62,11 +103,11 @@ async fn load_config() -> SdkConfig {
 /// succeeded.
 type RefreshResult = Option<Result<Arc<AwsCredential>, String>>;
 
-async fn keep_refreshing(latest: watch::Sender<RefreshResult>) {
+async fn keep_refreshing(source: CredentialSource, latest: watch::Sender<RefreshResult>) {
     let mut expiry = None;
     let mut retry_wait = timing::SHORTEST_CREDENTIALS_REFRESH;
     loop {
-        let wait = match fetch().await {
+        let wait = match source.fetch().await {
             Ok(fresh) => {
                 expiry = fresh.expiry();
                 retry_wait = timing::SHORTEST_CREDENTIALS_REFRESH;
@@ -97,9 +138,26 @@ async fn keep_refreshing(latest: watch::Sender<RefreshResult>) {
     }
 }
 
-async fn fetch() -> anyhow::Result<Credentials> {
-    let chain = load_config().await.credentials_provider().context("there is no provider")?;
-    Ok(timeout(timing::CREDENTIALS_TIMEOUT, chain.provide_credentials()).await??)
+enum CredentialSource {
+    UsualChain,
+    /// A profile's name, and the region in which it assumes its role, if it has one.
+    Profile(String, Region),
+}
+
+impl CredentialSource {
+    async fn fetch(&self) -> anyhow::Result<Credentials> {
+        let provider = match self {
+            Self::UsualChain => {
+                load_config().await.credentials_provider().context("there is no provider")?
+            }
+            Self::Profile(name, region) => {
+                let config = ProviderConfig::without_region().with_region(Some(region.clone()));
+                let profile = ProfileFileCredentialsProvider::builder().configure(&config);
+                SharedCredentialsProvider::new(profile.profile_name(name).build())
+            }
+        };
+        Ok(timeout(timing::CREDENTIALS_TIMEOUT, provider.provide_credentials()).await??)
+    }
 }
 
 fn time_left(expiry: SystemTime) -> Duration {

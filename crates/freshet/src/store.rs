@@ -1,5 +1,6 @@
 //! Opening the store that `--store` names.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
@@ -78,7 +79,7 @@ pub async fn open_for_backups(url: &str) -> anyhow::Result<Arc<dyn Store>> {
         let key = name.to_str()?.strip_prefix(BACKUP_VARIABLES)?.to_lowercase();
         Some((key, value.into_string().ok()?))
     };
-    let settings = Vec::from_iter(std::env::vars_os().filter_map(own_setting));
+    let mut settings = BTreeMap::from_iter(std::env::vars_os().filter_map(own_setting));
     macro_rules! with_settings {
         ($builder:ty) => {
             settings.into_iter().try_fold(<$builder>::new(), |builder, (key, value)| {
@@ -88,7 +89,14 @@ pub async fn open_for_backups(url: &str) -> anyhow::Result<Arc<dyn Store>> {
     }
     Ok(Arc::new(match provider {
         _ if settings.is_empty() => bucket(provider, path).await?.0,
-        CloudProvider::S3 => ObjectStoreBackend::s3(with_settings!(AmazonS3Builder), path)?,
+        CloudProvider::S3 => {
+            let profile = settings.remove("aws_profile");
+            let mut builder = with_settings!(AmazonS3Builder);
+            if let Some(profile) = profile {
+                builder = aws::with_profile(builder, profile).await?;
+            }
+            ObjectStoreBackend::s3(builder, path)?
+        }
         CloudProvider::Gcs => {
             ObjectStoreBackend::gcs(with_settings!(GoogleCloudStorageBuilder), path)?
         }

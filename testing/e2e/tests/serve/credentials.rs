@@ -156,3 +156,40 @@ async fn a_profile_gives_the_keys_the_region_and_the_endpoint() {
     store.start_node(&[("HOME", home.path().to_str().unwrap()), ("AWS_PROFILE", "work")]).await;
     assert_eq!(*store.signer.borrow(), "work in eu-west-1");
 }
+
+/// A file with the profile `work`, whose endpoint for S3 is `meant`, and for other services `other`.
+fn config_with_services(meant: &Store, other: &Store) -> tempfile::TempPath {
+    let config = format!(
+        "[profile work]\nregion = eu-west-1\naws_access_key_id = work\naws_secret_access_key = s\n\
+         endpoint_url = {}\nservices = own\n\n[services own]\ns3 =\n  endpoint_url = {}\n",
+        other.url, meant.url
+    );
+    let file = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    fs::write(&file, config).unwrap();
+    file
+}
+
+#[tokio::test]
+async fn a_profiles_endpoint_for_s3_comes_before_its_general_one() {
+    let (meant, other) = (Store::start().await, Store::start().await);
+    let config = config_with_services(&meant, &other);
+    meant
+        .start_node(&[("AWS_CONFIG_FILE", config.to_str().unwrap()), ("AWS_PROFILE", "work")])
+        .await;
+    assert_eq!([&*meant.signer.borrow(), &*other.signer.borrow()], ["work in eu-west-1", ""]);
+}
+
+#[tokio::test]
+async fn the_profile_of_the_backups_overrides_the_variables_of_the_cluster() {
+    let (meant, other) = (Store::start().await, Store::start().await);
+    let config = config_with_services(&meant, &other);
+    let env = [
+        ("AWS_CONFIG_FILE", config.to_str().unwrap()),
+        ("AWS_ENDPOINT_URL", &other.url),
+        ("AWS_ACCESS_KEY_ID", "cluster"),
+        ("AWS_SECRET_ACCESS_KEY", "s"),
+        ("FRESHET_BACKUPS_AWS_PROFILE", "work"),
+    ];
+    Solo::spawn_with(&["backup", "list", "--backups", "s3://backups"], &env).exit().await;
+    assert_eq!([&*meant.signer.borrow(), &*other.signer.borrow()], ["work in eu-west-1", ""]);
+}
