@@ -9,10 +9,11 @@ use anyhow::{Context, bail, ensure};
 use freshet_metrics::Metered;
 use freshet_node::LazyLineage;
 use freshet_storage::markers::BucketLineage;
-use freshet_storage::{DirectoryStore, ObjectStoreBackend, Store};
+use freshet_storage::{DirectoryStore, ObjectStoreBackend, Store, StoreError, keys};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use tokio::time::{Instant, sleep};
 
 use crate::flags::Locations;
 use crate::{aws, bucket_name, stall, timing};
@@ -36,7 +37,7 @@ type NamedStore = (Arc<dyn Store>, String);
 pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<NamedStore> {
     let Locations { sql, store: url, store_name, .. } = locations;
     let opened = match StoreUrl::parse(url)? {
-        StoreUrl::Remote(provider, path) => bucket(provider, path)
+        StoreUrl::Remote(provider, path) => checked_bucket(provider, path)
             .await
             .map(|(backend, name)| (Arc::new(Metered(backend)) as Arc<dyn Store>, name)),
         StoreUrl::Directory(path) => directory(path, sql, user).await,
@@ -46,7 +47,7 @@ pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<Name
     Ok((store, store_name.clone().unwrap_or(name)))
 }
 
-/// Opens a bucket for an export or for WALs. A directory cannot hold the latter, since a copy of the
+/// Opens a bucket for WALs, which may have been emptied. A directory cannot hold those, since a copy of the
 /// cluster's own folder would go on using it.
 pub async fn open_bucket(url: &str) -> anyhow::Result<ObjectStoreBackend> {
     match StoreUrl::parse(url)? {
@@ -55,12 +56,18 @@ pub async fn open_bucket(url: &str) -> anyhow::Result<ObjectStoreBackend> {
     }
 }
 
+pub async fn open_for_export(url: &str) -> anyhow::Result<ObjectStoreBackend> {
+    let backend = open_bucket(url).await?;
+    check_prefix(&backend, url.split_once("://").map_or(url, |(_scheme, path)| path)).await?;
+    Ok(backend)
+}
+
 /// Opens a store for the contract's tests. If it is reached over a network, this also returns a
 /// handle that corrupts its uploads.
 pub async fn open_for_check(url: &str) -> anyhow::Result<(Arc<dyn Store>, Option<Arc<dyn Store>>)> {
     match StoreUrl::parse(url)? {
         StoreUrl::Remote(provider, path) => {
-            let (backend, _name) = bucket(provider, path).await?;
+            let (backend, _name) = checked_bucket(provider, path).await?;
             let corrupting = backend.corrupting_uploads();
             Ok((Arc::new(backend), Some(Arc::new(corrupting))))
         }
@@ -87,7 +94,7 @@ pub async fn open_for_backups(url: &str) -> anyhow::Result<Arc<dyn Store>> {
             })?
         };
     }
-    Ok(Arc::new(match provider {
+    let backend = match provider {
         _ if settings.is_empty() => bucket(provider, path).await?.0,
         CloudProvider::S3 => {
             let profile = settings.remove("aws_profile");
@@ -103,7 +110,9 @@ pub async fn open_for_backups(url: &str) -> anyhow::Result<Arc<dyn Store>> {
         CloudProvider::Azure => {
             ObjectStoreBackend::azure(with_settings!(MicrosoftAzureBuilder), path)?
         }
-    }))
+    };
+    check_prefix(&backend, path).await?;
+    Ok(Arc::new(backend))
 }
 
 /// The store at `url`, if that is a directory.
@@ -143,6 +152,14 @@ enum CloudProvider {
 
 impl<'a> StoreUrl<'a> {
     fn parse(url: &'a str) -> anyhow::Result<Self> {
+        // systemd and Docker keep such a comment in a variable's value. A prefix with one is refused later.
+        let place = url.split_once("://").filter(|_| has_bucket_scheme(url));
+        let place = place.and_then(|(_, path)| path.split('/').next()).unwrap_or(url);
+        ensure!(
+            !place.replace('\t', " ").contains(" #")
+                || Path::new(url.trim_start_matches("file://")).exists(),
+            "the value ends in a comment; put that on a line of its own"
+        );
         let Some((scheme, path)) = url.split_once("://") else {
             ensure!(
                 !has_bucket_scheme(url),
@@ -165,6 +182,50 @@ impl<'a> StoreUrl<'a> {
                  not as {url}"
             ),
         })
+    }
+}
+
+async fn checked_bucket(
+    provider: CloudProvider,
+    path: &str,
+) -> anyhow::Result<(ObjectStoreBackend, String)> {
+    let (backend, name) = bucket(provider, path).await?;
+    check_prefix(&backend, path).await?;
+    Ok((backend, name))
+}
+
+/// Refuses a new prefix that `object_store` would percent-encode, since no other program would find the objects
+/// there. A prefix that has objects already stays in use.
+async fn check_prefix(store: &ObjectStoreBackend, path: &str) -> anyhow::Result<()> {
+    let stored = object_store::path::Path::from(path);
+    if stored.as_ref().contains('%') {
+        ensure!(
+            !retry(|| store.list_first("", ""..keys::END, 1)).await?.is_empty(),
+            "{path:?} would be stored as {:?}; keep to ASCII letters, digits and -_./= in a prefix",
+            stored.as_ref()
+        );
+        tracing::warn!("the objects of {path} are stored under {stored}");
+    }
+    Ok(())
+}
+
+/// Repeats a request after failures that may pass, for as long as a command waits for a store.
+pub async fn retry<T, F>(request: impl Fn() -> F) -> Result<T, StoreError>
+where
+    F: Future<Output = Result<T, StoreError>>,
+{
+    let mut give_up_at = None;
+    loop {
+        match request().await {
+            Err(
+                StoreError::Failed(_) | StoreError::Throttled(_) | StoreError::PartlyDeleted { .. },
+            ) if Instant::now()
+                < *give_up_at.get_or_insert(Instant::now() + timing::COMMAND_STORE_PATIENCE) =>
+            {
+                sleep(timing::STORE_RETRY_PAUSE).await;
+            }
+            outcome => return outcome,
+        }
     }
 }
 
@@ -214,7 +275,7 @@ async fn directory(path: &str, sql: &str, user: StoreUser) -> anyhow::Result<Nam
 
 async fn keep_maintaining(directory: DirectoryStore) {
     loop {
-        tokio::time::sleep(timing::MAINTAIN_DIRECTORY_EVERY).await;
+        sleep(timing::MAINTAIN_DIRECTORY_EVERY).await;
         maintain(&directory).await;
     }
 }

@@ -45,8 +45,8 @@ pub const REDRAW_PROGRESS_EVERY: Duration = Duration::from_millis(100);
 pub const LOG_PROGRESS_EVERY: Duration = Duration::from_secs(10);
 /// For how long `freshet group status` counts the streams that have changed since the group's position.
 pub const COUNT_CHANGED_STREAMS_FOR: Duration = Duration::from_secs(3);
-/// The pause before an export repeats a request that its bucket has failed.
-pub const EXPORT_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// The pause before a command repeats a request that its bucket has failed.
+pub const STORE_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a node that has stopped waits for the collector to take its last traces.
 pub const TRACE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long it waits for the reader of its log to take the last lines.

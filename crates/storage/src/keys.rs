@@ -109,7 +109,7 @@ pub(crate) fn contract_prefix(random: u64) -> String {
 }
 
 /// A string that sorts after every key.
-pub(crate) const END: &str = "~";
+pub const END: &str = "~";
 
 /// The keys of one node epoch's write-ahead log. They include the window, because garbage
 /// collection must know how many slots to keep long after the cluster map has forgotten the node.

@@ -3,5 +3,6 @@
 mod backup;
 mod database;
 mod failover;
+mod prefixes;
 mod region;
 mod stores;

@@ -19,11 +19,10 @@ use bytes::Bytes;
 use freshet_storage::{Put, Store, StoreError, Tag, frame};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
 
 use super::part::{DELETIONS_FOLDER, part_number};
 use super::state::FILE_NAME;
-use crate::timing::{COMMAND_STORE_PATIENCE, EXPORT_RETRY_PAUSE};
+use crate::store::retry;
 
 pub const MANIFEST_KEY: &str = "_export.manifest";
 const STAGING_FOLDER: &str = "_export/";
@@ -216,26 +215,6 @@ impl ExportBucket {
         retry(|| self.store.delete(&keys))
             .await
             .with_context(|| format!("cannot delete {}", keys[0]))
-    }
-}
-
-/// Repeats a request after failures that may pass, for as long as a command waits for a store.
-async fn retry<T, F>(request: impl Fn() -> F) -> Result<T, StoreError>
-where
-    F: Future<Output = Result<T, StoreError>>,
-{
-    let mut give_up_at = None;
-    loop {
-        match request().await {
-            Err(
-                StoreError::Failed(_) | StoreError::Throttled(_) | StoreError::PartlyDeleted { .. },
-            ) if Instant::now()
-                < *give_up_at.get_or_insert(Instant::now() + COMMAND_STORE_PATIENCE) =>
-            {
-                sleep(EXPORT_RETRY_PAUSE).await;
-            }
-            outcome => return outcome,
-        }
     }
 }
 

@@ -28,7 +28,7 @@ use self::state::{ExportProgress, ExportState, FILE_NAME};
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
 use super::output::{OutputFormat, count, progress};
-use crate::store::{has_bucket_scheme, open_bucket};
+use crate::store::{has_bucket_scheme, open_for_export};
 
 #[derive(Args)]
 pub struct ExportFlags {
@@ -112,7 +112,8 @@ impl Export {
         let (path, bucket) = match &flags.to {
             ExportTarget::Directory(path) => (path.clone(), None),
             ExportTarget::Url(url) => {
-                let open = async { ExportBucket::open(Arc::new(open_bucket(url).await?)).await };
+                let open =
+                    async { ExportBucket::open(Arc::new(open_for_export(url).await?)).await };
                 let bucket = open.await.context("cannot use --to")?;
                 (bucket.directory().to_owned(), Some(bucket))
             }
