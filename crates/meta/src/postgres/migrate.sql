@@ -6,9 +6,14 @@ do $migrate$
 begin
     -- Every other node queues behind these locks, and a dump can withhold them for hours.
     perform set_config('lock_timeout', '100ms', true);
-    {replica_identities}
+    -- The lock of `identify.sql`.
+    perform pg_advisory_xact_lock(x'66726573686574'::bigint);
+    if {lacks_replica_identities} then
+        {replica_identities}
+    end if;
+    {make_durable}
 exception when insufficient_privilege or raise_exception or lock_not_available then
     -- The role may not change the tables, by its rights or an event trigger, or not now.
 end $migrate$;
 
-select {is_outdated};
+select {lacks_replica_identities} or {has_earlier_make_durable};

@@ -36,8 +36,12 @@ use crate::{Answered, Database, DatabaseLineage, Incarnation, OpenError, Pairing
 const SCHEMA_VERSION: u32 = 7;
 const REPLICA_IDENTITIES: &str = include_str!("replica_identities.sql");
 /// Whether the schema lacks any of [`REPLICA_IDENTITIES`].
-const IS_OUTDATED: &str = "exists (select from pg_class where relkind = 'r'
+const LACKS_REPLICA_IDENTITIES: &str = "exists (select from pg_class where relkind = 'r'
     and relnamespace = to_regnamespace('freshet') and not relhasindex and relreplident <> 'f')";
+const MAKE_DURABLE: &str = include_str!("make_durable.sql");
+/// Whether the schema's `make_durable` still counts other applications' waits for a standby.
+const HAS_EARLIER_MAKE_DURABLE: &str = "exists (select from pg_proc where proname = 'make_durable'
+    and pronamespace = to_regnamespace('freshet') and prosrc not like '%pg_locks%')";
 
 /// A [`Database`] on PostgreSQL. It has one session for each kind of call, so that no kind queues
 /// behind another. It needs a tokio runtime. A call has no time limit of its own: drop it to give
@@ -82,12 +86,14 @@ impl Postgres {
         let sql = format!(
             include_str!("migrate.sql"),
             replica_identities = REPLICA_IDENTITIES,
-            is_outdated = IS_OUTDATED,
+            lacks_replica_identities = LACKS_REPLICA_IDENTITIES,
+            make_durable = MAKE_DURABLE,
+            has_earlier_make_durable = HAS_EARLIER_MAKE_DURABLE,
         );
         if self.durable.write(&sql).await? == "t" {
             tracing::warn!(
-                "cannot set `replica identity full` on the tables without a key, so a publication of \
-                 them would stop all failovers; run `freshet verify` once as their owner"
+                "cannot update the schema, so a publication of its tables, or another application's wait \
+                 for a standby, would stop all failovers; run `freshet verify` once as its owner"
             );
         }
         Ok(())
@@ -104,7 +110,8 @@ impl Database for Postgres {
         // The functions that guard every other statement may not be installed yet.
         let sql = format!(
             "select current_setting('transaction_read_only')::boolean, exists (
-            select from pg_tables where schemaname = 'freshet' and tablename = 'cluster'), {IS_OUTDATED}"
+            select from pg_tables where schemaname = 'freshet' and tablename = 'cluster'),
+            {LACKS_REPLICA_IDENTITIES} or {HAS_EARLIER_MAKE_DURABLE}"
         );
         let rows = self.bulk.read(&sql, &[]).await?;
         let row = rows.first().ok_or_else(malformed)?;
@@ -131,6 +138,7 @@ impl Database for Postgres {
             schema = include_str!("schema.sql"),
             replica_identities = REPLICA_IDENTITIES,
             guards = include_str!("guards.sql"),
+            make_durable = MAKE_DURABLE,
             reads = include_str!("reads.sql"),
             writes = include_str!("writes.sql"),
             version = SCHEMA_VERSION,

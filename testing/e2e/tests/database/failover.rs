@@ -403,3 +403,43 @@ async fn nobody_hears_of_a_commit_that_is_visible_but_not_on_the_standby() -> Re
     };
     try_join_all([(false, false), (true, false), (false, true)].map(check)).await.map(drop)
 }
+
+#[tokio::test]
+async fn another_applications_wait_for_the_standby_stops_no_write() -> Result<()> {
+    let Pair { primary, standby, .. } = &Pair::start(false).await?;
+    let db = open(&primary.url()).await?;
+    standby.query("alter system set recovery_min_apply_delay = '1h'").await?;
+    standby.query("select pg_reload_conf()").await?;
+    standby.wait_until("current_setting('recovery_min_apply_delay') = '1h'").await?;
+    let neighbour = async {
+        loop {
+            primary
+                .query("set synchronous_commit = remote_apply; create table t (); drop table t")
+                .await?;
+        }
+    };
+    let write = async {
+        primary
+            .wait_until(&format!(
+                "exists (select {STUCK} and query_start < now() - interval '1 s')"
+            ))
+            .await?;
+        assert_eq!(db.propose(START, bytes("order")).await?, done(2));
+
+        // A node replaces the function of an earlier release as it starts.
+        let earlier = format!(
+            "set synchronous_commit = local;
+             create or replace function freshet.make_durable() returns void language plpgsql as $$
+             begin if exists (select {STUCK}) then raise 'commits are waiting'; end if; end $$"
+        );
+        primary.query(&earlier).await?;
+        assert!(db.propose(START, bytes("order")).await.is_err());
+        retry(|| db.identity()).await?;
+        assert_eq!(db.propose(START, bytes("order")).await?, done(3));
+        Ok(())
+    };
+    tokio::select! {
+        written = write => written,
+        failed = neighbour => failed,
+    }
+}
