@@ -8,6 +8,9 @@ begin
     -- Any number would do. This one spells "freshet".
     perform pg_advisory_xact_lock(x'66726573686574'::bigint);
     if not exists (select from pg_tables where schemaname = 'freshet' and tablename = 'cluster') then
+        if current_setting('server_version_num')::integer < 120000 then
+            raise 'this is PostgreSQL %; use 12 or later', current_setting('server_version');
+        end if;
         -- Even `if not exists` would need the right to create schemas.
         if to_regnamespace('freshet') is null then create schema freshet; end if;
         execute $install$ {schema} {replica_identities} {guards} {make_durable} {reads} {writes} $install$;

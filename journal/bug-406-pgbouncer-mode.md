@@ -1,0 +1,5 @@
+# Bug 406: the manual named no mode for PgBouncer
+
+Found by the review of `72a49042`. operating.md advised PgBouncer, and with its defaults a sixth node did not start: in session mode, five nodes' connections hold the whole pool of 20.
+
+The page now names `pool_mode = transaction` and `max_client_conn`. That is the mode in which the `pgbouncer::` tests of `testing/e2e/tests/database` run. No code has changed.
