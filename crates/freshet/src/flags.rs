@@ -12,9 +12,9 @@ use clap::Args;
 use freshet_client::Bodies;
 use freshet_meta::{Database, OpenPolicy};
 use freshet_node::NodeConfig;
-use sysinfo::System;
 
 use crate::logging::LogFormat;
+use crate::memory_limit::memory_limit_bytes;
 use crate::security::{PortKind, SecurityFlags};
 
 pub const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
@@ -142,7 +142,7 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// The process's memory limit, which very many connections can exceed [default: half of the
-    /// machine's or the container's]
+    /// machine's, the container's or the service's]
     #[arg(long, env = "FRESHET_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// This node's share of the load, against the others'. With 0 it only relays
@@ -273,12 +273,6 @@ impl ServeFlags {
 /// and a few writers collapsed under stock clients: see `journal/writers.md`.
 fn default_writer_load(threads: usize) -> u32 {
     20_000 * threads.min(2) as u32
-}
-
-pub fn memory_limit_bytes() -> u64 {
-    let mut system = System::new();
-    system.refresh_memory();
-    system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
 }
 
 fn period(text: &str) -> anyhow::Result<Duration> {

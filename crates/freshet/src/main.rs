@@ -12,6 +12,7 @@ mod listen;
 mod log_queue;
 mod log_store;
 mod logging;
+mod memory_limit;
 mod rebuild;
 mod restore;
 mod runtime;

@@ -4,8 +4,9 @@ use clap::Args;
 use freshet_host::{Host, RealMachine};
 use freshet_node::{NodeConfig, RebuildConsent};
 
-use crate::flags::{LocationFlags, memory_limit_bytes};
+use crate::flags::LocationFlags;
 use crate::log_store;
+use crate::memory_limit::memory_limit_bytes;
 use crate::stall;
 use crate::store::{self, StoreUser};
 
