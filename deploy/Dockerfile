@@ -16,6 +16,8 @@ USER 10001:10001
 
 # On these addresses a node starts only with FRESHET_AUTH_KEYS and TLS, or FRESHET_ALLOW_ANONYMOUS.
 ENV FRESHET_LISTEN=0.0.0.0:4437 FRESHET_ADMIN_LISTEN=0.0.0.0:4438
+# A container without its volume must not serve an empty cluster. Run `init` once instead.
+ENV FRESHET_MUST_EXIST=true
 EXPOSE 4437 4438 4439
 ENTRYPOINT ["freshet"]
 CMD ["serve"]

@@ -10,6 +10,7 @@ from rig import VERSION, PackageTest, answers, released, run
 KUBERNETES = "1.35"
 ZONE = "topology.kubernetes.io/zone"
 REQUIRED = {"image": {"repository": "registry.example/freshet"}, "store": "s3://bucket/prefix"}
+LOCAL_DATA = {"FRESHET_SQL": "sqlite:db", "FRESHET_STORE": "bucket"}
 WITHOUT_SECURITY = {
     "tlsSecret": "",
     "authConfigMap": "",
@@ -30,9 +31,9 @@ EVERYTHING = {
 }
 
 
-def render(**values):
+def render(*more, **values):
     """The objects by their kind, once each has passed the schemas of Kubernetes."""
-    flags = ["--namespace=streams", f"--kube-version={KUBERNETES}.0", "--values=-"]
+    flags = ["--namespace=streams", f"--kube-version={KUBERNETES}.0", "--values=-", *more]
     chart = released(f"freshet-{VERSION}.tgz")
     text = run("helm", "template", "freshet", chart, *flags, input=json.dumps(REQUIRED | values))
     kinds = {}
@@ -100,6 +101,13 @@ class Rendering(PackageTest):
         longest_stop_s = 38
         self.assertGreater(pod["terminationGracePeriodSeconds"], int(pause_s) + longest_stop_s)
 
+    def test_only_the_installation_may_create_a_cluster(self):
+        kinds = render(**EVERYTHING)
+        (job,) = kinds["Job"]
+        self.assertFalse(any(selects(it["spec"]["selector"], job) for it in kinds["Service"]))
+        self.assertEqual(variables_of(kinds["Deployment"][0])["FRESHET_MUST_EXIST"], "true")
+        self.assertNotIn("Job", render("--is-upgrade"))
+
     def test_given_variables_replace_the_charts_and_keep_their_digits(self):
         env = variables_of(render(**EVERYTHING)["Deployment"][0])
         self.assertEqual([env[name] for name in EVERYTHING["env"]], ["1000000", "0", "text"])
@@ -126,6 +134,9 @@ class RealNodes(PackageTest):
     def setUp(self):
         super().setUp()
         self.freshet = self.unpack_archive()
+        (job,) = render()["Job"]
+        (container,) = pod_of(job)["containers"]
+        run(self.freshet, *container["args"], env=variables_of(job) | LOCAL_DATA, cwd=self.folder)
 
     def make_secrets(self):
         """Makes a folder for each Secret and ConfigMap, and returns a client's variables."""
@@ -151,7 +162,7 @@ class RealNodes(PackageTest):
             volume = volumes[mount["name"]]
             source = volume.get("secret", {}).get("secretName") or volume["configMap"]["name"]
             changes[f"^{mount['mountPath']}"] = str(self.folder / source)
-        env = variables_of(deployment) | {"FRESHET_SQL": "sqlite:db", "FRESHET_STORE": "bucket"}
+        env = variables_of(deployment) | LOCAL_DATA
         for old, new in changes.items():
             env = {name: re.sub(old, new, value) for name, value in env.items()}
 
@@ -159,8 +170,7 @@ class RealNodes(PackageTest):
             return f"{scheme.lower()}://localhost:{ports[port]}{path}"
 
         ready, live = (container[it]["httpGet"] for it in ("readinessProbe", "livenessProbe"))
-        create = [] if (self.folder / "db").exists() else ["--create"]
-        node = self.start_node([self.freshet, *container["args"], *create], env, probe=url(**ready))
+        node = self.start_node([self.freshet, *container["args"]], env, probe=url(**ready))
         self.assertTrue(answers(url(**live)))
         server, admin = (url(ready["scheme"], port) for port in ("clients", "admin"))
         return node, {"FRESHET_SERVER": server, "FRESHET_ADMIN": admin}

@@ -31,11 +31,24 @@ class Debian(PackageTest):
         with self.settings.open("a") as file:
             file.writelines(f"{name}={value}\n" for name, value in env.items())
 
+    def prepare(self, unit):
+        """The unit's command, variables and folder."""
+        self.path(f"/var/lib/{unit['StateDirectory']}").mkdir(exist_ok=True)
+        program, *arguments = unit["ExecStart"].split()
+        env = settings_in(self.path(unit["EnvironmentFile"]))
+        return [self.path(program), *arguments], env, self.path(unit["WorkingDirectory"])
+
     def start_service(self):
-        self.path(f"/var/lib/{self.unit['StateDirectory']}").mkdir(exist_ok=True)
-        program, *arguments = self.unit["ExecStart"].split()
-        cwd = self.path(self.unit["WorkingDirectory"])
-        return self.start_node([self.path(program), *arguments], settings_in(self.settings), cwd)
+        return self.start_node(*self.prepare(self.unit))
+
+    def run_unit(self, name):
+        command, env, cwd = self.prepare(settings_in(self.unit_file.with_stem(name)))
+        run("timeout", "30", *command, env=env, cwd=cwd)
+
+    def test_a_service_without_its_data_begins_no_cluster(self):
+        self.configure(self.addresses())
+        with self.assertRaisesRegex(ChildProcessError, "freshet init"):
+            self.run_unit("freshet")
 
     def test_an_installation_makes_the_user_but_enables_and_exposes_nothing(self):
         self.assertRegex(
@@ -54,11 +67,12 @@ class Debian(PackageTest):
     def test_systemd_finds_no_fault_in_the_unit(self):
         self.unit_file.with_name("sysinit.target").write_text("[Unit]\n")
         flags = [f"--root={self.folder}", "--recursive-errors=no"]
-        run("systemd-analyze", "verify", *flags, self.unit_file)
+        run("systemd-analyze", "verify", *flags, *self.unit_file.parent.glob("*.service"))
 
     def test_an_upgrade_and_a_purge_lose_no_record(self):
         env = self.addresses()
         self.configure(env)
+        self.run_unit("freshet-init")
         node = self.start_service()
         self.append_and_tail(self.freshet, env)
 

@@ -17,6 +17,7 @@ use crate::logging::LogFormat;
 use crate::memory_limit::memory_limit_bytes;
 use crate::security::{PortKind, SecurityFlags};
 
+const LOCAL_FOLDER: &str = "freshet-data";
 pub const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
 pub const LOCAL_STORE: &str = "freshet-data/bucket";
 
@@ -93,11 +94,12 @@ pub struct ServeFlags {
     // Lets a first start succeed. Off because a missing volume looks the same, and the node would
     // serve an empty cluster. Give it for the first start only. See
     // `journal/bug-27-missing-volume-and-adopt-copy.md`.
-    /// Create a new cluster if the SQLite file that --sql names does not exist. Give it only once
+    /// Create a new cluster if its SQLite file does not exist, as `freshet init` does. Give it only once
     #[arg(long, conflicts_with = "must_exist")]
     create: bool,
     // Gains an error in place of an empty cluster. Off because a first start looks the same, and
-    // needs no flag there. Turn it on after the first start. See the same entry.
+    // needs no flag there. Turn it on after the first start, or after `freshet init`, as the package, the
+    // image and the chart do. See `journal/bug-304-missing-data.md`.
     /// Create no cluster in an unused PostgreSQL database either, or in freshet-data/
     #[arg(long, env = "FRESHET_MUST_EXIST")]
     must_exist: bool,
@@ -238,12 +240,15 @@ impl ServeFlags {
         };
         let memory_bytes = self.memory.map_or_else(|| memory_limit_bytes() / 2, |size| size.0);
         let default_log_puts_per_s = if self.log_store.is_empty() { 50 } else { 100 };
-        let is_named_file =
-            self.locations.sql.as_deref().and_then(freshet_meta::sqlite_path).is_some();
+        // A first start has no `freshet-data/` yet. An empty one is most likely a volume's mount point.
+        let may_have_lost_volume = match &self.locations.sql {
+            Some(sql) => freshet_meta::sqlite_path(sql).is_some(),
+            None => std::fs::symlink_metadata(LOCAL_FOLDER).is_ok(),
+        };
         Ok(NodeConfig {
             url,
             peer_address,
-            must_exist: self.must_exist || is_named_file && !self.create,
+            must_exist: self.must_exist || may_have_lost_volume && !self.create,
             log_stores: self.log_stores()?,
             zone: self.zone.clone().unwrap_or_default(),
             weight: self.weight,

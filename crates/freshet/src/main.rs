@@ -8,6 +8,7 @@ mod bucket_name;
 mod check_store;
 mod cli;
 mod flags;
+mod init;
 mod listen;
 mod log_queue;
 mod log_store;
@@ -49,6 +50,8 @@ struct Cli {
 enum TopLevelCommand {
     /// Run a node (the default)
     Serve(Box<flags::ServeFlags>),
+    /// Create a cluster, unless the database has one, for nodes that run with --must-exist
+    Init(flags::LocationFlags),
     #[command(flatten)]
     Client(Box<cli::ClientCommand>),
     /// Make and retire the keys that sign tokens
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
     let outcome = match cli.command {
         None => serve::run(cli.serve, VERSION),
         Some(TopLevelCommand::Serve(flags)) => serve::run(*flags, VERSION),
+        Some(TopLevelCommand::Init(flags)) => init::run(flags),
         Some(TopLevelCommand::Key(command)) => command.run(),
         Some(TopLevelCommand::Token(flags)) => flags.run(),
         Some(TopLevelCommand::Verify(flags)) => verify::run(flags),

@@ -22,7 +22,7 @@ pub async fn open_with(url: &str, policy: OpenPolicy) -> Result<Arc<dyn Database
     if policy.must_exist && !std::fs::metadata(path).is_ok_and(|file| file.len() > 0) {
         return Err(OpenError::Sqlite(format!(
             "there is none at {path}. Check that its volume is mounted. To begin a new cluster, run \
-             `freshet serve` with --create"
+             `freshet init`, or `freshet serve` with --create"
         )));
     }
     Ok(Arc::new(Sqlite::open(path).await?))

@@ -73,7 +73,8 @@ pub enum Mismatch {
     )]
     OtherLineage,
     #[error(
-        "neither the database nor the bucket holds a cluster; check --sql and --store, and that their volume is mounted"
+        "neither the database nor the bucket holds a cluster; check --sql and --store, and that their \
+         volume is mounted. To begin a new cluster, run `freshet init`"
     )]
     NoCluster,
     #[error(

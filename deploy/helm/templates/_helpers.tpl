@@ -26,6 +26,7 @@ helm.sh/chart: {{ .Chart.Name }}-{{ .Chart.Version }}
 {{/* The variables that all nodes have in common, as a map. */}}
 {{- define "freshet.env" -}}
 FRESHET_STORE: {{ required "set store to the bucket, such as s3://BUCKET/PREFIX" .Values.store | quote }}
+FRESHET_MUST_EXIST: "true"
 FRESHET_LISTEN: 0.0.0.0:4437
 FRESHET_ADMIN_LISTEN: 0.0.0.0:4438
 FRESHET_PEER_LISTEN: 0.0.0.0:4439
@@ -50,5 +51,43 @@ FRESHET_PEER_NAME: {{ include "freshet.host" . }}
 FRESHET_AUTH_KEYS: /etc/freshet/auth/auth-keys.json
 {{- else if not (or .Values.env.FRESHET_OIDC_ISSUER (eq (toString .Values.env.FRESHET_ALLOW_ANONYMOUS) "true")) }}
 {{- fail "set authConfigMap, env.FRESHET_OIDC_ISSUER, or env.FRESHET_ALLOW_ANONYMOUS=true" }}
+{{- end }}
+{{- end -}}
+
+{{/* What the pods of the nodes and of the Job have in common. */}}
+{{- define "freshet.pod" -}}
+serviceAccountName: {{ include "freshet.name" . }}
+# Or a Service named freshet would put variables of its own among the FRESHET_ ones.
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  seccompProfile: {type: RuntimeDefault}
+{{- with .Values.image.pullSecrets }}
+imagePullSecrets:
+  {{- range . }}
+  - name: {{ quote . }}
+  {{- end }}
+{{- end }}
+{{- with .Values.priorityClassName }}
+priorityClassName: {{ quote . }}
+{{- end }}
+tolerations: {{ toJson .Values.tolerations }}
+{{- end -}}
+
+{{- define "freshet.container" -}}
+image: "{{ required "set image.repository to where you have pushed the image" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+envFrom:
+  - secretRef: {name: {{ quote .Values.secret }}}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end -}}
+
+{{/* A map of variables, as a container's list. */}}
+{{- define "freshet.variables" -}}
+{{- range $key, $value := . }}
+- name: {{ quote $key }}
+  value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}
 {{- end }}
 {{- end -}}

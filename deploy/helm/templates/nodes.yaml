@@ -37,25 +37,10 @@ spec:
       labels: {{ merge dict $selector .Values.podLabels | toJson }}
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
-      serviceAccountName: {{ include "freshet.name" . }}
-      # Or a Service named freshet would put variables of its own among the FRESHET_ ones.
-      enableServiceLinks: false
+      {{- include "freshet.pod" . | nindent 6 }}
       # The pause below, then at most 20 s to hand over, 15 for clients to finish, and 3 to leave.
       terminationGracePeriodSeconds: 60
-      securityContext:
-        runAsNonRoot: true
-        seccompProfile: {type: RuntimeDefault}
-      {{- with .Values.image.pullSecrets }}
-      imagePullSecrets:
-        {{- range . }}
-        - name: {{ quote . }}
-        {{- end }}
-      {{- end }}
-      {{- with .Values.priorityClassName }}
-      priorityClassName: {{ quote . }}
-      {{- end }}
       nodeSelector: {{ toJson $machines }}
-      tolerations: {{ toJson .Values.tolerations }}
       # These are preferences, so that the pods of a lost zone or machine can start elsewhere.
       topologySpreadConstraints:
         {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
@@ -69,14 +54,12 @@ spec:
         {{- end }}
       containers:
         - name: freshet
-          image: "{{ required "set image.repository to where you have pushed the image" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+          {{- include "freshet.container" . | nindent 10 }}
           args: [serve]
           ports:
             - {name: clients, containerPort: 4437}
             - {name: admin, containerPort: 4438}
             - {name: peers, containerPort: 4439}
-          envFrom:
-            - secretRef: {name: {{ quote .Values.secret }}}
           env:
             - name: POD_IP
               valueFrom:
@@ -87,10 +70,7 @@ spec:
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
             {{- end }}
-            {{- range $key, $value := $env }}
-            - name: {{ quote $key }}
-              value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}
-            {{- end }}
+            {{- include "freshet.variables" $env | nindent 12 }}
           # No limit on CPU: a throttled node looks paused, and a paused one loses its shards.
           resources:
             requests: {cpu: {{ quote .Values.cpus }}, memory: {{ .Values.memoryGiB }}Gi}
@@ -108,10 +88,6 @@ spec:
           lifecycle:
             preStop:
               exec: {command: [sleep, "10"]}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
       {{- if or .Values.tlsSecret .Values.authConfigMap }}
           volumeMounts:
             {{- if .Values.tlsSecret }}

@@ -11,6 +11,7 @@ mod expect;
 mod explanations;
 mod extensions;
 mod large_bodies;
+mod missing_data;
 mod observation;
 mod process;
 mod solo;

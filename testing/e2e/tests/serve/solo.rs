@@ -66,14 +66,18 @@ impl Solo {
     }
 
     pub async fn restart(&mut self) {
-        self.child = command(&self.dir, self.host, &[]).spawn().unwrap();
+        self.respawn(&[]);
         self.wait_for("/ready").await;
     }
 
     /// Runs another command in the same directory, to its end.
     pub async fn run(&mut self, flags: &[&str]) -> ExitStatus {
-        self.child = command(&self.dir, self.host, flags).spawn().unwrap();
+        self.respawn(flags);
         self.exit().await
+    }
+
+    pub fn respawn(&mut self, flags: &[&str]) {
+        self.child = command(&self.dir, self.host, flags).spawn().unwrap();
     }
 
     /// What `freshet cluster ORDER` prints, having succeeded.
@@ -94,6 +98,22 @@ impl Solo {
 
     pub async fn exit(&mut self) -> ExitStatus {
         timeout(PATIENCE, self.child.wait()).await.unwrap().unwrap()
+    }
+
+    /// Whether the node gets ready. Otherwise it has failed.
+    pub async fn starts(&mut self) -> bool {
+        let outcome = async {
+            loop {
+                if let Some(status) = self.child.try_wait().unwrap() {
+                    assert_eq!(status.code(), Some(1));
+                    return false;
+                } else if self.admin("/ready").await.is_ok_and(|it| it.status().is_success()) {
+                    return true;
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(PATIENCE, outcome).await.unwrap()
     }
 
     pub fn address(&self) -> String {

@@ -1,0 +1,18 @@
+//! `freshet init`, which creates a cluster once, for nodes that run with `--must-exist`.
+
+use freshet_host::{Host, RealMachine};
+
+use crate::flags::LocationFlags;
+use crate::store::{self, StoreUser};
+use crate::{log_store, stall};
+
+#[tokio::main]
+pub async fn run(flags: LocationFlags) -> anyhow::Result<()> {
+    let locations = flags.resolve()?;
+    let (store, name) = store::open(&locations, StoreUser::Command).await?;
+    let database = stall::watch_database(locations.open_or_create_database().await?);
+    let host = Host::new(RealMachine::on_current_runtime());
+    freshet_node::init(host, store, log_store::opener(), database).await?;
+    println!("The database has a cluster. Start its nodes on {name}, with --must-exist.");
+    Ok(())
+}

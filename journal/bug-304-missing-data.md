@@ -1,0 +1,23 @@
+# Bug 304: a node whose data was missing served a new, empty cluster
+
+**How it showed.** Found by the review of `72a49042`. A node was restarted while `freshet-data/` was an empty mount point, or with a new PostgreSQL database and an empty bucket. It was ready, answered 404, and gave out number 0 again.
+
+**The cause.** By the node's own state, that is a first start. The fix of [bug 27](bug-27-missing-volume-and-adopt-copy.md) covered only a SQLite file that `--sql` names, and its test had been narrowed to that. Nothing that we ship set `--must-exist`.
+
+**The fix.**
+
+- A `freshet-data/` without its database is refused, since a first start finds no such folder.
+- `freshet init` creates a cluster and exits. A flag for the first start would have to be taken out again, and would be forgotten.
+- The Debian package, the image and the chart run every node with `--must-exist`. The package has a unit for `init` that cannot be enabled, and the chart a Job that only an installation has.
+
+**The tests** are in `testing/e2e/tests/serve/missing_data.rs` and `testing/packages`. `a_node_whose_default_folder_is_empty_creates_no_cluster_unless_told_to` fails without the fix. No container or pod was run.
+
+**The cost.** A new installation of the package or the image takes one more command. A first start that is killed between making the folder and its database needs `freshet init`.
+
+## What is left
+
+A node that is started by hand without `--must-exist` still creates a cluster in an unused PostgreSQL database beside an empty bucket. So the second case of the review's script `missing_data_gives_an_empty_cluster.py` still shows harm,
+and `a_node_whose_postgresql_database_and_bucket_are_both_lost_creates_no_cluster` is expected to fail. The fix is to demand `init` or `--create` whenever `--sql` is given.
+That is one line in `ServeFlags::config`, but every script and test rig that begins a cluster on PostgreSQL must change with it.
+
+Without any flag, a node also begins a cluster if `freshet-data/` is missing altogether. That is the README's first start.
