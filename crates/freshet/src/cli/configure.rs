@@ -6,7 +6,7 @@ use clap::Args;
 use freshet_client::{Configure, Expiry, Retention, Timestamp};
 
 use super::failure::About;
-use super::streams::{StreamFlags, describe, expiry, future, lifetimes, retention};
+use super::streams::{StreamFlags, describe, expiry, future, lifetimes, retention, ttl};
 
 #[derive(Args)]
 pub struct ConfigureFlags {
@@ -20,7 +20,7 @@ pub struct ConfigureFlags {
 #[group(required = true)]
 struct ChangeFlags {
     /// Delete the stream once nobody has read or written it for this long, such as 7d
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, group = "expiry")]
+    #[arg(long, value_name = "TIME", value_parser = ttl, group = "expiry")]
     ttl: Option<Duration>,
     /// Delete the stream at this time, such as 2030-01-31T12:00:00Z
     #[arg(long, value_name = "WHEN", value_parser = future, group = "expiry")]

@@ -72,7 +72,7 @@ pub struct SettingsFlags {
     #[arg(long = "type", value_name = "TYPE", value_parser = content_type)]
     content_type: Option<ContentType>,
     /// Delete the stream once nobody has read or written it for this long, such as 7d
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = ttl)]
     ttl: Option<Duration>,
     /// Delete the stream at this time, such as 2030-01-31T12:00:00Z
     #[arg(long, value_name = "WHEN", value_parser = future, conflicts_with = "ttl")]
@@ -97,6 +97,16 @@ impl SettingsFlags {
 
 pub fn expiry(ttl: Option<Duration>, at: Option<Timestamp>) -> Option<Expiry> {
     ttl.map(|ttl| Expiry::Idle { seconds: whole_seconds(ttl) }).or(at.map(Expiry::At))
+}
+
+/// In many programs a TTL of zero means none, and here it would delete the stream at once.
+pub fn ttl(text: &str) -> anyhow::Result<Duration> {
+    let ttl = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        !ttl.is_zero(),
+        "give a time longer than zero; `configure --no-expiry` keeps a stream for good"
+    );
+    Ok(ttl)
 }
 
 fn whole_seconds(time: Duration) -> u64 {

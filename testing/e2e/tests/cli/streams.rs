@@ -282,3 +282,12 @@ async fn settings_change_one_at_a_time() {
     shell.refuses("configure s", 2, "required").await;
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_ttl_of_zero_is_refused_and_deletes_nothing() {
+    let (cluster, shell) = start(1).await;
+    succeeded(shell.feed("append s --create", "1").await);
+    shell.refuses("configure s --ttl 0", 2, "--no-expiry").await;
+    assert_eq!(shell.text("read s").await, "1\n");
+    cluster.stop().await.unwrap();
+}
