@@ -39,6 +39,8 @@ pub const POLL_CLUSTER_EVERY: Duration = Duration::from_millis(100);
 pub const COMMAND_STORE_PATIENCE: Duration = Duration::from_secs(60);
 /// How often such a command looks whether its database answers.
 pub const PROBE_DATABASE_EVERY: Duration = Duration::from_secs(5);
+/// How often `freshet append` looks for a signal while it waits for input.
+pub const LOOK_FOR_SIGNAL_EVERY: Duration = Duration::from_millis(200);
 /// How often a progress bar is redrawn, so that its spinner turns while nothing else moves.
 pub const REDRAW_PROGRESS_EVERY: Duration = Duration::from_millis(100);
 /// How often a long copy writes a line of progress, where no terminal can show a bar.

@@ -15,6 +15,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender};
 use super::failure::About;
 use super::gatherer::Gatherer;
 use super::input;
+use super::interruptible::InterruptibleInput;
 use super::output::{count, progress};
 use super::streams::{SettingsFlags, StreamFlags, look_up, position};
 
@@ -91,13 +92,16 @@ pub async fn append(
     let read_ahead = if claim { CLAIM_READ_AHEAD } else { READ_AHEAD };
     let ((records, inbox), (receipts, settling)) =
         (mpsc::channel(read_ahead), mpsc::channel(UNSETTLED));
+    let interruptible = InterruptibleInput::new()?;
+    let source = BufReader::new(interruptible.clone());
     let reader = tokio::task::spawn_blocking(move || {
         let take = move |record| records.blocking_send(record).is_ok();
-        cut(BufReader::new(stdin().lock()), take)
+        cut(source, take)
     });
+    let whole_input = async { reader.await?.and_then(|()| Ok(interruptible.check()?)) };
     if trim || if_next.is_some() {
         let bodies = Gatherer::new(inbox).all().await?;
-        reader.await?.context(format!("{name}: stored nothing"))?;
+        whole_input.await.context(format!("{name}: stored nothing"))?;
         let append = Append { bodies, close, trim, ..template };
         let ack = match if_next {
             Some(next) => stream.append_if(next, append).await,
@@ -129,7 +133,7 @@ pub async fn append(
     let records = count(stored.records, "record");
     let so_far = format!("{name}: stopped with the first {records} of the input stored");
     sent.about(&so_far)?;
-    reader.await?.context(so_far)?;
+    whole_input.await.context(so_far)?;
     if close {
         let closed = match &mut holder {
             Some(holder) => {

@@ -11,6 +11,7 @@ mod feed;
 mod gatherer;
 mod group;
 mod input;
+mod interruptible;
 mod list;
 mod output;
 mod read;

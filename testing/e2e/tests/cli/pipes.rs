@@ -1,5 +1,6 @@
 //! Records that flow in and out through pipes, while nodes die and readers leave.
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
@@ -96,6 +97,26 @@ async fn an_append_that_waits_for_input_neither_fills_nor_closes_a_later_stream(
         failed(finish(append).await, 3, "no such stream");
         succeeded(shell.feed(&format!("append {name}"), "another's\n").await);
         assert_eq!(shell.text(&format!("read {name}")).await, "another's\n");
+    }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_interrupted_append_stores_what_it_was_given_and_closes_nothing() {
+    let (cluster, shell) = start(1).await;
+    for (name, signal, input_ends) in [("a", Signal::INT, true), ("b", Signal::TERM, false)] {
+        shell.text(&format!("create {name} --type text")).await;
+        let mut append = shell.spawn(&format!("append {name} --close"));
+        let mut stdin = append.stdin.take().unwrap();
+        stdin.write_all(b"first\n").await.unwrap();
+        shell.text(&format!("tail {name} --from 0 --limit 1")).await;
+
+        stdin.write_all(b"last\n").await.unwrap();
+        kill_process(Pid::from_raw(append.id().unwrap() as i32).unwrap(), signal).unwrap();
+        let _open = (!input_ends).then_some(stdin);
+        failed(finish(append).await, 1, "the first 2 records of the input stored");
+        succeeded(shell.feed(&format!("append {name}"), "more\n").await);
+        assert_eq!(shell.text(&format!("read {name}")).await, "first\nlast\nmore\n");
     }
     cluster.stop().await.unwrap();
 }
