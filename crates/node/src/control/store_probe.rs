@@ -142,11 +142,13 @@ impl StoreProbe {
         let NodeContext { host, bucket, .. } = &*self.context;
         let mut written = self.owner.wal.written();
         loop {
-            let interval = host.sleep(WRITER_READ_PROBE_INTERVAL);
             if std::mem::replace(&mut written, self.owner.wal.written()) < written {
+                let interval = host.sleep(WRITER_READ_PROBE_INTERVAL);
                 host.timeout(SLOW_STORE_PROBE_TIMEOUT, bucket.probe_reads()).await;
+                interval.await;
+            } else {
+                host.sleep(STORE_PROBE_INTERVAL).await;
             }
-            interval.await;
         }
     }
 
@@ -186,8 +188,9 @@ impl StoreProbe {
         let mut was_slow = false;
         loop {
             let sent = host.now();
-            let interval = host.sleep(STORE_PROBE_TIMEOUT);
             let must_probe = self.must_probe() || was_slow && !self.owner.wal.step_lag().is_zero();
+            let interval =
+                host.sleep(if must_probe { STORE_PROBE_TIMEOUT } else { STORE_PROBE_INTERVAL });
             let is_answered = must_probe && self.probe_within(SLOW_STORE_PROBE_TIMEOUT).await;
             was_slow = host.now() - sent > STORE_PROBE_TIMEOUT;
             let latency = (host.now() - sent).max(self.owner.wal.step_lag());
