@@ -200,7 +200,10 @@ impl<'a> ClusterHealth<'a> {
         if is_other && self.silence(heartbeat) > silent_after.max(min_duration) {
             Some(SealCause::Silent)
         } else if is_other && self.is_cut_from_store(node, &heartbeat.report, min_duration) {
-            self.map.shards_of(node).next().map(|_| SealCause::Stalled)
+            // The coordinator needs the store for its audits, sweeps and purges.
+            let needs_store =
+                self.map.shards_of(node).next().is_some() || self.map.coordinator() == Some(node);
+            needs_store.then_some(SealCause::Stalled)
         } else {
             (self.isolated == Some(node)).then_some(SealCause::Isolated)
         }
@@ -290,6 +293,11 @@ fn remove_far_from_database(
         let limit = median.saturating_mul(2).max(timing::SLOW_DATABASE_ROUND_TRIP);
         nodes.retain(|node| round_trip(node) <= limit);
     }
+}
+
+/// Whether `node` is the one to give way, of two living nodes that cannot reach each other.
+pub fn is_blamed_for_partition(map: &ClusterMap, heartbeats: &Heartbeats, node: NodeEpoch) -> bool {
+    partition_blame(map, heartbeats).contains_key(&node)
 }
 
 /// The node that is blamed for the most broken pairs, among nodes that own shards.

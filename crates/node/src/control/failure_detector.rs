@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::{
-    Observer, SealCause, dead_after_refusals, heartbeat_interval, late_nodes, suspects,
+    Observer, SealCause, dead_after_refusals, heartbeat_interval, is_blamed_for_partition,
+    late_nodes, suspects,
 };
 use freshet_core::cluster::{ClusterMap, Heartbeats};
 use freshet_core::timing::late_after;
@@ -127,6 +128,7 @@ impl FailureDetector {
         let Some(heartbeats) = self.read_heartbeats().await else { return };
         self.store_probe.note_heartbeats(&heartbeats);
         let map = context.map();
+        self.relay.isolation.set_blamed(is_blamed_for_partition(&map, &heartbeats, self.own));
         let observer = self.observe(&map, &heartbeats, failover);
         let mut sealed = Vec::new();
         for (node, cause) in suspects(&map, &heartbeats, &observer) {

@@ -47,6 +47,7 @@ mod packets;
 mod packs;
 mod paging;
 mod pairing;
+mod partitions;
 mod producers;
 mod quarantine;
 mod rebuild;

@@ -206,8 +206,20 @@ impl PeerTable {
 
     /// Whether this node has peers, and can reach none of them.
     pub(super) fn reaches_nobody(&self, map: &ClusterMap) -> bool {
-        let others = self.peers.read().keys().filter(|&&node| node != self.own_epoch()).count();
+        let others = self.count_others();
         others > 0 && self.unreachable(map).len() >= others
+    }
+
+    /// Whether at least half of the nodes in the table are unreachable, this one being among the rest. A peer that
+    /// refuses connections is among those too, since it shows that the network works.
+    pub(super) fn has_lost_half(&self) -> bool {
+        let lost =
+            self.silent_peers(|peer, ticks| !peer.refused && ticks >= UNREACHABLE_AFTER_TICKS);
+        2 * lost.len() > self.count_others()
+    }
+
+    fn count_others(&self) -> usize {
+        self.peers.read().keys().filter(|&&node| node != self.own_epoch()).count()
     }
 
     /// Whether `node` has refused a connection, or failed its probe for half the unreachable timeout.

@@ -1,0 +1,73 @@
+//! Nodes that are cut off together, and a coordinator that is cut from the store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::stream::{Refusal, Start};
+use freshet_node::Node;
+use futures::future::try_join_all;
+
+use crate::faults::Faults;
+use crate::rig::{Rig, create, name_at};
+
+/// Three writers, and two standbys that reach each other but not the first `cut` writers. Returns whether the
+/// standbys are still ready after 5 s. If not, their tails must end at once.
+async fn standbys_stay_ready(cut: usize, has_database: bool) -> bool {
+    let mut rig = Rig::new();
+    let started = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
+    let (writers, of_writers): (Vec<_>, Vec<_>) = started.into_iter().unzip();
+    rig.until("balance", async || writers.iter().all(Node::is_balanced)).await;
+    let stream = name_at(&writers[0]);
+    create(&writers[0], &stream).await;
+    let _black_holes =
+        Vec::from_iter((0..cut).map(|it| rig.intercept(&writers[it], &format!("hidden-{it}"))));
+    rig.config.weight = 0;
+    let faults = [(); 2].map(|()| Faults::new(rig.store.clone(), rig.database.clone()));
+    let start = |faults: &Arc<Faults>| rig.try_start_with(faults.clone(), faults.clone());
+    let standbys = try_join_all(faults.iter().map(start)).await.unwrap();
+    rig.until("the map", async || standbys.iter().all(|it| it.map().members.len() == 5)).await;
+    let _outage = (!has_database)
+        .then(|| Vec::from_iter(of_writers.iter().chain(&faults).map(|it| it.hold("sql"))));
+
+    rig.host.sleep(Duration::from_secs(5)).await;
+    assert!(writers.iter().all(Node::is_ready));
+    let is_ready = standbys.iter().any(Node::is_ready);
+    let mut tail = standbys[0].tail(stream, Start::Oldest);
+    let ended = rig.host.timeout(Duration::from_secs(1), tail.next()).await;
+    assert_eq!(ended.and_then(Result::err), (!is_ready).then_some(Refusal::Unavailable));
+    is_ready
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_reach_only_each_other_send_their_clients_elsewhere() {
+    assert!(!standbys_stay_ready(3, false).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_are_blamed_for_not_reaching_a_writer_send_their_clients_elsewhere() {
+    for cut in [1, 3] {
+        assert!(!standbys_stay_ready(cut, true).await, "{cut}");
+    }
+}
+
+/// That writer may have failed during an outage of the database, and the other writers' streams need relays.
+#[tokio::test(start_paused = true)]
+async fn nodes_that_miss_the_database_and_only_one_writer_stay_ready() {
+    assert!(standbys_stay_ready(1, false).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_without_shards_that_is_cut_from_the_store_holds_up_no_audit() {
+    let mut rig = Rig::new();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    rig.config.weight = 0;
+    let coordinator = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    rig.config.weight = 1;
+    let mut writers = rig.start(3).await;
+    assert_eq!(writers[0].map().coordinator(), coordinator.epoch());
+
+    let _cut = ["put", "get", "list", "delete"].map(|calls| faults.hold(calls));
+    let dead = writers.pop().unwrap().epoch().unwrap();
+    rig.until("the recovery", async || !writers[0].map().members.contains_key(&dead)).await;
+    rig.until("the audit", async || writers[0].map().unaudited_logs().next().is_none()).await;
+}
