@@ -29,3 +29,6 @@ With real nodes of 4 GiB, six new owners served such a WAL after 14.6 s, and rea
 
 **What is left.** Each new owner reads the WAL, so on a narrow store a failover's time grows with their number. With little memory for a long WAL, the first read of each object is cut short and wasted.
 After two deaths during a replay, each shard's adoption still reads the WAL by itself.
+
+So the promised 10 s is still missed, as the review of `72a49042` pointed out: the second test allows 60. `six_new_owners_serve_a_wal_in_time_that_the_store_delivers_in_three_seconds` demands the promise, and is expected to fail.
+One new owner is in time there, and six take 42 s. Giving a long WAL one new owner has not been tried.

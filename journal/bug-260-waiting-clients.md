@@ -70,3 +70,7 @@ In all four runs with the fix, the backlog was gone 24 s after the cause. The pa
 No queue of over 30 s was measured, since the lab's patient clients then take themselves to be stuck. A node with tokens was not measured either. There a new connection has no tenant yet, so it did not wait in this way.
 
 Laps can also begin when a producer's appends pass each other in different nodes' queues. Only a producer that goes on sending while it retries stays in them. With five appends in flight, as npm's has, the node recovers.
+
+**The bug is still open.** The review of `72a49042` held a node short of CPU for 45 s. Its goodput fell from 19,000 appends a second to about 1,000, and stayed there.
+`an_overload_of_producers_with_many_appends_in_flight_ends_once_its_cause_has` shows such a collapse on a paused clock, and is expected to fail. There the queue fills the memory for requests, some appends get 429,
+and their successors then go round with 409. With five appends in flight the same node recovers, and so it did with memory for the whole queue. The test's producers use HTTP/1.1 and large records, and repeat each append by itself.

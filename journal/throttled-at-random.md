@@ -29,6 +29,8 @@ With 12 it missed limits in other phases, at a load average of 140.
 Some append ended as `unknown` in 3 seeds of 3 at a least rate of 5. It still did in 2 of 12 at 10, in 5 of 24 at 12, and in 6 of 24 at 15. So there is a second cause, which was not traced.
 Our guess was that old blanks starve in the log's queue, which serves the newest first. But in three runs of 90 s on one real node none did, and no append took over 2.3 s.
 
-That test fails by its seed, so it was not kept. The fix has no test but the full `bad-store`.
+That test fails by its seed, so it was not kept. `no_append_times_out_while_the_store_throttles_a_quarter_of_the_puts` was later written from this description, and passes.
+No append timed out in over 40 seeds, with or without a warm-up, nor in 8 each with a third and with half of the PUTs throttled. The slowest of 23 seeds took 3.9 s.
+Either a later change has removed the second cause, or the two tests differ. So the bug is not counted as fixed.
 
 The rate still falls to its least, where no cut helps. A pacer could notice that the throttled share stays the same after a cut, and take the cut back. That was not tried.

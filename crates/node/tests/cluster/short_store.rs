@@ -35,6 +35,9 @@ pub struct Limits {
     /// How long the PUTs of runs are stuck before they are served.
     pub run_puts_stuck_for: Option<Duration>,
     pub slow_partition: Option<SlowPartition>,
+    pub listings_take: Option<Duration>,
+    /// One in so many PUTs to WALs is throttled, whatever their rate.
+    pub throttles_one_in: Option<u64>,
 }
 
 /// A sixteenth of all keys, whose PUTs and GETs each wait for a random time.
@@ -111,6 +114,10 @@ impl ShortStore {
         let (now, mut traffic) = (self.host.now(), self.traffic.lock());
         traffic.log_puts += 1;
         traffic.log_bytes += bytes;
+        let one_in = self.limits.lock().throttles_one_in;
+        if one_in.is_some_and(|one_in| self.host.random().is_multiple_of(one_in)) {
+            return false;
+        }
         let Some(per_s) = self.limits.lock().log_puts_per_s else { return true };
         let has_room = traffic.log_paid_at <= now + Duration::from_millis(250);
         if has_room {
@@ -154,6 +161,9 @@ impl Store for ShortStore {
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        if let Some(time) = { self.limits.lock().listings_take } {
+            self.host.sleep(time).await;
+        }
         self.objects.list(folder, keys).await
     }
 

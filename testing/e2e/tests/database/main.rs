@@ -5,6 +5,7 @@ mod failover;
 mod postgres;
 mod races;
 mod rig;
+mod shared_file;
 mod state;
 mod tls;
 

@@ -1,0 +1,11 @@
+# Bug 426: a node that alone cannot read runs takes shards in a failover, and keeps them
+
+**Open.** No record is lost.
+
+**How it showed.** Found by an independent test of the core. One node's GETs under `runs/` hung, and another writer was killed. The streams that went to the first were still away after 40 s.
+
+**The cause.** `refuse_if_hung` watches only the marker and the replay, and neither the filters nor later loads. Any answered GET ends the node's stall, so it is never sealed.
+
+**The test** is `a_failover_is_in_time_though_one_survivor_cannot_read_runs`, which is expected to fail.
+
+**Not tried yet.** Having another node read the keys that a heartbeat reports as failing, as is done for a stuck WAL, and sealing the node if that succeeds. Without such a comparison, a run that no node can read would send its shards round for ever.
