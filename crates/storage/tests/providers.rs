@@ -400,7 +400,7 @@ async fn an_error_keeps_its_code_and_message_and_no_secret_that_the_answer_quote
                     store.get("key", None).map_ok(drop).boxed(),
                     store.put("key", BODY.into(), Put::IfAbsent).map_ok(drop).boxed(),
                     store.list("log/", "log/".."~").map_ok(drop).boxed(),
-                    store.find_old_version("log/").map_ok(drop).boxed(),
+                    store.find_old_version("log/", Default::default()).map_ok(drop).boxed(),
                     store.delete(&keys),
                 ] {
                     let outcome = tokio::join!(provider.answer_with(status, "", body), request).1;
