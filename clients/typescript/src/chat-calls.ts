@@ -100,3 +100,12 @@ export function withCallsEnded<Message extends UIMessage>(message: Message): Mes
     }
   });
 }
+
+/** Hides the calls without an outcome from the model and the route. The chat keeps their furthest states. */
+export function withOpenCallsHidden<Message extends UIMessage>(message: Message): Message {
+  return mapCalls(message, (call) =>
+    call.state.startsWith("output-")
+      ? call
+      : ({ ...call, state: "input-streaming", approval: undefined } as Call),
+  );
+}

@@ -115,8 +115,13 @@ export class ChatHistory<Message extends UIMessage> {
         latest && !latest.isDone && ![followed, ...rescued].includes(latest.tokens);
       // An answer that has originated here, and is not among the messages, has been edited away or regenerated.
       const isOutdated = stored ? isBehind(copy, stored) : hasOrigin;
-      if (isOutdated || isBeingContinued || pendingApprovals(copy).some((id) => used.has(id))) {
+      if (isOutdated || isBeingContinued) {
         throw new Error("This answer has gone on since the page read it. Load the chat again.");
+      }
+      if (pendingApprovals(copy).some((id) => used.has(id))) {
+        throw new Error(
+          "An approved call of this answer may have run already. Ask a new question.",
+        );
       }
       return this.#next;
     }

@@ -5,7 +5,14 @@
 
 import type { ChatTransport, UIMessage } from "ai";
 
-import { type Call, callsAhead, callsOf, withCallsEnded, withCallsOf } from "./chat-calls.js";
+import {
+  type Call,
+  callsAhead,
+  callsOf,
+  withCallsEnded,
+  withCallsOf,
+  withOpenCallsHidden,
+} from "./chat-calls.js";
 import type { Turn } from "./chat-history.js";
 import { continuedBy, isSameMessage, type PostedMessage, withoutMarks } from "./chat-records.js";
 
@@ -92,7 +99,11 @@ export class ChatState<Message extends UIMessage> {
     const continues = earlier.find(({ id }) => id === messageId);
     if (!isRegeneration && continues?.role === "assistant") last.continues = continues;
 
-    const amends = earlier
+    // A route runs the approved calls of the last message, even if the turn is about another.
+    const continuesLast = continuedBy(last)?.id === last.id;
+    if (!continuesLast) last.parts = withOpenCallsHidden(last).parts;
+
+    const amends = (continuesLast ? earlier : messages)
       .map((it) => ({ id: it.id, parts: this.#advancedCalls(it) }))
       .filter(({ parts }) => parts.length > 0);
     if (amends.length > 0) last.amends = amends;

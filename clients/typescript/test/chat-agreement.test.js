@@ -95,6 +95,18 @@ const CASES = {
     await assertAgree(app, [], ["Q", "[pay output-available]ok", "B", "ok"]);
   },
 
+  async "a page that continues an earlier answer runs no call of the last"(app) {
+    await askToPay(app, ["a"]);
+    const chat = await askToPay(app, ["b"]);
+    const behind = await app.open();
+    await decide(chat, "b", false);
+    await chat.sendMessage();
+    await decide(behind, "b", true);
+    await decide(behind, "a", false);
+    await behind.sendMessage();
+    assert.deepEqual([app.outcomes.length, app.payments], [4, []]);
+  },
+
   async "a continued answer is kept whole, though its route names messages itself"(app) {
     app.toChunks = (result) => result.toUIMessageStream({ generateMessageId: generateId });
     const chat = await askToPay(app);
