@@ -5,7 +5,7 @@ import os
 import sqlite3
 import uuid
 
-from freshet import Change, Freshet
+from freshet import Change, Freshet, FreshetError
 
 URLS = os.environ.get("FRESHET_SERVER", "http://127.0.0.1:4437").split(",")
 SHOP = f"cookbook/{uuid.uuid4()}"
@@ -13,26 +13,48 @@ ORDERS, GROUP = f"{SHOP}/orders/", f"{SHOP}/groups/loader"
 
 warehouse = sqlite3.connect(":memory:", check_same_thread=False)
 warehouse.execute("create table events (stream, id, seq, value, primary key (stream, id, seq))")
+warehouse.execute("create table streams (stream, id, deleted, primary key (stream, id))")
 
 
-def load(changes: list[Change]) -> None:
-    """A batch comes again unless this returns. The key makes a repeat harmless."""
+def load(client: Freshet, changes: list[Change]) -> None:
+    """A batch comes again unless this returns, and a worker that has paused may bring one late.
+
+    The key makes a repeat harmless. A deleted stream keeps its row in `streams`, so no late batch brings it back.
+    """
     with warehouse:
         for change in changes:
-            # Another ID means that the name has been used again. A repeat may go back, but comes forward again.
-            stale = "delete from events where stream = ? and (id != ? or ?)"
-            warehouse.execute(stale, (change.stream, change.id, change.deleted))
-            rows = [(change.stream, change.id, it.seq, json.dumps(it.value)) for it in change.records]
+            key = (change.stream, change.id)
+            if warehouse.execute("insert or ignore into streams values (?, ?, false)", key).rowcount:
+                # A name may be used again, and IDs have no order. Only the cluster knows which one is left.
+                others = "update streams set deleted = true where stream = ? and id is not ?"
+                warehouse.execute(others, (change.stream, present_id(client, change.stream)))
+            if change.deleted:
+                warehouse.execute("update streams set deleted = true where stream = ? and id = ?", key)
+            rows = [(*key, it.seq, json.dumps(it.value)) for it in change.records]
             warehouse.executemany("insert or ignore into events values (?, ?, ?, ?)", rows)
+            deleted = "select stream, id from streams where stream = ? and deleted"
+            warehouse.execute(f"delete from events where (stream, id) in ({deleted})", (change.stream,))
+
+
+def present_id(client: Freshet, stream: str) -> str | None:
+    try:
+        return client.info(stream).id
+    except FreshetError as error:
+        if error.code in ("not_found", "gone"):
+            return None
+        raise
 
 
 class CaughtUp(Exception):
     """Ends the example. A real loader goes on for ever, and any number of them share the work."""
 
 
-def load_until(client: Freshet, rows: int) -> None:
+def load_until(client: Freshet, rows: int) -> list[list[Change]]:
+    batches: list[list[Change]] = []
+
     def handle(changes: list[Change]) -> None:
-        load(changes)
+        load(client, changes)
+        batches.append(changes)
         if warehouse.execute("select count(*) from events").fetchone() == (rows,):
             raise CaughtUp
 
@@ -40,6 +62,7 @@ def load_until(client: Freshet, rows: int) -> None:
         client.work_in_batches(ORDERS, handle, group=GROUP)
     except CaughtUp:
         print(f"{rows} rows; the lag is {client.group_status(ORDERS, group=GROUP).lag_ms} ms")
+    return batches
 
 
 with Freshet(URLS, token=os.environ.get("FRESHET_TOKEN")) as client:
@@ -47,9 +70,17 @@ with Freshet(URLS, token=os.environ.get("FRESHET_TOKEN")) as client:
     for number in range(100):
         producer.append(f"{ORDERS}{number % 10}", {"total": number})
     producer.flush()
-    load_until(client, rows=100)
+    first_batches = load_until(client, rows=100)
 
     # The loader has failed before it committed its last batch, so its successor gets that again.
     client.delete(f"{ORDERS}3")
-    load_until(client, rows=90)
-    assert warehouse.execute("select count(distinct stream) from events").fetchone() == (9,)
+    client.delete(f"{ORDERS}4")
+    client.append(f"{ORDERS}4", [{"total": 100}], create=True)
+    load_until(client, rows=81)
+    loaded = warehouse.execute("select * from events order by stream, seq").fetchall()
+    assert len({stream for stream, *_ in loaded}) == 9
+
+    # A worker that had paused for longer than its lease wakes up, and loads what it has in hand.
+    for batch in first_batches:
+        load(client, batch)
+    assert warehouse.execute("select * from events order by stream, seq").fetchall() == loaded
