@@ -11,7 +11,7 @@ The client cannot decide by comparing two look-ups: for a free name each gives t
 
 If an append is refused for a sequence's look-up, that sequence fails. Other producers' records in the queue are sent again under a new epoch, except where `fetch` resends by itself.
 
-**Its cost.** One look-up for each `appendAll` of an iterator. TypeScript makes it while the first value is awaited, and Python before it asks for that value. A free name's look-up can go out of date after five minutes, and the call then fails with `not_found`.
+**Its cost.** One look-up for each `appendAll` that may wait. It is made [while the first value is awaited](bug-433-append-passes-a-look-up.md), and in plain Python before that value is asked for. A free name's look-up can go out of date after five minutes, and the call then fails with `not_found`.
 
 **The test** is the shared case "an appendAll that awaits its first value brings no erased stream back, and fills no later one".
 The review's script `append_all_brings_back_an_erased_stream.py` now shows no harm.

@@ -173,3 +173,13 @@ class Async(IsolatedAsyncioTestCase):
         tail = client.tail({"ended": {"from_offset": None}}, last=1, on_end=on_end)
         self.assertEqual([record.value async for record in tail], [2])
         on_end.assert_awaited_once_with("ended", None)
+
+    async def test_no_later_append_passes_the_values_that_append_all_has(self):
+        async def one():
+            yield 1
+
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint()))
+        producer = client.producer(create=True)
+        earlier = [producer.append_all("ordered", it) for it in (range(1), one())]
+        await asyncio.gather(*earlier, producer.append("ordered", 2), producer.flush())
+        self.assertEqual([record.value async for record in client.read("ordered")], [0, 1, 2])

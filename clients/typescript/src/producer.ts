@@ -73,8 +73,20 @@ export class Producer<T = unknown> {
     const { headers } = options;
     const text = this.#dispatcher.isJson ? undefined : new TextPieces();
     let allSettled: Promise<unknown> | undefined;
+    // A deletion while the first value is awaited counts too, so the name is looked up meanwhile. No value
+    // waits for that, since a later append or flush would pass it.
+    let needsLookUp = this.#claimed === undefined && sequence.lastDeletion === undefined;
+    const lookUpMeanwhile = () => {
+      if (!needsLookUp) return;
+      needsLookUp = false;
+      lastDeletionOf(this.client.cluster, stream).then(
+        (found) => (sequence.lastDeletionAtStart = found),
+        (error) => allSettled ?? this.#noteFailure(stream, sequence, asInvalid(error)),
+      );
+    };
     const enqueue = (record: unknown) => {
       if (sequence.failure) return;
+      needsLookUp = false;
       const stored = this.#enqueue(stream, record, { headers, sequence });
       allSettled = Promise.allSettled([allSettled, stored]).then(() => {});
     };
@@ -82,34 +94,28 @@ export class Producer<T = unknown> {
     // A flush waits for all values that the caller has, but not for those of a source that may never end.
     const cohort = Symbol.asyncIterator in Object(values) ? undefined : this.#joinCohort();
     try {
-      if (Array.isArray(values) && !values.some(isThenable)) for (const it of values) take(it);
-      else await this.#takeAsTheyCome(stream, values, sequence, take);
+      if (cohort) {
+        for (const value of values as Iterable<T>) {
+          if (isThenable(value)) lookUpMeanwhile();
+          const given = isThenable(value) ? await value : value;
+          while (this.#dispatcher.isFull && !Array.isArray(values)) await this.ready();
+          if (sequence.failure) break;
+          take(given);
+        }
+      } else {
+        lookUpMeanwhile();
+        for await (const value of values) {
+          while (this.#dispatcher.isFull) await this.ready();
+          if (sequence.failure) break;
+          take(value);
+        }
+      }
       text?.rest().forEach(enqueue);
     } finally {
-      await allSettled;
+      await (allSettled ??= Promise.resolve());
       if (cohort) leave(cohort);
     }
     if (sequence.failure) throw sequence.failure;
-  }
-
-  async #takeAsTheyCome(
-    stream: string,
-    values: Iterable<T> | AsyncIterable<T>,
-    sequence: RecordSequence,
-    take: (value: T) => void,
-  ): Promise<void> {
-    // A deletion while the first value is awaited counts too, so the name is looked up meanwhile.
-    const isBound = this.#claimed !== undefined || sequence.lastDeletion !== undefined;
-    const atStart = isBound ? undefined : lastDeletionOf(this.client.cluster, stream);
-    atStart?.catch(() => {});
-    for await (const value of values) {
-      sequence.lastDeletionAtStart ??= await atStart?.catch((error) => {
-        throw this.#noteFailure(stream, sequence, asInvalid(error));
-      });
-      while (this.#dispatcher.isFull) await this.ready();
-      if (sequence.failure) break;
-      take(value);
-    }
   }
 
   /** Resolves when the buffer has room. A loop that does not await `append` should await this. */

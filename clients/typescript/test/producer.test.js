@@ -40,7 +40,11 @@ test("neither a later append nor a flush passes the values that appendAll was gi
       : { looked_up: { last_deletion: "0.0" } };
   const fetch = async (_, { body }) => Response.json(JSON.parse(body).map(answer));
   const producer = new Freshet({ url, fetch }).producer();
-  await Promise.all([producer.appendAll("a", [1, 2]), producer.append("a", 3)]);
+  await Promise.all([
+    producer.appendAll("a", [1]),
+    producer.appendAll("a", new Set([2])),
+    producer.append("a", 3),
+  ]);
   void producer.appendAll("a", new Set([4, 5]));
   await producer.flush();
   assert.deepEqual(stored, [1, 2, 3, 4, 5]);

@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 from collections.abc import AsyncGenerator, AsyncIterable, Callable, Iterable, Sequence
-from contextlib import AsyncExitStack, aclosing
+from contextlib import AsyncExitStack, ExitStack, aclosing
 from functools import partial
 from typing import Any, Self, Unpack
 from urllib.parse import urlencode
@@ -83,12 +83,18 @@ class AsyncProducer:
         stream is deleted meanwhile, it fails with `not_found`, and neither creates nor fills another.
         """
         handle = self._handles.get()
-        sequence = await handle.begin(stream, values)
-        async for value in values if isinstance(values, AsyncIterable) else _iterate(values):
-            if sequence.failure:
-                break
-            if not handle.is_empty_piece(value):
-                await _enqueue(handle, handle.encode(stream, value, headers), sequence)
+        sequence = RecordSequence()
+        with ExitStack() as at_end:
+            if isinstance(values, AsyncIterable):
+                # No value waits for the look-up, since a later append or flush would pass it.
+                at_end.callback(asyncio.create_task(handle.look_up(stream, sequence)).cancel)
+            else:
+                values = _iterate(values)
+            async for value in values:
+                if sequence.failure:
+                    break
+                if not handle.is_empty_piece(value):
+                    await _enqueue(handle, handle.encode(stream, value, headers), sequence)
         await handle.finish(sequence)
         handle.report_sequence(sequence)
 

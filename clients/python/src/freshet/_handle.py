@@ -107,19 +107,16 @@ class ProducerHandle:
             self._unsettled.add(record)
             self.dispatcher.enqueue(record, self.claimed)
 
-    async def begin(self, stream: str, values: object) -> RecordSequence:
-        """Begins a sequence. A deletion while its first value is awaited is to end it too."""
-        check_name(stream)
-        sequence = RecordSequence()
-        if not self.claimed and not isinstance(values, list | tuple):
-            try:
+    async def look_up(self, stream: str, sequence: RecordSequence) -> None:
+        """Makes a deletion end a sequence even while its first value is awaited."""
+        try:
+            if not self.claimed:
                 sequence.last_deletion_at_start = await last_deletion_of(
                     self._shared.cluster, stream
                 )
-            except FreshetError as error:
+        except FreshetError as error:
+            if sequence.last is None:
                 self._note_failure(stream, sequence, error)
-                self.report_sequence(sequence)
-        return sequence
 
     async def finish(self, sequence: RecordSequence) -> None:
         """Waits for the last record of a sequence. It can be stored only if all the others are."""

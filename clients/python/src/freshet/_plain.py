@@ -8,7 +8,7 @@ import asyncio
 import atexit
 import inspect
 import multiprocessing.util
-from collections.abc import Callable, Generator, Iterable, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable, Sequence
 from concurrent.futures import Future
 from functools import partial
 from typing import Any, Self, Unpack
@@ -62,7 +62,10 @@ class Producer:
     ) -> None:
         thread = self._threads.get()
         handle = self._handles.get()
-        sequence = thread.run(handle.begin(stream, values))
+        thread.check_may_wait()
+        sequence = RecordSequence()
+        if not isinstance(values, Collection):
+            thread.run(handle.look_up(stream, sequence))
         for value in values:
             if sequence.failure:
                 break
