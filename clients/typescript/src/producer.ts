@@ -112,6 +112,7 @@ export class Producer<T = unknown> {
       }
       text?.rest().forEach(enqueue);
     } finally {
+      // Once this is set, a look-up that fails late concerns nobody.
       await (allSettled ??= Promise.resolve());
       if (cohort) leave(cohort);
     }
