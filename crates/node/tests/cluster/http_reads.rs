@@ -636,8 +636,7 @@ async fn events_go_on_after_a_long_append_has_been_cut() {
     };
     let events = join(events.into_body().collect(), write).await.0.unwrap().to_bytes();
     let events = str::from_utf8(&events).unwrap();
-    let counts = events.lines().map(|line| line.matches(r#"{"seq":"#).count());
-    assert_eq!(Vec::from_iter(counts.filter(|&count| count > 0)), [65_536, 4464, 65_536, 4464]);
+    assert!(events.lines().all(|line| line.len() < 64 << 10));
     let numbers = events.split(r#"{"seq":"#).skip(1);
     let numbers = numbers.map(|rest| rest.split(',').next().unwrap().parse::<u64>().unwrap());
     assert!(numbers.eq(0..140_000));

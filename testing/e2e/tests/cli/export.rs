@@ -91,10 +91,12 @@ async fn an_interrupted_export_replaces_no_file_and_repeats_no_record() {
     fs::rename(path("part-000001.parquet"), path("_part-000001.parquet.tmp")).unwrap();
     fs::write(path("part-000002.parquet"), "kept").unwrap();
     succeeded(shell.feed("append s", "1").await);
+    shell.refuses(&export, 1, "written twice").await;
+    assert_eq!(fs::read(path("part-000002.parquet")).unwrap(), b"kept");
+    fs::remove_file(path("part-000002.parquet")).unwrap();
     shell.text(&export).await;
     assert_eq!(parquet_rows(&path("part-000001.parquet")), [row(0, "0")]);
-    assert_eq!(fs::read(path("part-000002.parquet")).unwrap(), b"kept");
-    assert_eq!(parquet_rows(&path("part-000003.parquet")), [row(1, "1")]);
+    assert_eq!(parquet_rows(&path("part-000002.parquet")), [row(1, "1")]);
 
     fs::remove_file(path("_export.db")).unwrap();
     for _ in 0..2 {
@@ -245,7 +247,7 @@ async fn an_export_to_a_bucket_goes_on_from_there_and_has_each_deletion_once() {
     append("reused").await;
     assert_eq!(shell.text(&export).await, "Exported 1 record to 1 file, and 2 deletions\n");
     assert_eq!(shell.json(&export).await, json!({"records": 0, "files": 0, "deletions": 0}));
-    let rows = SerializedFileReader::new(get("_deletions/part-000001.parquet").await).unwrap();
+    let rows = SerializedFileReader::new(get("_deletions/part-000002.parquet").await).unwrap();
     let text = |row: &Row, column| row.get_string(column).unwrap().clone();
     let rows = RowIter::from_file_into(Box::new(rows))
         .map(Result::unwrap)
