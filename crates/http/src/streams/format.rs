@@ -64,14 +64,23 @@ impl ReadFormat {
         if self == Self::Plain {
             return records::size(chunk);
         }
-        let is_text = chunk.info.settings.content_type.is_text();
-        let size = |Record { headers, body }| {
-            let as_text = is_text.then(|| escaped_size(body)).flatten().unwrap_or(0);
-            let headers =
-                if headers.is_empty() { 0 } else { r#""headers":,"#.len() + headers.json_size() };
-            RECORD_METADATA_BYTES + headers + records::base64_size(body).max(as_text)
-        };
+        let size = |record| self.record_size(record, &chunk.info.settings.content_type);
         "[]".len() + chunk.records().map(size).sum::<usize>()
+    }
+
+    /// An upper bound on what a record adds to the body.
+    pub fn record_size(
+        self,
+        Record { headers, body }: Record,
+        content_type: &ContentType,
+    ) -> usize {
+        if self == Self::Plain {
+            return body.len() + ",".len();
+        }
+        let as_text = content_type.is_text().then(|| escaped_size(body)).flatten().unwrap_or(0);
+        let headers =
+            if headers.is_empty() { 0 } else { r#""headers":,"#.len() + headers.json_size() };
+        RECORD_METADATA_BYTES + headers + records::base64_size(body).max(as_text)
     }
 
     pub fn body(self, chunk: &Chunk) -> Bytes {

@@ -35,6 +35,7 @@ pub struct ReadRequest {
     coding: ContentCoding,
     /// Where an `EventSource` was before it reconnected.
     resumes: Option<Offset>,
+    quirks: sse::ReaderQuirks,
 }
 
 impl ReadRequest {
@@ -45,7 +46,13 @@ impl ReadRequest {
             return Err(ApiError::bad_request("send Last-Event-ID only with live=sse"));
         }
         let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
-        Ok(Self { query, cached, coding: ContentCoding::accepted(&head.headers), resumes })
+        Ok(Self {
+            query,
+            cached,
+            coding: ContentCoding::accepted(&head.headers),
+            resumes,
+            quirks: sse::ReaderQuirks::of(&head.headers),
+        })
     }
 
     /// Reads and responds. If there is no memory for the response, it drops the records, waits for
@@ -92,7 +99,9 @@ impl ReadRequest {
         }
         match mode {
             LiveMode::LongPoll => self.respond_to_poll(tail, access, node.host(), context).await,
-            LiveMode::Sse => sse::respond(tail, format, cursor, access, node, context).await,
+            LiveMode::Sse => {
+                sse::respond(tail, format, self.quirks, cursor, access, node, context).await
+            }
         }
     }
 

@@ -18,6 +18,7 @@ mod eras;
 mod erased_in_backups;
 mod erasure;
 mod erasure_floods;
+mod events;
 mod faults;
 mod feed;
 mod fingerprints;

@@ -1,7 +1,6 @@
 //! The `id` of a server-sent event, which an `EventSource` sends back as `Last-Event-ID` when it
 //! reconnects. It is the offset after the event, a colon, and the stream's ID.
 
-use freshet_core::stream::Chunk;
 use freshet_core::{Offset, StreamId, StreamTag};
 use http::HeaderMap;
 
@@ -21,13 +20,15 @@ fn parse(id: &str) -> Option<Offset> {
     Some(if offset.tag == StreamTag::ANY { StreamTag::of(stream).at(offset.seq) } else { offset })
 }
 
-/// Writes the ID of the event for this chunk. It runs once for each reader, so it avoids
+/// Writes the `id` field of the event that ends at `next`. It runs once for each reader, so it avoids
 /// `Display`, which is slower.
-pub fn write_event_id(chunk: &Chunk, out: &mut Vec<u8>) {
-    let StreamId { node, serial } = chunk.info.id;
-    out.extend_from_slice(&chunk.next_offset().to_ascii());
+pub fn write_event_id(next: Offset, stream: StreamId, out: &mut Vec<u8>) {
+    let StreamId { node, serial } = stream;
+    out.extend_from_slice(b"id:");
+    out.extend_from_slice(&next.to_ascii());
     for (separator, number) in [(b':', node.0), (b'.', serial)] {
         out.push(separator);
         out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
     }
+    out.push(b'\n');
 }

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
-use freshet_core::Offset;
 use freshet_core::stream::{Chunk, Refusal};
 
+use super::characters::UnfinishedCharacter;
 use super::event_id::write_event_id;
+use super::events::{EventPair, divide};
 use crate::streams::format::ReadFormat;
 use crate::transport::{EvictableMemory, RequestContext};
 
@@ -20,27 +21,21 @@ const FRAME_PAYLOAD_BYTES: usize = 96 << 10;
 /// Enough for an id, a control event, and the framing of a data event of one line.
 const FRAMING_BYTES: usize = 208;
 
-/// An iterator over the frames of a chunk's data event and control event. A response must not end
+/// An iterator over the frames of a chunk's data events and control events. A response must not end
 /// cleanly between two of these frames.
 ///
-/// The `id` is on the first event. A browser records it at the moment that it delivers the records,
+/// The `id` is on the first event of a pair. A browser records it at the moment that it delivers the records,
 /// so if the connection breaks at any byte, the reader neither skips nor repeats a record.
 pub struct EventFrames {
     first: Option<Bytes>,
-    /// The part of the body that has yet to be encoded.
-    payload: Bytes,
+    /// The pair that is due. Its payload is the part that has yet to be encoded.
+    current: Option<EventPair>,
+    has_begun_current: bool,
+    later: std::vec::IntoIter<EventPair>,
     is_textual: bool,
-    /// The control event, which is sent with the last frame.
-    control: Option<ControlEvent>,
-    /// Accounts for the payload if it is too large for the first frame.
+    cursor: u64,
+    /// Accounts for the payloads if they are too large for the first frame.
     _memory: Option<Arc<EvictableMemory>>,
-}
-
-struct ControlEvent {
-    next: Offset,
-    /// `None` if the stream has ended.
-    cursor: Option<u64>,
-    is_up_to_date: bool,
 }
 
 impl EventFrames {
@@ -48,58 +43,62 @@ impl EventFrames {
     pub fn new(
         chunk: &Chunk,
         format: ReadFormat,
+        unfinished: Option<&mut UnfinishedCharacter>,
         cursor: u64,
         context: &RequestContext,
     ) -> Result<Self, Refusal> {
         let size = format.size(chunk);
         let is_large = size > FRAME_PAYLOAD_BYTES;
         let _memory = is_large.then(|| context.keep_for_response(size)).transpose()?;
-        let has_data = !chunk.spans.is_empty();
-        let control = ControlEvent {
-            next: chunk.next_offset(),
-            cursor: (!chunk.is_final()).then_some(cursor),
-            is_up_to_date: chunk.is_up_to_date(),
+        let (current, later) = divide(chunk, format, unfinished);
+        let mut frames = Self {
+            first: None,
+            current: Some(current),
+            has_begun_current: false,
+            later: later.into_iter(),
+            is_textual: is_textual(chunk, format),
+            cursor,
+            _memory,
         };
-        let payload = if has_data { format.body(chunk) } else { Bytes::new() };
-        let is_textual = is_textual(chunk, format);
-        let mut frames = Self { first: None, payload, is_textual, control: Some(control), _memory };
-        let mut frame = frames.empty_frame();
-        frame.extend_from_slice(b"id:");
-        write_event_id(chunk, &mut frame);
-        frame.push(b'\n');
-        if has_data {
-            frame.extend_from_slice(b"event: data\n");
-            open_field(if is_textual { &frames.payload } else { b"" }, &mut frame);
-            frames.write_data(&mut frame);
-        }
-        let first = frames.finish(frame);
+        frames.first = frames.encode_frame();
         if !is_large {
-            context.room_for(first.len())?;
+            context.room_for(frames.first.as_ref().map_or(0, Bytes::len))?;
         }
-        Ok(Self { first: Some(first), ..frames })
+        Ok(frames)
     }
 
-    fn empty_frame(&self) -> Vec<u8> {
-        Vec::with_capacity(self.payload.len().min(FRAME_PAYLOAD_BYTES) / 3 * 4 + FRAMING_BYTES)
-    }
-
-    fn write_data(&mut self, frame: &mut Vec<u8>) {
-        let write = if self.is_textual { write_lines } else { write_base64 };
-        self.payload.advance(write(&self.payload, FRAME_PAYLOAD_BYTES, frame));
-        if self.payload.is_empty() {
-            // An empty slice would still hold its buffer.
-            self.payload = Bytes::new();
-            frame.extend_from_slice(b"\n\n");
-        }
-    }
-
-    fn finish(&mut self, mut frame: Vec<u8>) -> Bytes {
-        if let Some(control) = self.control.take_if(|_| self.payload.is_empty()) {
-            control.write(&mut frame);
+    /// Encodes as many pairs as fit in a frame, or a part of a pair that is larger than that.
+    fn encode_frame(&mut self) -> Option<Bytes> {
+        let mut room = FRAME_PAYLOAD_BYTES;
+        let payload_bytes = self.current.as_ref()?.payload.len().min(room);
+        let mut frame = Vec::with_capacity(payload_bytes / 3 * 4 + FRAMING_BYTES);
+        while let Some(pair) = &mut self.current
+            && (frame.is_empty() || pair.payload.len() <= room)
+        {
+            let is_new = !std::mem::replace(&mut self.has_begun_current, true);
+            if is_new {
+                write_event_id(pair.next, pair.stream, &mut frame);
+            }
+            if !pair.payload.is_empty() {
+                if is_new {
+                    frame.extend_from_slice(b"event: data\n");
+                    open_field(if self.is_textual { &pair.payload } else { b"" }, &mut frame);
+                }
+                let write = if self.is_textual { write_lines } else { write_base64 };
+                let taken = write(&pair.payload, FRAME_PAYLOAD_BYTES, &mut frame);
+                pair.payload.advance(taken);
+                room = room.saturating_sub(taken);
+                if !pair.payload.is_empty() {
+                    break;
+                }
+                frame.extend_from_slice(b"\n\n");
+            }
+            write_control(pair, self.cursor, &mut frame);
+            (self.current, self.has_begun_current) = (self.later.next(), false);
         }
         // Only the length is charged to the client, so the buffer must have no spare capacity.
         frame.shrink_to_fit();
-        frame.into()
+        Some(frame.into())
     }
 }
 
@@ -107,31 +106,24 @@ impl Iterator for EventFrames {
     type Item = Bytes;
 
     fn next(&mut self) -> Option<Bytes> {
-        if self.first.is_some() || self.payload.is_empty() {
-            return self.first.take();
-        }
-        let mut frame = self.empty_frame();
-        self.write_data(&mut frame);
-        Some(self.finish(frame))
+        self.first.take().or_else(|| self.encode_frame())
     }
 }
 
-impl ControlEvent {
-    fn write(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
-        out.extend_from_slice(&self.next.to_ascii());
-        if let Some(cursor) = self.cursor {
-            out.extend_from_slice(b"\",\"streamCursor\":\"");
-            out.extend_from_slice(itoa::Buffer::new().format(cursor).as_bytes());
-            out.push(b'"');
-        } else {
-            out.extend_from_slice(b"\",\"streamClosed\":true");
-        }
-        if self.is_up_to_date {
-            out.extend_from_slice(b",\"upToDate\":true");
-        }
-        out.extend_from_slice(b"}\n\n");
+fn write_control(pair: &EventPair, cursor: u64, out: &mut Vec<u8>) {
+    out.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
+    out.extend_from_slice(&pair.next.to_ascii());
+    if pair.is_final {
+        out.extend_from_slice(b"\",\"streamClosed\":true");
+    } else {
+        out.extend_from_slice(b"\",\"streamCursor\":\"");
+        out.extend_from_slice(itoa::Buffer::new().format(cursor).as_bytes());
+        out.push(b'"');
     }
+    if pair.is_up_to_date {
+        out.extend_from_slice(b",\"upToDate\":true");
+    }
+    out.extend_from_slice(b"}\n\n");
 }
 
 /// Whether the payload is sent as it is, and not in base64.

@@ -1,22 +1,27 @@
 //! Live reads as server-sent events.
 
+mod characters;
 mod event_id;
+mod events;
 mod frames;
+mod quirks;
 
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_core::stream::{Expiry, Refusal};
+use freshet_core::stream::{Chunk, Expiry, Refusal};
 use freshet_node::{Node, Tail};
 use futures::{Stream, StreamExt, stream};
 use http::StatusCode;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use tokio::time::Instant;
 
+use self::characters::UnfinishedCharacter;
 pub use self::event_id::last_event_id;
 use self::frames::{EventFrames, is_textual};
+pub use self::quirks::ReaderQuirks;
 use super::cursor;
 use super::format::ReadFormat;
 use crate::auth::Access;
@@ -29,8 +34,9 @@ use crate::transport::{RequestContext, only_when_woken};
 /// Responds with the events of `tail`, until the stream ends, the token expires or the response's
 /// lifetime is over.
 pub async fn respond(
-    mut tail: Tail,
+    tail: Tail,
     format: ReadFormat,
+    quirks: ReaderQuirks,
     echoed_cursor: Option<u64>,
     access: &Access,
     node: &Node,
@@ -38,30 +44,39 @@ pub async fn respond(
 ) -> Result<ResponseBuilder, ApiError> {
     let host = node.host();
     let cursor = cursor::after(echoed_cursor, host);
-    let (opening, is_text, has_ttl, ended) = loop {
+    // Boxed, since it is moved for each event.
+    let mut reader = Box::new(SseReader {
+        tail,
+        access: access.clone(),
+        context: context.clone(),
+        format,
+        cursor,
+        unfinished: None,
+        ended: false,
+    });
+    let (opening, is_text, has_ttl) = loop {
         let first = tokio::select! {
             biased;
             error = access.invalidated() => return Err(error),
-            chunk = tail.next() => chunk,
+            chunk = reader.next_chunk() => chunk,
         };
-        let mut first = first.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))?;
-        if format.shorten(&mut first) {
-            tail.continue_at(first.end());
-        }
-        let ended = first.is_final();
+        let first = first.map_err(|refusal| ApiError::Refused(refusal, reader.tail.tag()))?;
         let has_ttl = matches!(first.info.settings.expiry, Expiry::Idle { .. });
-        let refusal = match EventFrames::new(&first, format, cursor, context) {
-            Ok(opening) => break (opening, is_textual(&first, format), has_ttl, ended),
+        let refusal = match reader.frames(&first) {
+            Ok(opening) => break (opening, is_textual(&first, format), has_ttl),
             Err(refusal) => refusal,
         };
-        tail.continue_at(first.start);
+        reader.tail.continue_at(first.start);
+        reader.unfinished = None;
         drop(first);
         if !context.wait_for_room().await {
             return Err(refusal.into());
         }
     };
+    let content_type =
+        if quirks.needs_charset { "text/event-stream; charset=utf-8" } else { "text/event-stream" };
     let mut response =
-        ResponseBuilder::new(StatusCode::OK).static_header(CONTENT_TYPE, "text/event-stream");
+        ResponseBuilder::new(StatusCode::OK).static_header(CONTENT_TYPE, content_type);
     if !is_text {
         response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
     }
@@ -70,26 +85,20 @@ pub async fn respond(
     if awaits_reading {
         response = response.static_header(CONNECTION, "close");
     }
-    let stream = awaits_reading.then(|| (node.clone(), tail.name().clone()));
+    let stream = awaits_reading.then(|| (node.clone(), reader.tail.name().clone()));
     let deadline = Instant::now()
         + SSE_MIN_LIFETIME
         + Duration::from_millis(host.random() % SSE_LIFETIME_JITTER_MS);
-    // Boxed, since it is moved for each event.
-    let reader = Box::new(SseReader {
-        tail,
-        access: access.clone(),
-        context: context.clone(),
-        format,
-        cursor,
-        ended,
-    });
+    let deadline = (!quirks.never_reconnects).then_some(deadline);
     // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
     // a fan-out.
     let context = context.clone();
     let ticks = stream::unfold((context, stream), move |(context, stream)| async move {
-        let due = deadline.min(Instant::now() + SSE_COMMENT_INTERVAL);
+        let tick = Instant::now() + SSE_COMMENT_INTERVAL;
+        let due = deadline.map_or(tick, |deadline| deadline.min(tick));
         context.sleep_unless_closing(due).await;
-        if (due..deadline).contains(&Instant::now()) {
+        let now = Instant::now();
+        if now >= due && deadline.is_none_or(|deadline| now < deadline) {
             return Some(((), (context, stream)));
         }
         context.keep_until_read(stream.and_then(|(node, name)| node.stand_in_for_reader(&name)));
@@ -126,13 +135,15 @@ fn interleave(
     frames.fuse()
 }
 
-/// Reads the chunks after the first, and turns each into frames.
+/// Reads the chunks, and turns each into frames.
 struct SseReader {
     tail: Tail,
     access: Access,
     context: Arc<RequestContext>,
     format: ReadFormat,
     cursor: u64,
+    /// Only a reader of plain text has this, from its first record on.
+    unfinished: Option<UnfinishedCharacter>,
     /// Whether the response is over, because the stream has ended.
     ended: bool,
 }
@@ -144,17 +155,36 @@ impl SseReader {
         if self.ended {
             return None;
         }
-        let next = self.tail.next().await;
+        let next = self.next_chunk().await;
         // The clock may have jumped past the token's expiry, which no timer notices.
         self.access.check_unexpired().ok()?;
         if next == Err(Refusal::Unavailable) {
             self.context.keep_until_read(self.tail.stand_in());
         }
-        let mut chunk = next.ok()?;
+        Some((self.frames(&next.ok()?).ok()?, self))
+    }
+
+    async fn next_chunk(&mut self) -> Result<Chunk, Refusal> {
+        let mut chunk = self.tail.next().await?;
         if self.format.shorten(&mut chunk) {
             self.tail.continue_at(chunk.end());
         }
+        if self.unfinished.is_none()
+            && !chunk.spans.is_empty()
+            && self.format.content_type(&chunk).is_text()
+        {
+            self.unfinished = Some(if UnfinishedCharacter::may_precede(&chunk) {
+                // Boxed, so that a waiting reader carries no room for this rare read.
+                Box::pin(UnfinishedCharacter::before(&chunk, &mut self.tail)).await?
+            } else {
+                UnfinishedCharacter::default()
+            });
+        }
+        Ok(chunk)
+    }
+
+    fn frames(&mut self, chunk: &Chunk) -> Result<EventFrames, Refusal> {
         self.ended = chunk.is_final();
-        Some((EventFrames::new(&chunk, self.format, self.cursor, &self.context).ok()?, self))
+        EventFrames::new(chunk, self.format, self.unfinished.as_mut(), self.cursor, &self.context)
     }
 }

@@ -1,0 +1,105 @@
+//! Stock readers of server-sent events get exactly what was appended.
+
+use std::time::Duration;
+
+use freshet_core::stream::{Append, ContentType, Op};
+use freshet_core::{Bodies, Offset};
+use freshet_node::Node;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::{Request, Response};
+use serde_json::{Value, json};
+
+use crate::http::{batch, put, send};
+use crate::rig::{Rig, name};
+
+async fn listen(node: &Node, header: (&str, &str)) -> Response<Incoming> {
+    let request = Request::get(format!("/v1/stream/{}?live=sse&offset=-1", name(0)));
+    send(node, request.header(header.0, header.1).body(String::new()).unwrap()).await
+}
+
+/// The whole response, which must be valid UTF-8.
+async fn text_of(response: Response<Incoming>) -> String {
+    String::from_utf8(response.collect().await.unwrap().to_bytes().into()).unwrap()
+}
+
+/// The data events, if each has one line.
+fn data_of(events: &str) -> impl Iterator<Item = &str> {
+    events.split("event: data\ndata:").skip(1).map(|rest| rest.lines().next().unwrap())
+}
+
+async fn create_text(node: &Node) {
+    batch(node, json!([{ "create": { "stream": name(0), "content_type": "text/plain" } }])).await;
+}
+
+async fn append_text(node: &Node, bytes: &[u8], close: bool) {
+    let (bodies, content_type) = (Bodies::one(bytes).unwrap(), ContentType::TEXT);
+    let append = Append { bodies, close, content_type, ..Append::default() };
+    node.call(name(0), Op::Append(append)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_character_that_records_share_arrives_once_wherever_its_reader_reconnects() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let text = "aé✅😀😀z";
+    create_text(node).await;
+    let live = listen(node, ("accept", "*/*")).await;
+    // Three records have a part of one character each, and one has the end of that and the next one's start.
+    let cuts = [0, 2, 4, 7, 8, 9, 12, text.len()];
+    for cut in cuts.windows(2) {
+        append_text(node, &text.as_bytes()[cut[0]..cut[1]], cut[1] == text.len()).await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    let events = text_of(live).await;
+    let mut had = String::new();
+    assert_eq!(events.matches("id:").count(), cuts.len());
+    for pair in events.split("id:").skip(1) {
+        had.extend(data_of(pair));
+        let id = pair.lines().next().unwrap();
+        let rest = text_of(listen(node, ("last-event-id", id)).await).await;
+        assert_eq!(had.clone() + &String::from_iter(data_of(&rest)), text);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_has_no_line_that_is_too_long_for_a_stock_reader() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let records = Vec::from_iter((0..3000).map(|number| json!(format!("{number:0100}"))));
+    put(node, &format!("/v1/stream/{}", name(0)), json!(records)).await;
+    let events = text_of(listen(node, ("accept", "*/*")).await).await;
+    assert!(events.lines().all(|line| line.len() < 64 << 10));
+    let mut had = Vec::new();
+    for pair in events.split("id:").skip(1) {
+        had.extend(data_of(pair).flat_map(|it| serde_json::from_str::<Vec<Value>>(it).unwrap()));
+        let offset: Offset = pair.split(':').next().unwrap().parse().unwrap();
+        assert_eq!(offset.seq.0, had.len() as u64);
+        assert_eq!(pair.contains("upToDate"), had.len() == records.len());
+    }
+    assert_eq!(had, records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_would_take_events_for_latin_1_is_told_their_charset() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    put(node, &format!("/v1/stream/{}", name(0)), json!(["é"])).await;
+    let response = listen(node, ("user-agent", "python-requests/2.32.5")).await;
+    assert_eq!(response.headers()["content-type"], "text/event-stream; charset=utf-8");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_never_reconnects_gets_a_record_after_ten_quiet_minutes() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    put(node, &format!("/v1/stream/{}", name(0)), json!([1])).await;
+    let response = listen(node, ("user-agent", "python-httpx/0.28.1")).await;
+    let write = async {
+        rig.host.sleep(Duration::from_secs(600)).await;
+        batch(node, json!([{ "append": { "stream": name(0), "records": [2], "close": true } }]))
+            .await
+    };
+    let (events, _) = futures::join!(text_of(response), write);
+    assert_eq!(Vec::from_iter(data_of(&events)), ["[1]", "[2]"]);
+}
