@@ -106,6 +106,55 @@ async fn an_interrupted_export_replaces_no_file_and_repeats_no_record() {
 }
 
 #[tokio::test]
+async fn an_export_refuses_a_state_that_is_older_than_its_files() {
+    let (cluster, shell) = start(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let state = directory.path().join("_export.db");
+    let export = format!("export --to {}", directory.path().display());
+    let mut copies = Vec::new();
+    for _ in 0..2 {
+        succeeded(shell.feed("append s --create --type json", "0").await);
+        shell.text(&export).await;
+        copies.push(fs::read(&state).unwrap());
+    }
+    fs::write(&state, &copies[0]).unwrap();
+    shell.refuses(&export, 1, "written twice").await;
+    fs::write(&state, &copies[1]).unwrap();
+    assert_eq!(shell.json(&export).await["records"], 0);
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_export_has_all_that_a_fork_reads_though_its_source_is_deleted() {
+    let (cluster, shell) = start(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = |name: &str| directory.path().join(name);
+    let export = async |to| shell.json(&format!("export --to {}", path(to).display())).await;
+    let rows = |stream: &str, count| {
+        Vec::from_iter(
+            (0..count).map(|seq: i64| (stream.to_owned(), seq, seq.to_string().into_bytes())),
+        )
+    };
+    succeeded(shell.feed("append source --create --type json", "0 1").await);
+    export("earlier").await;
+    // The manual's query needs a file here before anything is deleted.
+    assert_eq!(parquet_rows(&path("earlier/_deletions/part-000001.parquet")), []);
+    shell.text("create busy --fork-of source").await;
+    succeeded(shell.feed("append busy", "2").await);
+    shell.text("create idle --fork-of busy").await;
+    succeeded(shell.feed("append busy", "3").await);
+    shell.feed("rm source", "").await;
+
+    let forks = [rows("busy", 4), rows("idle", 3)].concat();
+    for (to, file, deletions) in [("earlier", 2, 1), ("first", 1, 0)] {
+        assert_eq!(export(to).await["deletions"], deletions);
+        assert_eq!(parquet_rows(&path(&format!("{to}/part-{file:06}.parquet"))), forks);
+        assert_eq!(export(to).await["records"], 0);
+    }
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_group_gets_again_what_was_still_in_the_pipe_when_its_reader_died() {
     let (reader, writer) = std::io::pipe().unwrap();
     a_group_gets_again_what_was_unread(reader.into(), writer.into()).await;

@@ -5,8 +5,9 @@
 //! goes back to earlier streams. So such names are only suspect, until the cluster has said which stream has each.
 
 use anyhow::Result;
-use freshet_client::{Answer, Client, Error, Item, Op, Refusal};
+use freshet_client::Client;
 
+use super::lookup::inspect;
 use super::part::PartSeries;
 use super::state::ExportState;
 use crate::cli::failure::CommandFailure;
@@ -24,15 +25,9 @@ pub async fn check_suspects(
         if names.is_empty() {
             return Ok(());
         }
-        let items =
-            Vec::from_iter(names.iter().map(|it| Item { name: it.clone(), op: Op::Inspect }));
-        for (name, answer) in names.iter().zip(client.batch(items).await) {
-            let present = match answer {
-                Ok(Answer::Found(info)) => Some(info.id),
-                Ok(_) => unreachable!("an inspection is answered with the stream's state"),
-                Err(Error::Refused(Refusal::NotFound | Refusal::Gone)) => None,
-                Err(error) => return Err(CommandFailure::from(error).into()),
-            };
+        let infos = inspect(client, &names).await.map_err(CommandFailure::from)?;
+        for (name, info) in names.iter().zip(infos) {
+            let present = info.map(|info| info.id);
             for id in state.live_ids(name)? {
                 if Some(id) != present && state.note_deletion(name, id)? {
                     out.write_deletion(name, id)?;

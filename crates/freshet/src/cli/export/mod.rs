@@ -5,10 +5,13 @@
 
 mod bucket;
 mod deletions;
+mod inherited;
+mod lookup;
 mod parquet;
 mod part;
 mod state;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
@@ -17,18 +20,23 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use freshet_client::{FeedEvent, FeedRequest, StreamChange};
-use futures::TryStreamExt;
+use freshet_client::{Client, FeedEvent, FeedRequest, Info, StreamChange, StreamId};
+use futures::StreamExt;
 use serde_json::json;
 
 use self::bucket::{ExportBucket, MANIFEST_KEY, MAX_FILE_BYTES};
 use self::deletions::check_suspects;
-use self::part::{DELETIONS_FOLDER, FileFormat, PartSeries};
+use self::inherited::Inheritance;
+use self::lookup::inspect;
+use self::part::{DELETIONS_FOLDER, FileFormat, PartSeries, highest_number};
 use self::state::{ExportProgress, ExportState, FILE_NAME};
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
 use super::output::{OutputFormat, count, progress};
 use crate::store::{has_bucket_scheme, open_for_export};
+
+/// How many of the feed's events share a look-up of their streams.
+const EVENTS_PER_LOOKUP: usize = 256;
 
 #[derive(Args)]
 pub struct ExportFlags {
@@ -73,19 +81,27 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
     let from = export.state.progress.position.clone();
     let request =
         FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false), limit: None };
-    let mut events = client.feed_with_warnings(request);
+    let mut events = client.feed_with_warnings(request).ready_chunks(EVENTS_PER_LOOKUP);
     let bar = progress("{spinner} {human_pos} records", None);
     let files_before = export.records.files;
-    while let Some(event) = events.try_next().await.map_err(CommandFailure::from)? {
-        match event {
-            FeedEvent::Change(change) => export.write(change)?,
-            FeedEvent::Position { position, up_to_date } => {
-                if up_to_date || export.is_full(flags.file_size.0)? {
-                    check_suspects(&client, &export.state, &mut export.deletions).await?;
-                    export.save(position).await?;
+    while let Some(events) = events.next().await {
+        let mut with_gaps = export.streams_with_gaps(&client, events.iter().flatten()).await?;
+        for event in events {
+            match event.map_err(CommandFailure::from)? {
+                FeedEvent::Change(change) => {
+                    if let Some(info) = with_gaps.remove(&change.id) {
+                        export.write_inherited(&client, &change, &info, flags.file_size.0).await?;
+                    }
+                    export.write(change)?;
                 }
+                FeedEvent::Position { position, up_to_date } => {
+                    export.state.progress.position = position.into();
+                    if up_to_date || export.is_full(flags.file_size.0)? {
+                        export.save(&client).await?;
+                    }
+                }
+                FeedEvent::DeletionsForgotten => export.state.suspect_all()?,
             }
-            FeedEvent::DeletionsForgotten => export.state.suspect_all()?,
         }
         bar.set_position(export.records.rows);
     }
@@ -129,22 +145,61 @@ impl Export {
             "use another directory: this one has the prefix {prefix:?}"
         );
 
-        let open = async |folder: &str, counted: u64| {
-            let mut series = PartSeries::open(path.join(folder), flags.file_format, counted)?;
-            if let Some(bucket) = &bucket {
-                series.files = series.files.max(bucket.highest_number(folder).await?);
-            }
-            anyhow::Ok(series)
+        let highest = async |folder: &str| match &bucket {
+            Some(bucket) => bucket.highest_number(folder).await,
+            None => highest_number(&path.join(folder)),
         };
-        let records = open("", *files).await?;
         ensure!(
-            *files > 0 || records.files == 0,
-            "the directory has exported files but not their {}, so their records would be \
+            highest("").await? <= *files,
+            "the directory has exported files but not their latest {}, so their records would be \
              written twice; put that back, or use another directory",
             if bucket.is_some() { MANIFEST_KEY } else { FILE_NAME }
         );
-        let deletions = open(DELETIONS_FOLDER, *deletion_files).await?;
+        let records = PartSeries::open(path.clone(), flags.file_format, *files)?;
+        let mut deletions =
+            PartSeries::open(path.join(DELETIONS_FOLDER), flags.file_format, *deletion_files)?;
+        // A deletion that is written twice does no harm.
+        deletions.files = deletions.files.max(highest(DELETIONS_FOLDER).await?);
         Ok(Self { state, records, deletions, bucket, _locked_directory: directory })
+    }
+
+    /// Looks up the streams whose changes begin beyond their exported records, as a new fork's do.
+    async fn streams_with_gaps(
+        &self,
+        client: &Client,
+        events: impl Iterator<Item = &FeedEvent>,
+    ) -> Result<BTreeMap<StreamId, Info>> {
+        let mut names = Vec::new();
+        for event in events {
+            if let FeedEvent::Change(change) = event
+                && !change.deleted
+                && change.first() > self.state.end_of(change.id)?
+            {
+                names.push(change.name.clone());
+            }
+        }
+        let infos = inspect(client, &names).await.map_err(CommandFailure::from)?;
+        Ok(infos.into_iter().flatten().map(|info| (info.id, info)).collect())
+    }
+
+    /// Writes what the stream of `change` has inherited, if it is a fork.
+    async fn write_inherited(
+        &mut self,
+        client: &Client,
+        change: &StreamChange,
+        info: &Info,
+        file_bytes: u64,
+    ) -> Result<()> {
+        let found = Inheritance::find(client, change, info, self.state.end_of(change.id)?).await;
+        let Some(mut inheritance) = found.map_err(CommandFailure::from)? else { return Ok(()) };
+        while let Some(inherited) = inheritance.read().await.map_err(CommandFailure::from)? {
+            self.write(inherited)?;
+            // The saved position is before `change`, so a later export would come here again.
+            if self.is_full(file_bytes)? {
+                self.save(client).await?;
+            }
+        }
+        Ok(())
     }
 
     fn write(&mut self, mut change: StreamChange) -> Result<()> {
@@ -165,13 +220,14 @@ impl Export {
             || self.deletions.is_full(record_bytes, disk_bytes)?)
     }
 
-    /// Finishes the open files, which hold all that came before `position`.
-    async fn save(&mut self, position: String) -> Result<()> {
+    /// Finishes the open files, which hold all that came before the state's position.
+    async fn save(&mut self, client: &Client) -> Result<()> {
+        check_suspects(client, &self.state, &mut self.deletions).await?;
+        self.deletions.begin_first_deletions()?;
         self.records.finish()?;
         self.deletions.finish()?;
         let progress = &mut self.state.progress;
         (progress.files, progress.deletion_files) = (self.records.files, self.deletions.files);
-        progress.position = position.into();
         self.state.save()?;
         self.records.publish()?;
         self.deletions.publish()?;

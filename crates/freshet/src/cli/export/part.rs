@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -51,8 +51,7 @@ enum PartWriter {
 }
 
 impl PartSeries {
-    /// Finishes the work of an earlier export whose state has `counted` files. The series goes on
-    /// behind any file that the state does not know.
+    /// Finishes the work of an earlier export whose state has `counted` files.
     pub fn open(directory: PathBuf, format: FileFormat, counted: u64) -> Result<Self> {
         let made = fs::create_dir_all(&directory);
         made.with_context(|| format!("cannot use {}", directory.display()))?;
@@ -83,6 +82,14 @@ impl PartSeries {
         }
     }
 
+    /// Begins a file of deletions if there is none at all, since a query of no files fails.
+    pub fn begin_first_deletions(&mut self) -> Result<()> {
+        if self.files == 0 {
+            self.part(ParquetRows::Deletions)?;
+        }
+        Ok(())
+    }
+
     /// Whether the open file has so many bytes of records, or so many on the disk.
     pub fn is_full(&self, record_bytes: u64, disk_bytes: u64) -> Result<bool> {
         let Some(part) = &self.open else { return Ok(false) };
@@ -107,7 +114,6 @@ impl PartSeries {
         for entry in fs::read_dir(&self.directory)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            self.files = self.files.max(part_number(&name).unwrap_or(0));
             let Some(published) = name.strip_prefix('_').and_then(|it| it.strip_suffix(".tmp"))
             else {
                 continue;
@@ -142,6 +148,13 @@ impl PartSeries {
         };
         Ok(PartFile { writer, file, bytes: 0 })
     }
+}
+
+/// The highest number of a finished file in `directory`.
+pub fn highest_number(directory: &Path) -> Result<u64> {
+    fs::read_dir(directory)?.try_fold(0, |highest, entry| {
+        Ok(part_number(&entry?.file_name().to_string_lossy()).unwrap_or(0).max(highest))
+    })
 }
 
 /// The number in the name of a finished file.

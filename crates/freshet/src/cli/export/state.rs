@@ -149,6 +149,11 @@ impl ExportState {
         self.set_last(change.id, LastRecord { next: span.end(), timestamp: span.timestamp })
     }
 
+    /// The number after that of the stream's last exported record.
+    pub fn end_of(&self, id: StreamId) -> Result<Seq> {
+        Ok(self.last(id)?.map_or(Seq(0), |last| last.next))
+    }
+
     /// Notes that the feed has shown this stream under the name. Any other of the name becomes suspect.
     pub fn note_name(&self, name: &StreamName, id: StreamId) -> Result<()> {
         let known = self.live_ids(name)?;
