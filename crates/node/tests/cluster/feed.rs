@@ -211,6 +211,22 @@ async fn a_feed_that_outstays_the_tombstones_is_warned_and_still_gets_the_rest()
     assert!(!catch_up(node, in_time.position).await.has_forgotten_deletions);
 }
 
+/// The reader has dealt with the stream, and has died before its next position.
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_resumes_from_before_its_first_change_is_warned_of_forgotten_deletions() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(2);
+    rig.config.feed_retention = Duration::from_secs(5);
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let saved = open(node, FeedStart::Start).await.position();
+    node.call(name(0), Op::Delete).await.unwrap();
+    rig.host.sleep(Duration::from_secs(100)).await;
+
+    assert!(catch_up(node, saved).await.has_forgotten_deletions);
+    assert!(!catch_up(node, FeedStart::Start).await.has_forgotten_deletions);
+}
+
 /// The group's saved position is still the start, but a worker may have had the stream.
 #[tokio::test(start_paused = true)]
 async fn a_group_that_has_saved_nothing_yet_hears_of_a_deletion_or_is_warned() {

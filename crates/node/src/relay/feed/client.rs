@@ -77,7 +77,12 @@ impl FeedClient {
         };
         let result = result.and_then(|response| {
             let bytes = response.changes.iter().map(StreamChange::bytes).sum();
-            let memory = self.context.admission.responses.try_take(tenant, bytes, READ_AHEAD);
+            let pool = &self.context.admission.responses;
+            // A response without changes needs no room, so a feed can find its start while others are stalled.
+            let memory = match bytes {
+                0 => Some(pool.charge(tenant, 0)),
+                _ => pool.try_take(tenant, bytes, READ_AHEAD),
+            };
             Ok((response, memory.ok_or(Refusal::Overloaded(Shortage::Memory))?))
         });
         let _ = outcomes.send(PollOutcome { owner, serial, result });

@@ -221,14 +221,10 @@ impl<'a> GroupStream<'a> {
     /// Creates the stream with its first snapshot, unless another worker has just done so.
     async fn create(&self, from: &FeedStart) -> Result<(), FeedError> {
         let query = FeedQuery { prefix: self.name.prefix.clone(), with_records: false };
-        let open = |from| Feed::open(self.client.clone(), self.requester, query.clone(), from);
-        let mut position = open(from.clone()).await?.summary();
+        let position =
+            Feed::open(self.client.clone(), self.requester, query, from.clone()).await?.summary();
         if position.hashes() != HashRange::ALL {
             return Err(FeedError::BadPosition);
-        }
-        // A worker may deal with a stream and die before it commits. The next must hear of its deletion.
-        if position.is_partly_blank() {
-            position.assume_seen_from(&open(FeedStart::Now).await?.summary());
         }
         // Small enough to stay exact as a number in JSON.
         let group = Group::new(position, self.client.context.host.random() >> 24);

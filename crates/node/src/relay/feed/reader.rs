@@ -64,13 +64,18 @@ impl Feed {
     ) -> Result<Self, FeedError> {
         let host = client.context.host.clone();
         let signer = client.signer(&query.prefix);
-        let position = match &start {
+        let mut position = match &start {
             FeedStart::Start | FeedStart::Now => FeedPosition::start(),
             FeedStart::Position(text) => {
                 signer.read_position(text).ok_or(FeedError::BadPosition)?
             }
         };
         let is_finding_start = start == FeedStart::Now;
+        // A reader may deal with a stream and die before it saves a position. It must then hear of that stream's deletion.
+        if !is_finding_start && position.is_partly_blank() {
+            let now = Self::open(client.clone(), requester, query.clone(), FeedStart::Now);
+            position.assume_seen_from(&Box::pin(now).await?.summary());
+        }
         let cursor = |segment: &Segment| FeedCursor {
             hashes: segment.hashes,
             progress: (!is_finding_start).then(|| segment.progress.clone()),
