@@ -356,3 +356,15 @@ async fn a_compaction_after_another_names_deletion_refuses_no_first_record_and_a
     crate::erasure::purge(&rig, &node).await;
     assert_eq!(refusal_of(late.as_str()).await, "deleted_since", "the tombstone is still there");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 402")]
+async fn removing_a_fixed_expiry_leaves_a_ttl() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    batch(node, json!([{"create": {"stream": "s", "ttl": 60}}])).await;
+    let patch = Request::patch("/v1/stream/s").header("stream-expires-at", "none");
+    assert!(send(node, patch.body(String::new()).unwrap()).await.status().is_success());
+    rig.host.sleep(SECOND * 70).await;
+    assert_eq!(get(node, "/v1/stream/s").await.status(), 404, "bug 402");
+}
