@@ -259,6 +259,9 @@ impl RequestHandler for ClientRouter {
                     route = Err(error);
                 }
             }
+            if let Err(error) = access.check_after_pause(node).await {
+                route = Err(error);
+            }
             // A proxy need not pass on that its client has hung up, and a late deletion could hit a later stream.
             if !is_read && route.is_ok() && node.may_have_held(context.received_at()) {
                 route = Err(Refusal::Unavailable.into());

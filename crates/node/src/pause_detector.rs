@@ -26,8 +26,10 @@ struct Ticker {
     host: Host,
     /// The time of the last tick, and the gap between that tick and the one before.
     last: Mutex<(Instant, Duration)>,
-    /// The time of the first tick after the last [`LONG_PAUSE`].
+    /// The time of the first tick after the last pause.
     woke_at: Mutex<Option<Instant>>,
+    /// The same for the last [`LONG_PAUSE`].
+    woke_from_long_at: Mutex<Option<Instant>>,
 }
 
 impl PauseDetector {
@@ -51,12 +53,17 @@ impl PauseDetector {
         self.control.gap() >= PAUSED_TICK_GAP
     }
 
+    /// When the process last woke from a pause, or a little later.
+    pub fn last_wake(&self) -> Option<Instant> {
+        if self.was_just_paused() { Some(self.host.now()) } else { *self.control.woke_at.lock() }
+    }
+
     /// Whether a request that was received at this time may have waited out a long pause, in a socket or in a queue.
     pub fn may_have_held(&self, received_at: Instant) -> bool {
         self.control.gap() >= LONG_PAUSE
             || self
                 .control
-                .woke_at
+                .woke_from_long_at
                 .lock()
                 .is_some_and(|at| received_at < at + HELD_REQUESTS_READ_WITHIN)
     }
@@ -73,7 +80,12 @@ impl PauseDetector {
 impl Ticker {
     fn new(host: &Host) -> Arc<Self> {
         let last = Mutex::new((host.now(), PAUSE_DETECTOR_TICK));
-        Arc::new(Self { host: host.clone(), last, woke_at: Mutex::default() })
+        Arc::new(Self {
+            host: host.clone(),
+            last,
+            woke_at: Mutex::default(),
+            woke_from_long_at: Mutex::default(),
+        })
     }
 
     /// The time between the last two ticks, or since the last one if that is longer.
@@ -90,8 +102,11 @@ impl Ticker {
             let now = self.host.now();
             let mut last = self.last.lock();
             *last = (now, now - last.0);
-            if last.1 >= LONG_PAUSE {
+            if last.1 >= PAUSED_TICK_GAP {
                 *self.woke_at.lock() = Some(now);
+            }
+            if last.1 >= LONG_PAUSE {
+                *self.woke_from_long_at.lock() = Some(now);
             }
         }
     }

@@ -93,6 +93,10 @@ impl AdminHandler {
         };
         let body = Body::from(upload.read(MAX_REQUEST_BYTES, context).await?.bytes);
         access.check_unexpired()?;
+        // A node that has woken and cannot reach the others must still be able to show that in its metrics.
+        if let Some(node) = self.state.node.get().filter(|_| head.uri.path() != "/metrics") {
+            access.check_after_pause(node).await?;
+        }
         let is_read = head.method.is_safe();
         head.extensions.insert(access.clone());
         let answering = self.routes.clone().call(Request::from_parts(head, body));

@@ -11,6 +11,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
 use freshet_core::stream::{Append, Expiry, Op, ProducerId, Retention, Settings};
 use freshet_core::{StreamName, erasure_log};
+use freshet_node::Node;
 use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
@@ -21,7 +22,7 @@ use super::grant::{Permissions, Right};
 use super::keys::VerifyingKey;
 use crate::error::ApiError;
 use crate::response::ResponseBody;
-use crate::tenancy::{Account, Principal, RevocationWatch, Tenants};
+use crate::tenancy::{Account, Principal, RevocationWatch, Tenants, catch_up_after_pause};
 
 pub const SUBSCRIPTION_PREFIX: &str = StreamName::SUBSCRIPTION_PREFIX;
 
@@ -315,6 +316,15 @@ impl Access {
     /// limits, memory or CPU, since any of those may end long after the token was first checked.
     pub fn check_unexpired(&self) -> Result<(), ApiError> {
         self.0.as_ref().map_or(Ok(()), |presented| presented.time_left().map(drop))
+    }
+
+    /// Like [`Self::check_unexpired`], once the node knows of the revocations that were made while it was paused.
+    pub async fn check_after_pause(&self, node: &Node) -> Result<(), ApiError> {
+        let Some(presented) = self.0.as_ref().filter(|_| node.last_wake().is_some()) else {
+            return Ok(());
+        };
+        catch_up_after_pause(&presented.verified.tenants, node).await?;
+        self.check_unexpired()
     }
 
     /// Resolves when the token expires, is revoked or its key is retired, and never if there is no

@@ -32,7 +32,7 @@ pub(crate) use self::revocation::RevocationWatch;
 pub use self::settings::SubjectLimits;
 pub(crate) use self::settings::{DEFAULT_SUBJECT, SettingsChange};
 pub(crate) use self::settings_log::{
-    MAX_SUBJECT_BYTES, SETTINGS_STREAM, change_settings, settings_position,
+    MAX_SUBJECT_BYTES, SETTINGS_STREAM, catch_up_after_pause, change_settings, settings_position,
 };
 pub use self::usage_log::{USAGE_STREAM, UsageRecord, record_usage_now};
 use crate::timing::LAST_USAGE_TIMEOUT;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use freshet_core::Seq;
-use freshet_host::{Host, RealMachine};
+use freshet_host::{Host, Instant, RealMachine};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -35,6 +35,8 @@ pub struct Tenants {
     other_nodes: RwLock<HashMap<String, LimitUse>>,
     /// The end of the changes that `settings` has. `None` until they have been loaded.
     applied: watch::Sender<Option<Seq>>,
+    /// A time by which every change that had been stored is known to be in force.
+    pub(super) confirmed_at: RwLock<Option<Instant>>,
 }
 
 impl Tenants {
@@ -47,6 +49,7 @@ impl Tenants {
             revocations: RevocationSignals::new(),
             other_nodes: RwLock::default(),
             applied: watch::Sender::new(None),
+            confirmed_at: RwLock::default(),
         }
     }
 

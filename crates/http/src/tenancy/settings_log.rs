@@ -60,6 +60,31 @@ pub async fn settings_position(node: &Node) -> Result<Seq, ApiError> {
     }
 }
 
+/// Returns once the changes that were stored during the node's last pause are in force. That is usually at once.
+pub async fn catch_up_after_pause(tenants: &Tenants, node: &Node) -> Result<(), ApiError> {
+    if node.last_wake().is_some_and(|woke| *tenants.confirmed_at.read() < Some(woke)) {
+        // Boxed, so that the usual request carries no room for it.
+        Box::pin(confirm_settings(tenants, node)).await?;
+    }
+    Ok(())
+}
+
+async fn confirm_settings(tenants: &Tenants, node: &Node) -> Result<(), Refusal> {
+    let began = node.host().now();
+    match SETTINGS_LOG.call(node, Op::Inspect).await {
+        Ok(Answer::Found(log)) => {
+            let applied = timeout(APPLY_SETTINGS_TIMEOUT, tenants.has_applied(log.next));
+            applied.await.or(Err(Refusal::Unavailable))?
+        }
+        // No node can follow such a log, so all of them keep their last settings.
+        Err(Refusal::Damaged(_) | Refusal::NotFound) => {}
+        _ => return Err(Refusal::Unavailable),
+    }
+    let mut confirmed_at = tenants.confirmed_at.write();
+    *confirmed_at = Some(began).max(*confirmed_at);
+    Ok(())
+}
+
 /// Stores a change, and returns once it is in force on this node. With a [position](settings_position),
 /// the change is stored only if no other has been since, so a copy that arrives late undoes nothing.
 pub async fn change_settings(

@@ -2,12 +2,14 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use freshet_host::ThreadPool;
 use freshet_http::{
     AdminServer, AllowedHosts, AllowedOrigins, Keyring, Port, Tenants, WebhookTargets,
 };
+use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
 use jsonwebtoken::jwk::Jwk;
@@ -18,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::clocked_store::ClockedStore;
 use crate::clocks::{Skewed, rig_with_database_clock};
-use crate::http::{json_of, send_over};
+use crate::http::{batch, json_of, send_over};
 use crate::rig::Rig;
 
 /// A keyring, and a function that makes an admin's token from its `nbf` and `exp`.
@@ -122,4 +124,37 @@ async fn a_tokens_expiry_may_have_a_fraction() {
     for (expires, status) in [(1e10 + 0.5, 200), (1e9 + 0.5, 401)] {
         assert_eq!(ask(address, &issue(0.5, expires), "GET", "/v1/map").await.status(), status);
     }
+}
+
+#[tokio::test]
+async fn a_node_that_wakes_takes_no_token_until_it_knows_the_revocations_of_its_pause() {
+    let rig = Rig::new();
+    let (paused, faults) = rig.start_faulty().await;
+    let (keyring, issue) = keyring_and_issuer();
+    let token = issue(0, u32::MAX);
+    let (port, admin_port) = (open_port(&keyring).await, open_port(&keyring).await);
+    let [address, admin_address] = [&port, &admin_port].map(|it| it.listener.local_addr().unwrap());
+    let closing = CancellationToken::new();
+    let serving = freshet_http::serve(port, paused.clone(), WebhookTargets::Public, closing);
+    let _serving = rig.host.spawn(ThreadPool::Requests, serving);
+    let admin = AdminServer::default();
+    admin.joined(paused.clone());
+    let _admin = rig.host.spawn(ThreadPool::Requests, admin.serve(admin_port));
+    let status = async |address, path| ask(address, &token, "GET", path).await.status().as_u16();
+    assert_eq!(status(address, "/v1/map").await, 200);
+
+    // The node hears nothing while another takes its shards and suspends the subject. Then its clock jumps.
+    let deafness = ["sql", "get", "put"].map(|calls| faults.hold(calls));
+    rig.seal(paused.epoch().unwrap()).await;
+    let other = rig.start(1).await.remove(0);
+    let records = json!([{"subject": "", "suspended": true}]);
+    batch(&other, json!([{"append": {"stream": "_freshet/tenants", "records": records}}])).await;
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(3)).await;
+    tokio::time::resume();
+
+    let hear = rig.host.sleep(Duration::from_millis(200)).map(|()| drop(deafness));
+    let statuses =
+        tokio::join!(status(address, "/v1/map"), status(admin_address, "/cluster"), hear);
+    assert_eq!(statuses, (401, 401, ()));
 }

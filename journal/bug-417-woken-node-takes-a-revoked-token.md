@@ -1,0 +1,13 @@
+# Bug 417: a node that wakes from a pause takes a revoked token
+
+**Found by** an independent test of the operator's tools. A subject was revoked while a node was paused. That node woke, and carried out the subject's reads and deletions.
+
+**The cause.** A node trusted its last settings, however old. Its tail of them caught up later than its relay did.
+
+**The fix.** After a pause, a request with a token waits until the node has asked for the end of `_freshet/tenants`, and has applied the changes up to there. This covers both ports, except for `/metrics`.
+
+**The cost.** The first requests after a pause take one more call, and get 503 while the settings' owner cannot be reached. Other requests with a token take two short locks more.
+
+**What is left.** A live read from before the pause goes on until the settings arrive. A node that is cut off without a pause still keeps its last settings.
+
+**The test** is `a_node_that_wakes_takes_no_token_until_it_knows_the_revocations_of_its_pause`.
