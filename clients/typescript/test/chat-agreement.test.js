@@ -178,7 +178,7 @@ const CASES = {
     await resumed;
     await chat.sendMessage({ text: "B" });
     assert.equal(runs, 1);
-    await assertAgree(app, [chat], ["Q", "[locate output-error]before after", "B", "ok"]);
+    await assertAgree(app, [chat], ["Q", "[locate input-available]before after", "B", "ok"]);
   },
 
   async "a question or an edit whose request has failed is stored with the next"(app) {
