@@ -4,7 +4,7 @@ import { type DynamicToolUIPart, isToolUIPart, type ToolUIPart, type UIMessage }
 
 export type Call = ToolUIPart | DynamicToolUIPart;
 
-export const NO_RESULT = "This call was interrupted. It may have run, but its result is not known.";
+const NO_RESULT = "This call was interrupted. It may have run, but its result is not known.";
 
 const PROGRESS: Record<Call["state"], number> = {
   "input-streaming": 0,
@@ -52,11 +52,12 @@ export function callsAhead(calls: readonly Call[], others: readonly Call[]): Cal
 export function withCallsOf<Message extends UIMessage>(
   message: Message,
   others: readonly Call[],
+  mayTake: (other: Call) => boolean = () => true,
 ): Message {
   const find = finderIn(others);
   return mapCalls(message, (call) => {
     const other = find(call);
-    if (!other) return call;
+    if (!other || !mayTake(other)) return call;
     const lead = progressOf(other) - progressOf(call);
     return lead > 0 || (lead === 0 && other.approval && !call.approval) ? other : call;
   });

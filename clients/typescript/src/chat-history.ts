@@ -278,7 +278,16 @@ function replay<Message extends UIMessage>(turns: Turn<Message>[]): Message[] {
     } else {
       update(message, posted.regenerates || message.role !== "assistant");
     }
-    if (answer) update(withoutMarks(answer));
+    if (!answer) continue;
+    // The answer was built on its page's copy. Where that was up to date, the answer has the last word.
+    const postedCalls = callsOf(continuedBy(posted));
+    put(
+      withCallsOf(
+        withoutMarks(answer),
+        callsOf(find(answer.id)),
+        (it) => !postedCalls.includes(it),
+      ),
+    );
   }
   return messages;
 }

@@ -128,9 +128,9 @@ export class ChatState<Message extends UIMessage> {
     return { messages: [...prompt, last], confirm };
   }
 
-  /** Puts back what a resumption could not give the page. */
+  /** Puts back the decisions, which a resumption could not give the page. */
   #restore(message: Message): Message {
-    return withCallsOf(message, this.#storedCalls.get(message.id) ?? []);
+    return withCallsOf(message, this.#storedCalls.get(message.id) ?? [], (it) => !!it.approval);
   }
 
   /** Calls that share an ID are told apart by their order, so they go together. */

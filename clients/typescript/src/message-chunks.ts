@@ -9,9 +9,8 @@ import {
   type UIMessageChunk,
 } from "ai";
 
-import { NO_RESULT } from "./chat-calls.js";
-
 type Part = UIMessage["parts"][number];
+type CallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
 
 export function messageChunks(message: UIMessage): Generator<UIMessageChunk> {
   return missingChunks([], [], message);
@@ -60,46 +59,42 @@ export function withoutApproval(chunk: UIMessageChunk): UIMessageChunk {
   return { ...chunk, type: "tool-output-error", errorText: "The user denied this call." };
 }
 
-/**
- * Passes on an answer's chunks, but has the page run no call that it has been `given` before, and adds the others
- * to that list. The SDK drops the page's own results when it resumes, so such a call that stays open ends as an error.
- */
+/** Passes on an answer's chunks, but has the page run no call that it has been `given`, and adds the others to that list. */
 export async function* withEachCallOnce(
   chunks: AsyncIterable<UIMessageChunk>,
   given: string[],
 ): AsyncGenerator<UIMessageChunk> {
-  const due = [...given];
-  const open = new Set<string>();
-  function* endOpenCalls(): Generator<UIMessageChunk> {
-    for (const toolCallId of open)
-      yield { type: "tool-output-error", toolCallId, errorText: NO_RESULT };
-    open.clear();
-  }
+  const passed: string[] = [];
   for await (const chunk of chunks) {
-    if (chunk.type === "abort" || chunk.type === "error") yield* endOpenCalls();
-    if ("toolCallId" in chunk) open.delete(chunk.toolCallId);
     if (chunk.type !== "tool-input-available") {
       yield chunk;
-    } else if (due.includes(chunk.toolCallId)) {
-      due.splice(due.indexOf(chunk.toolCallId), 1);
-      open.add(chunk.toolCallId);
-      yield* inputAsText(chunk);
-    } else {
-      given.push(chunk.toolCallId);
-      yield chunk;
+      continue;
     }
+    // Calls of different steps may have the same ID, and another reader of the answer may be adding to the list.
+    const count = (ids: string[]) => ids.filter((id) => id === chunk.toolCallId).length;
+    passed.push(chunk.toolCallId);
+    const isNew = count(passed) > count(given);
+    if (isNew) given.push(chunk.toolCallId);
+    yield isNew ? chunk : shownButNotRun(chunk);
   }
-  yield* endOpenCalls();
+}
+
+/**
+ * Only this chunk makes a call wait for its result, and the SDK runs the page's tool for it unless the provider
+ * has run that. It asks twice: for the message, which must have the truth, and then to decide on `onToolCall`.
+ */
+function shownButNotRun(chunk: CallChunk): CallChunk {
+  let reads = 0;
+  return {
+    ...chunk,
+    get providerExecuted() {
+      return reads++ === 0 ? chunk.providerExecuted : true;
+    },
+  };
 }
 
 /** Shows a call without `tool-input-available`, which would have the page run the tool again. */
-function* inputAsText({
-  input,
-  ...call
-}: Omit<
-  Extract<UIMessageChunk, { type: "tool-input-available" }>,
-  "type"
->): Generator<UIMessageChunk> {
+function* inputAsText({ input, ...call }: Omit<CallChunk, "type">): Generator<UIMessageChunk> {
   yield { ...call, type: "tool-input-start" };
   const inputTextDelta = JSON.stringify(input) ?? "";
   yield { type: "tool-input-delta", toolCallId: call.toolCallId, inputTextDelta };

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { generateId } from "ai";
 import { FreshetError } from "freshet-client";
 
+import { expectFailure } from "../../../testing/clients/expected-failure.js";
 import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
 import { App, call, callsIn, decide, gist, words } from "./chat-rig.js";
 
@@ -177,8 +178,64 @@ const CASES = {
     goOn();
     await resumed;
     await chat.sendMessage({ text: "B" });
-    assert.equal(runs, 1);
+    assert.deepEqual([runs, callsIn(chat.messages)[0].providerExecuted], [1, undefined]);
     await assertAgree(app, [chat], ["Q", "[locate input-available]before after", "B", "ok"]);
+  },
+
+  async "a page that resumes while it still reads runs its tool once"(app) {
+    const goOn = sayInTwoParts(app, words("before "), [call("locate")]);
+    const chat = await app.open();
+    let runs = 0;
+    chat.onToolCall = () => void runs++;
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1] === "before ");
+    const resumed = chat.resumeStream();
+    goOn();
+    await Promise.all([sent, resumed]);
+    assert.equal(runs, 1);
+  },
+
+  async "the outcome that a route gives a call replaces the page's confirmation"(app) {
+    app.script.push([call("locate")]);
+    const chat = await app.open();
+    await chat.sendMessage({ text: "Q" });
+    await chat.addToolOutput({ tool: "locate", toolCallId: "locate", output: "confirmed" });
+    app.toChunks = () => [
+      { type: "tool-output-error", toolCallId: "locate", errorText: "declined" },
+    ];
+    await chat.sendMessage();
+    delete app.toChunks;
+    await chat.sendMessage({ text: "B" });
+    await assertAgree(app, [chat], ["Q", "[locate output-error]", "B", "ok"]);
+    assert.match(app.prompts.at(-1), /declined/);
+  },
+
+  async "a page that resumes keeps the result that it has yet to post"(app) {
+    const goOn = sayInTwoParts(app, [call("locate")]);
+    const chat = await app.open();
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => callsIn(chat.messages).length > 0);
+    await chat.addToolOutput({ tool: "locate", toolCallId: "locate", output: "Oslo" });
+    await Promise.all([chat.stop(), sent]);
+    goOn();
+    await chat.resumeStream();
+    return expectFailure("bug 374", "a_resumed_page_keeps_its_unposted_result", async () => {
+      assert.equal(callsIn(chat.messages)[0].output, "Oslo", "bug 374");
+    });
+  },
+
+  async "a page that resumes shows a denied call as denied"(app) {
+    const goOn = sayInTwoParts(app, words("then"));
+    const chat = await askToPay(app);
+    await decide(chat, "pay", false);
+    const sent = chat.sendMessage();
+    await until(() => chat.texts[1] === "then");
+    const reloaded = await app.open();
+    goOn();
+    await Promise.all([sent, reloaded.resumeStream()]);
+    return expectFailure("bug 401", "a_resumed_page_shows_a_denial", async () => {
+      assert.equal(callsIn(reloaded.messages)[0].state, "output-denied", "bug 401");
+    });
   },
 
   async "a question or an edit whose request has failed is stored with the next"(app) {

@@ -92,7 +92,13 @@ export class App {
     };
     const inputSchema = jsonSchema({ type: "object" });
     const options = {
-      model: { specificationVersion: "v3", supportedUrls: {}, doStream },
+      model: {
+        specificationVersion: "v3",
+        provider: "script",
+        modelId: "script",
+        supportedUrls: {},
+        doStream,
+      },
       prompt: await convertToModelMessages(messages),
       tools: Object.fromEntries(
         Object.entries(this.tools).map(([name, tool]) => [name, { inputSchema, ...tool }]),

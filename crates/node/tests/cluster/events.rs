@@ -10,7 +10,7 @@ use hyper::body::Incoming;
 use hyper::{Request, Response};
 use serde_json::{Value, json};
 
-use crate::http::{batch, put, send};
+use crate::http::{batch, get, put, send};
 use crate::rig::{Rig, name};
 
 async fn listen(node: &Node, header: (&str, &str)) -> Response<Incoming> {
@@ -102,4 +102,22 @@ async fn a_reader_that_never_reconnects_gets_a_record_after_ten_quiet_minutes() 
     };
     let (events, _) = futures::join!(text_of(response), write);
     assert_eq!(Vec::from_iter(data_of(&events)), ["[1]", "[2]"]);
+}
+
+/// The protocol's reader from npm begins with a plain read, and joins its bytes with those of the events.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 335")]
+async fn a_reader_that_changes_to_events_within_a_character_gets_each_byte_once() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let text = "é".as_bytes();
+    create_text(node).await;
+    append_text(node, &text[..1], false).await;
+    let read = get(node, &format!("/v1/stream/{}", name(0))).await;
+    let offset = read.headers()["stream-next-offset"].to_str().unwrap();
+    let path = format!("/v1/stream/{}?live=sse&offset={offset}", name(0));
+    let mut had = read.collect().await.unwrap().to_bytes().to_vec();
+    append_text(node, &text[1..], true).await;
+    had.extend(data_of(&text_of(get(node, &path).await).await).flat_map(str::bytes));
+    assert_eq!(had, text, "bug 335");
 }

@@ -1,0 +1,15 @@
+# Bug 374: a resumed chat ran the page's tool again
+
+**Found by** the review of `72a49042`.
+
+**How it showed.** `onToolCall` was called twice for one call.
+
+**Cause.** A resumption replayed every chunk as new.
+
+**Fix.** The transport remembers the calls that it has given its page, and [replays them without running them](bug-437-resume-ended-a-waiting-call.md).
+
+**What is left.** The SDK empties a message when it resumes, and shows a transport no message until the page posts. So a result that the page has yet to post is dropped, and the call waits for one.
+
+**Cost.** None.
+
+**Test.** "a page that resumes does not run its tool again" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm. `a_resumed_page_keeps_its_unposted_result` is expected to fail.

@@ -1,0 +1,15 @@
+# Bug 401: a reload erased approvals from the history
+
+**Found by** an independent test of the clients.
+
+**How it showed.** After a reload in a continued answer, the next continuation dropped an approval, and turned a denial into an error without its reason.
+
+**Cause.** No chunk of the SDK's version 6 carries a decision. The page's rebuilt copy lacked them, and replaced the stored one.
+
+**Fix.** The transport puts the decisions back before it posts, and a replay keeps them against any copy.
+
+**What is left.** The resumed page itself shows a denial as an error, and an approved call without a result as still streaming, until it loads the chat again.
+
+**Cost.** None.
+
+**Test.** "a reload in a continued answer takes no decision from the chat or the model" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm. `a_resumed_page_shows_a_denial` is expected to fail.
