@@ -35,7 +35,7 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 **What is left.**
 
 - An owner that wakes from a pause, sends a heartbeat, and is sealed before it has committed that pause, leaves an outage that begins at the heartbeat. The window is half a second, unless the database takes heartbeats but no commits.
-- A rebuild has no rows of outages, and a node of 0.2.0 writes none.
+- A backup [has no outages](bug-442-rebuild-ends-ttls.md), and a node of 0.2.0 [neither writes nor ends any](bug-438-upgrade-revives-expired-streams.md).
 - A client that cannot reach a healthy owner, or that a relay or a tenant's limit refuses, is not known to the owner.
 
 **The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.

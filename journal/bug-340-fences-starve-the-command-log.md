@@ -9,3 +9,4 @@
 **The cost.** An erasure may wait for the fence before its own, which is two WAL commits and a command. A node fences at most 32 prefixes in that time.
 
 **The test** is `fences_share_their_commands_and_another_tenants_does_not_wait_behind_them`, which saw 1,001 commands without the fix.
+The review's scripts `one_tenants_erasures_stall_a_failover.py` and `one_tenants_fences_starve_the_command_log.py` give 0.

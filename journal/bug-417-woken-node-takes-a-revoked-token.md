@@ -11,3 +11,4 @@
 **What is left.** A live read from before the pause goes on until the settings arrive. A node that is cut off without a pause still keeps its last settings.
 
 **The test** is `a_node_that_wakes_takes_no_token_until_it_knows_the_revocations_of_its_pause`.
+The finder's script gives 0.

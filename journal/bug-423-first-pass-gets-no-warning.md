@@ -7,3 +7,4 @@
 **The fix** moves the groups' correction into `Feed::open`. It costs a feed from the start one more poll of each owner, so such a feed now opens only once every shard is served.
 
 **The test** is `a_feed_that_resumes_from_before_its_first_change_is_warned_of_forgotten_deletions`.
+The finder's script gives 0.

@@ -14,6 +14,7 @@ use freshet_core::cluster::{
     ClusterMap, Ownership, Shard, SupportedVersions, TimeSetting, WalGap, deferred_logs,
 };
 use freshet_core::codec::{DecodeError, Versioned};
+use freshet_core::stream::ShardOutage;
 use freshet_core::{
     BatchNo, ClusterLife, Era, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, Timestamp,
 };
@@ -34,6 +35,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::config::NodeConfig;
 use crate::metadata::{ClusterIdentity, retry_until_answered};
+use crate::outage_log::outage_row;
 use crate::run_repair::RunRepair;
 use crate::timing::control::{CLAIM_CONTEST_PERIOD, TAKEOVER_WAIT};
 
@@ -214,6 +216,12 @@ async fn rebuild_from(
         tables.extend(recovered);
         report(format!("Recovered {done} of {wals} logs"));
     }
+    // The bucket does not tell when the old nodes stopped serving, only that they ran until their last table.
+    // A copy and a restore begin a new era, and are no outage of their own cluster.
+    if let Some(time) = last_written(&roots).filter(|_| start == reached) {
+        let outage = ShardOutage::since(time);
+        tables.extend(roots.all().iter().map(|root| outage_row(root.range, outage)));
+    }
 
     let wait = leases_end - host.now();
     if !wait.is_zero() {
@@ -276,11 +284,15 @@ async fn recover_time(
     if let Some(setting) = time_setting::read(bucket).await {
         return setting;
     }
-    let written = roots.all().iter().flat_map(|root| &root.shard().tables).map(|it| it.written);
-    let last_written = written.max().unwrap_or_default();
+    let last_written = last_written(roots).unwrap_or_default();
     let clocks =
         [database_time, bucket.host().machine_wall()].into_iter().chain(bucket.time().await);
     TimeSetting { reached: clocks.fold(last_written, Ord::min), ..TimeSetting::default() }
+}
+
+/// When the newest table of the roots was written.
+fn last_written(roots: &Roots) -> Option<Timestamp> {
+    roots.all().iter().flat_map(|root| &root.shard().tables).map(|table| table.written).max()
 }
 
 /// Fails if a later rebuild has taken the bucket, since nodes then refuse this one's database.

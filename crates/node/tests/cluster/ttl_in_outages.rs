@@ -11,6 +11,10 @@ use freshet_node::Node;
 use futures::FutureExt;
 use futures::future::join;
 
+use crate::backups::Vault;
+use crate::faults::Faults;
+use crate::rebuild::lose_and_rebuild;
+use crate::restored_streams::{restore, select};
 use crate::rig::{Rig, append, create, impatient, name, owns, plan_shard, read_all, stamped};
 use crate::ttl::{exists, move_to};
 
@@ -88,6 +92,45 @@ async fn a_ttl_outlasts_a_planned_stop() {
     drop(node);
     rig.host.sleep(OUTAGE).await;
     assert_one_grace(&rig, &rig.start(1).await[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_an_outage_that_a_rebuild_ends() {
+    let rig = Rig::new();
+    create_streams(&rig, &rig.start(1).await[0]).await;
+    rig.host.sleep(OUTAGE).await;
+    lose_and_rebuild(&rig).await;
+    assert_one_grace(&rig, &rig.start(1).await[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 442")]
+async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup() {
+    let rig = Rig::new();
+    let node = restarted(&rig).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    assert!(exists(&node, &wanted()).await);
+    restore(&node, (&vault, &backup), select("again/", false)).await;
+    assert!(exists(&node, &StreamName::new("again/0").unwrap()).await, "bug 442");
+}
+
+/// The second node commits no outage, like one of release 0.2.0.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 438")]
+async fn the_time_for_which_an_earlier_release_has_served_a_shard_is_no_outage() {
+    let rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    create_streams(&rig, &first).await;
+    first.drain().await;
+    drop(first);
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let _outages = faults.hold("sql commit outages");
+    let second = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    assert!(exists(&second, &wanted()).await);
+    rig.host.sleep(OUTAGE).await;
+    drop(second);
+    assert!(!exists(&rig.start(1).await[0], &abandoned()).await, "bug 438");
 }
 
 #[tokio::test(start_paused = true)]
