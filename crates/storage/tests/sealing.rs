@@ -136,9 +136,10 @@ impl Writer {
     }
 }
 
-/// Each batch has one entry, whose time is the batch's number.
+/// Each batch has one entry, whose time is the batch's number. A replay adds no renewal to it.
 fn batch(number: u64) -> Bytes {
-    let (name, change) = (StreamName::new("s").unwrap(), Change::Touch { at: Timestamp(number) });
+    let (name, change) =
+        (StreamName::new("s").unwrap(), Change::Claim { epoch: 0, at: Timestamp(number) });
     encode_batch(&[Entry::new(name, StreamId::default(), change)])
 }
 
@@ -152,7 +153,7 @@ async fn finish(mut reader: WalReader) -> (Vec<u64>, bool) {
 }
 
 fn number(entry: &Entry) -> u64 {
-    let Change::Touch { at } = entry.change else { unreachable!() };
+    let Change::Claim { at, .. } = entry.change else { unreachable!() };
     at.0
 }
 
