@@ -4,12 +4,11 @@
 
 **How it showed.** One request appended to a chat. Another deleted the chat, and appended to it anew before the first had its answer. That second append failed, in all three clients.
 
-**The cause.** The new record joined the first one's queue, and a queue that had stored a record never looked its name up again.
+**The cause.** The new record joined the first one's queue, and a queue that had stored a record never looks its name up again.
 
-**The fix.** Such a queue opens again if the refused append is a *fresh start*: its first record came after another producer's, when all earlier ones had been sent. It would have had a new queue, had the answer come sooner.
-A producer's own later records and a backlog still fail. They were probably given before the deletion, and must not bring an erased stream back.
+**It is open.** Nothing is stored, and the caller is told so. A new producer's append then succeeds.
 
-**Its cost.** A comparison for each record.
+**What was tried.** The queue opened again if the refused append's first record had come after another producer's, when all earlier ones had been sent. The review's script `append_to_a_recreated_stream_says_not_found.py` then showed no harm.
+But that [undid erasures](bug-439-reopened-queue-undoes-an-erasure.md), which is worse, so it was taken out. A fix must know that the record was given after the deletion. A client knows that only of its own deletions, unless it looks the name up for each record.
 
-**The test** is the shared case "a new producer looks a deleted name up again, though an old record's answer is on its way".
-The review's script `append_to_a_recreated_stream_says_not_found.py` now shows no harm.
+**The test** is the shared case `a_new_producer_looks_a_deleted_name_up_again`, which is expected to fail.

@@ -164,7 +164,7 @@ export class Producer<T = unknown> {
         }
         leave(cohort);
       };
-      record = { json, headersJson, bytes, producer: this, sequence, settle };
+      record = { json, headersJson, bytes, sequence, settle };
     });
     dispatcher.enqueue(queue, record);
     return stored;

@@ -36,7 +36,6 @@ export interface RecordSequence {
 }
 
 export interface QueuedRecord extends EncodedRecord {
-  readonly producer: object;
   readonly sequence: RecordSequence | undefined;
   /** Takes the record's number, or its failure. */
   settle(result: number | FreshetError): void;
@@ -52,8 +51,6 @@ export interface Append {
    * only once it is the oldest, since an earlier append may yet succeed.
    */
   state: "due" | "sent" | "overtook" | "stored" | FreshetError;
-  /** Whether its first record came after another producer's, and when all earlier ones had been sent. */
-  readonly isFreshStart: boolean;
   /** Whether every earlier append had been acknowledged when this one was sent. */
   wasOldest: boolean;
   /** Whether an attempt, in any call, may have stored it. */
@@ -95,9 +92,6 @@ export class StreamQueue {
   #appends: Append[] = NONE;
   #nextCounter = 0;
   #lookUps = 0;
-  /** The producer of the latest record that was queued, and whether the oldest of `#records` is a fresh start. */
-  #lastProducer: object | undefined;
-  #isFreshStart = false;
   /** How far the opening has got. It is `confirmed` once an append with it has been acknowledged. */
   #opening: "due" | "sent" | "looked up" | "remembered" | "confirmed";
 
@@ -131,8 +125,6 @@ export class StreamQueue {
       if (this.#opening === "confirmed") sequence.lastDeletion ??= this.lastDeletion;
       if (isLater(this.lastDeletion, sequence.lastDeletion)) return record.settle(streamDeleted());
     }
-    if (this.#records.length === 0) this.#isFreshStart = record.producer !== this.#lastProducer;
-    this.#lastProducer = record.producer;
     this.#records = withOneMore(this.#records, record);
   }
 
@@ -183,11 +175,9 @@ export class StreamQueue {
       lastDeletion,
       records: count === waiting.length ? waiting : waiting.splice(0, count),
       state: "due",
-      isFreshStart: this.#isFreshStart,
       wasOldest: false,
       inDoubt: false,
     };
-    this.#isFreshStart = false;
     this.#appends = withOneMore(this.#appends, append);
     return append;
   }
@@ -233,7 +223,6 @@ export class StreamQueue {
       this.#context.openings?.remember(this.stream, this.lastDeletion!);
     }
     this.#opening = "confirmed";
-    this.#lookUps = 0;
     const pin = ({ sequence }: QueuedRecord) => {
       if (sequence) sequence.lastDeletion ??= this.lastDeletion;
     };
@@ -242,12 +231,11 @@ export class StreamQueue {
   }
 
   /**
-   * Whether the opening may have been out of date before the unsettled records were given. None of them is
-   * stored then, since a stream stores no append behind the oldest, which it has refused.
+   * Whether the opening was out of date before any record could have been stored with it. The oldest
+   * append is then the first of its epoch, without which a stream stores no later one.
    */
   #mayOpenAgain(oldest: Append): boolean {
-    const mayBeOutdated =
-      this.#opening === "remembered" || this.creates || (oldest.isFreshStart && oldest.counter > 0);
+    const mayBeOutdated = this.#opening === "remembered" || this.creates;
     const isAllowed = this.#context.openings !== undefined && this.#lookUps < MAX_LOOK_UPS;
     return (
       mayBeOutdated &&

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { expectFailure } from "../expected-failure.js";
 import { range, until, values } from "../rig.js";
 import { faults } from "./network.js";
 
@@ -380,14 +381,17 @@ export const cases = {
     network.plan("last of the old", async (forward) => {
       const answer = await forward();
       await direct.delete(stream);
-      second = produce("first of the new");
+      second = produce("first of the new").catch((error) => error.code);
       await until(() => network.calls("first of the new").length > 0);
       return answer;
     });
     network.plan("first of the new", (forward) => first.then(forward));
     const first = produce("last of the old");
-    assert.deepEqual([await first, await second], [0, 0]);
-    assert.deepEqual(await values(direct.read(stream)), ["first of the new"]);
+    assert.equal(await first, 0);
+    await expectFailure("bug 334", "a_new_producer_looks_a_deleted_name_up_again", async () => {
+      assert.notEqual(await second, "not_found", "bug 334");
+      assert.deepEqual(await values(direct.read(stream)), ["first of the new"]);
+    });
   },
 
   async "large calls that have timed out together go again one at a time"({ connect, network, prefix }) {
@@ -422,6 +426,18 @@ export const cases = {
     network.broken.set(0, loseCreation(() => direct.erase(erased).then(() => network.broken.clear())));
     await assert.rejects(call("fork", { stream: erased, source }), { code: "unknown" });
     await assert.rejects(direct.info(erased), { code: "not_found" });
+  },
+
+  async "a record that was sent behind another producer's brings no erased stream back"(rig) {
+    const { network, direct, stream } = rig;
+    const call = await rig.connect();
+    const produce = (value) => call("produce", { stream, value, create: true });
+    network.plan("stored", (forward) => until(() => network.calls("secret").length > 0).then(forward));
+    network.plan("secret", (forward) => first.then(() => direct.erase(stream)).then(forward));
+    const first = produce("stored");
+    await until(() => network.calls("stored").length > 0);
+    await assert.rejects(produce("secret"), { code: "not_found" });
+    await assert.rejects(direct.info(stream), { code: "not_found" });
   },
 };
 

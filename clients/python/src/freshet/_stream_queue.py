@@ -51,7 +51,6 @@ class QueuedRecord:
     """Its headers likewise, or nothing."""
     size: int
     on_settled: OnSettled
-    """A method of its producer, by which that can be told from others."""
     resolve: Callable[[Outcome], None] | None
     """Settles its future, if it has one."""
     sequence: RecordSequence | None = None
@@ -64,8 +63,6 @@ class Append:
     counter: int
     last_deletion: str
     records: list[QueuedRecord]
-    is_fresh_start: bool
-    """Whether its first record came after another producer's, when all earlier ones had been sent."""
     state: Literal["due", "sent", "overtook", "stored"] | FreshetError = "due"
     """`overtook` means that it was refused for arriving before its predecessor. A failure takes
     effect only once it is the oldest, since an earlier append may yet succeed."""
@@ -99,8 +96,6 @@ class StreamQueue:
     __slots__ = (
         "_appends",
         "_context",
-        "_is_fresh_start",
-        "_last_producer",
         "_look_ups",
         "_next_counter",
         "_opening",
@@ -126,9 +121,6 @@ class StreamQueue:
         self._appends: list[Append] = []
         self._next_counter = 0
         self._look_ups = 0
-        # The producer of the latest record, and whether the oldest of `_records` is a fresh start.
-        self._last_producer: OnSettled | None = None
-        self._is_fresh_start = False
         # How far the opening has got. It is `confirmed` once an append with it is acknowledged.
         self._opening: Literal["due", "sent", "looked up", "remembered", "confirmed"]
         self.last_deletion: str | None
@@ -165,9 +157,6 @@ class StreamQueue:
                 sequence.last_deletion = sequence.last_deletion or self.last_deletion
             if _is_later(self.last_deletion, sequence.last_deletion):
                 return self._context.settle(record, stream_deleted())
-        if not self._records:
-            self._is_fresh_start = record.on_settled != self._last_producer
-        self._last_producer = record.on_settled
         self._records.append(record)
 
     def finish_look_up(self, item: Item) -> None:
@@ -207,10 +196,7 @@ class StreamQueue:
             at_start = record.sequence.last_deletion_at_start if record.sequence else None
             if at_start and _is_later(last_deletion, at_start):
                 last_deletion = at_start
-        append = Append(
-            self._next_counter, last_deletion, self._records[:count], self._is_fresh_start
-        )
-        self._is_fresh_start = False
+        append = Append(self._next_counter, last_deletion, self._records[:count])
         self._appends.append(append)
         self._next_counter += 1
         del self._records[:count]
@@ -266,18 +252,16 @@ class StreamQueue:
         if self._opening == "looked up":
             self._context.openings.remember(self.stream, self.last_deletion)
         self._opening = "confirmed"
-        self._look_ups = 0
         for record in self._unsettled():
             if record.sequence and not record.sequence.last_deletion:
                 record.sequence.last_deletion = self.last_deletion
 
     def _may_open_again(self, refusal: FreshetError) -> bool:
-        """Whether the opening may have been out of date before the unsettled records were given.
+        """Whether the opening was out of date before any record could have been stored with it.
 
-        None of them is stored then, since a stream stores no append behind the refused oldest.
+        The oldest append is then the first of its epoch, without which a stream stores no later one.
         """
-        is_late_comer = self._appends[0].is_fresh_start and self._appends[0].counter > 0
-        may_be_outdated = self._opening == "remembered" or self.creates() or is_late_comer
+        may_be_outdated = self._opening == "remembered" or self.creates()
         return may_be_outdated and refusal.code == "not_found" and self._look_ups < _MAX_LOOK_UPS
 
     def _drop_sequences(self, outdated: str) -> None:

@@ -7,12 +7,11 @@
 //! it reaches a later stream, or brings an erased one back. The opening is looked up, or remembered.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
 
 use freshet_core::stream::{Answer, Refusal};
 use freshet_core::{Bodies, LogicalTime};
 
-use super::buffer::{OwnRecords, QueuedRecord, ReceiptSender};
+use super::buffer::{QueuedRecord, ReceiptSender};
 use crate::Error;
 use crate::batch::ItemAttempts;
 
@@ -34,10 +33,6 @@ pub struct StreamQueue {
     /// The appends from the oldest that is not settled, whose counter is `front`.
     appends: VecDeque<PendingAppend>,
     front: u64,
-    /// The producer of the latest record that is part of an append.
-    last_producer: Weak<OwnRecords>,
-    /// Whether the oldest of `records` is a [fresh start](PendingAppend::is_fresh_start).
-    is_fresh_start: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,10 +45,8 @@ enum OpeningState {
         creates: bool,
     },
     Remembered,
-    /// An append with the opening has been acknowledged.
+    /// An append with the opening has been acknowledged, or the caller has given it. It is never renewed.
     Confirmed,
-    /// The caller has given it. It is never renewed.
-    Given,
 }
 
 /// How a queue gets its opening.
@@ -69,7 +62,7 @@ pub enum OpeningNews {
     None,
     /// It was looked up, and has now stored a record.
     WorthRemembering(LogicalTime),
-    /// It may have been out of date before the unsettled records were given. See [`StreamQueue::open_again`].
+    /// It was out of date before any record could have been stored with it. See [`StreamQueue::open_again`].
     Outdated,
     /// The queue has failed, and is empty.
     Failed,
@@ -81,8 +74,6 @@ struct PendingAppend {
     bodies: Bodies,
     waiters: Vec<ReceiptSender>,
     state: AppendState,
-    /// Whether its first record came after another producer's, and when all earlier ones had been sent.
-    is_fresh_start: bool,
     /// Whether an attempt, in any call, may have stored it.
     in_doubt: bool,
 }
@@ -106,7 +97,7 @@ impl StreamQueue {
         let (opening, last_deletion) = match opening {
             FirstOpening::LookUp => (OpeningState::Due, None),
             FirstOpening::Remembered(time) => (OpeningState::Remembered, Some(time)),
-            FirstOpening::Given(time) => (OpeningState::Given, Some(time)),
+            FirstOpening::Given(time) => (OpeningState::Confirmed, Some(time)),
         };
         Self {
             epoch,
@@ -116,16 +107,10 @@ impl StreamQueue {
             records: Vec::with_capacity(1),
             appends: VecDeque::with_capacity(1),
             front: 0,
-            last_producer: Weak::new(),
-            is_fresh_start: false,
         }
     }
 
     pub fn push(&mut self, record: QueuedRecord) {
-        if self.records.is_empty() {
-            self.is_fresh_start =
-                Arc::as_ptr(&record.waiter.permit.owner) != self.last_producer.as_ptr();
-        }
         self.records.push(record);
     }
 
@@ -166,7 +151,6 @@ impl StreamQueue {
     /// Starts afresh under a new epoch, in which the stream refuses the appends that are still in flight.
     pub fn open_again(&mut self, epoch: u64) {
         self.appends.iter_mut().for_each(|append| append.state = AppendState::Due);
-        self.front = 0;
         (self.epoch, self.opening, self.last_deletion) = (epoch, OpeningState::Due, None);
     }
 
@@ -206,13 +190,11 @@ impl StreamQueue {
         let count = self.records.iter().take(Bodies::MAX_APPEND_RECORDS).take_while(fits).count();
         let bodies = Bodies::from_records(self.records[..count].iter().map(QueuedRecord::record))
             .expect("records are checked when they are taken");
-        self.last_producer = Arc::downgrade(&self.records[count - 1].waiter.permit.owner);
         let waiters = self.records.drain(..count).map(|queued| queued.waiter).collect();
         self.appends.push_back(PendingAppend {
             bodies,
             waiters,
             state: AppendState::Due,
-            is_fresh_start: std::mem::take(&mut self.is_fresh_start),
             in_doubt: false,
         });
         Some(self.appends.len() - 1)
@@ -233,9 +215,7 @@ impl StreamQueue {
                 if let OpeningState::LookedUp { .. } = self.opening {
                     news = OpeningNews::WorthRemembering(self.last_deletion.expect("it was sent"));
                 }
-                if self.opening != OpeningState::Given {
-                    (self.opening, self.look_ups) = (OpeningState::Confirmed, 0);
-                }
+                self.opening = OpeningState::Confirmed;
                 AppendState::Stored
             }
             Ok(_) => AppendState::Failed(Error::UNKNOWN),
@@ -263,21 +243,12 @@ impl StreamQueue {
             let out_of_order = self.appends.iter_mut().filter(|append| is_out_of_order(append));
             out_of_order.for_each(|append| append.state = AppendState::Due);
         }
-        if let Some(PendingAppend {
-            state: AppendState::Failed(error),
-            in_doubt,
-            is_fresh_start,
-            ..
-        }) = self.appends.front()
+        if let Some(PendingAppend { state: AppendState::Failed(error), in_doubt, .. }) =
+            self.appends.front()
         {
             let error = if *in_doubt { Error::UNKNOWN } else { error.clone() };
-            // No unsettled record is stored then, since a stream stores no append behind one that it has refused.
-            let may_be_outdated = match self.opening {
-                OpeningState::Remembered => true,
-                OpeningState::LookedUp { creates } => creates,
-                OpeningState::Confirmed => *is_fresh_start,
-                OpeningState::Due | OpeningState::Sent | OpeningState::Given => false,
-            };
+            // The oldest append is then the first of its epoch, without which a stream stores no later one.
+            let may_be_outdated = self.opening == OpeningState::Remembered || self.creates();
             if may_be_outdated && error == Refusal::NotFound.into() && self.look_ups < MAX_LOOK_UPS
             {
                 return OpeningNews::Outdated;
@@ -297,6 +268,8 @@ impl StreamQueue {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use freshet_core::stream::Ack;
     use freshet_core::{Seq, StreamEpoch, StreamId, StreamName, StreamTag};
     use futures::FutureExt;
@@ -304,12 +277,11 @@ mod tests {
 
     use super::*;
     use crate::producer::Receipt;
-    use crate::producer::buffer::ProducerBuffer;
+    use crate::producer::buffer::{OwnRecords, ProducerBuffer};
 
     fn push(queue: &mut StreamQueue) -> Receipt {
-        let another = || OwnRecords::new(Arc::new(ProducerBuffer::new(1 << 20)));
-        let producer = queue.last_producer.upgrade().unwrap_or_else(another);
-        let permit = producer.reserve(1).now_or_never().unwrap();
+        let permit =
+            OwnRecords::new(Arc::new(ProducerBuffer::new(1))).reserve(1).now_or_never().unwrap();
         let (reply, receipt) = oneshot::channel();
         let waiter =
             ReceiptSender { reply: Some(reply), permit, name: StreamName::new("a").unwrap() };
