@@ -183,3 +183,23 @@ class Async(IsolatedAsyncioTestCase):
         earlier = [producer.append_all("ordered", it) for it in (range(1), one())]
         await asyncio.gather(*earlier, producer.append("ordered", 2), producer.flush())
         self.assertEqual([record.value async for record in client.read("ordered")], [0, 1, 2])
+
+    async def test_cancelled_reads_of_a_silent_node_are_bounded_and_end(self):
+        silence, requests = asyncio.Event(), set()
+
+        async def never_answer(request):
+            requests.add(request)
+            try:
+                await silence.wait()
+            finally:
+                requests.remove(request)
+
+        transport = httpx.MockTransport(never_answer)
+        client = await self.enterAsyncContext(AsyncFreshet(URL, transport=transport, direct=False))
+        for _ in range(3):
+            reads = [asyncio.wait_for(client.page("a"), 0.3) for _ in range(60)]
+            await asyncio.gather(*reads, return_exceptions=True)
+            self.assertLessEqual(len(requests), 64)
+        async with asyncio.timeout(30):
+            while requests:
+                await asyncio.sleep(0.05)

@@ -235,7 +235,9 @@ class Cluster:
             exchange = connections.stream(
                 route, request.method, request.path, headers, request.json, request.urgent_timeout
             )
-            async with exchange if request.is_endless else connections.whole(exchange) as response:
+            if not request.is_endless:
+                exchange = connections.whole(exchange, bool(request.urgent_timeout))
+            async with exchange as response:
                 if not response.is_success:
                     raise _rejection(response.status_code, response.headers, await response.aread())
                 # The answer to a PUT has no body by which to tell that it is a node's.

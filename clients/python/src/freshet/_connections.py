@@ -37,6 +37,7 @@ class Connections:
         )
         # For each node, the idle connections for small calls, with the most recently used last.
         self._idle: dict[str, list[Http1Connection]] = {}
+        self._room_for_fetches = asyncio.Semaphore(_MAX_CALLS)
         self._fetches: set[asyncio.Task[httpx.Response]] = set()
         self._recognitions = Recognitions(self._ask_for_cluster)
 
@@ -97,11 +98,12 @@ class Connections:
 
     @asynccontextmanager
     async def whole(
-        self, exchange: AbstractAsyncContextManager[httpx.Response]
+        self, exchange: AbstractAsyncContextManager[httpx.Response], is_urgent: bool
     ) -> AsyncIterator[httpx.Response]:
         """Reads all of a response, even if its caller is cancelled meanwhile.
 
-        httpx can lose a connection for good if it is cancelled while it opens or releases that.
+        httpx can lose a connection for good if it is cancelled while it opens or releases that. A
+        request that still has no answer a while later is doing neither, and is cancelled then.
         """
 
         async def fetch() -> httpx.Response:
@@ -111,13 +113,23 @@ class Connections:
 
         def forget(task: asyncio.Task[httpx.Response]) -> None:
             self._fetches.discard(task)
+            if not is_urgent:
+                self._room_for_fetches.release()
             if not task.cancelled():
                 task.exception()
 
+        # A cancelled caller gives up its place in `calls`, so that alone bounds no connections.
+        if not is_urgent:
+            await self._room_for_fetches.acquire()
         task = asyncio.create_task(fetch())
         self._fetches.add(task)
         task.add_done_callback(forget)
-        yield await asyncio.shield(task)
+        try:
+            response = await asyncio.shield(task)
+        except asyncio.CancelledError:
+            asyncio.get_running_loop().call_later(_timing.ABANDONED_REQUEST_LASTS, task.cancel)
+            raise
+        yield response
 
     async def _open(self, route: Route) -> Http1Connection:
         await self._check(route)
