@@ -121,6 +121,18 @@ class Plain(TestCase):
         """)
         self.assertEqual(values(self.client.read("green")), [1] * 6 + ["at exit"])
 
+    def test_a_child_flushes_a_client_that_it_first_uses_after_its_target_has_returned(self):
+        self.run_module("""
+            import freshet, multiprocessing, threading
+            client = freshet.Freshet(url, token=token)
+            def append_late():
+                threading.main_thread().join()
+                client.producer(create=True).append("used late", 1)
+            job = lambda: threading.Thread(target=append_late).start()
+            multiprocessing.get_context("fork").Process(target=job).start()
+        """)
+        self.assertEqual(values(self.client.read("used late")), [1])
+
 
 class Async(IsolatedAsyncioTestCase):
     async def test_closing_raises_the_failure_of_an_append_all_that_was_cancelled(self):

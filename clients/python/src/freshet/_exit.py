@@ -5,6 +5,7 @@ import multiprocessing.util
 import os
 import sys
 import threading
+import traceback
 from collections.abc import Callable
 from typing import Any, NoReturn, TextIO
 
@@ -49,10 +50,41 @@ def register_at_exit(flush: Callable[[], None]) -> Callable[..., None]:
     return atexit.register(handler, _CalledWhenDropped(handler))
 
 
-def wait_for_other_threads() -> None:
-    """For a child's finalizer, which older Pythons run while other threads may still append."""
-    if threading.main_thread().is_alive():
-        threading._shutdown()  # type: ignore[attr-defined]
+def register_in_child(flush: Callable[[], None]) -> None:
+    """For a child of `multiprocessing`, which ends without `atexit`, but runs its finalizers.
+
+    Older Pythons run those before they wait for other threads, which may still append.
+    """
+
+    def finalize() -> None:
+        if threading.main_thread().is_alive():
+            threading._shutdown()  # type: ignore[attr-defined]
+        flush_at_exit(flush)
+
+    if multiprocessing.util.is_exiting():
+        _LastFlush(flush).start()
+    else:
+        multiprocessing.util.Finalize(None, finalize, exitpriority=0)
+
+
+class _LastFlush(threading.Thread):
+    """Takes the place of a finalizer that comes too late. The child waits for this thread too."""
+
+    def __init__(self, flush: Callable[[], None]) -> None:
+        super().__init__(name="freshet last flush", daemon=False)
+        self._flush = flush
+
+    def run(self) -> None:
+        def is_awaited(thread: threading.Thread) -> bool:
+            return not (thread.daemon or isinstance(thread, _LastFlush)) and thread.is_alive()
+
+        while other := next(filter(is_awaited, threading.enumerate()), None):
+            other.join()
+        try:
+            self._flush()
+        except FreshetError:
+            traceback.print_exc()
+            _fail_forked_child()
 
 
 def flush_at_exit(flush: Callable[[], None]) -> None:

@@ -21,7 +21,7 @@ from ._client import AsyncFreshet
 from ._cluster import Token
 from ._dispatcher import ProducerOptions
 from ._erasure import Erased
-from ._exit import flush_at_exit, register_at_exit, wait_for_other_threads
+from ._exit import register_at_exit, register_in_child
 from ._feed import CHANGES_PER_SAVED_POSITION, Change, ChangeOptions, RepeatFilter, feed_events
 from ._handle import ProducerHandle
 from ._loop_thread import LoopThread
@@ -150,7 +150,6 @@ class Freshet:
 
     def _flush_when_child_ends(self, thread: LoopThread) -> None:
         def flush() -> None:
-            wait_for_other_threads()
             try:
                 if thread.is_closed:
                     thread.close()
@@ -159,8 +158,7 @@ class Freshet:
             finally:
                 thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE_AT_EXIT)
 
-        # A child of `multiprocessing` ends without `atexit`, but runs these.
-        multiprocessing.util.Finalize(None, flush_at_exit, args=[flush], exitpriority=0)
+        register_in_child(flush)
 
     @property
     def _thread(self) -> LoopThread:
