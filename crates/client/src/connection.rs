@@ -30,6 +30,7 @@ use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
+use crate::draining_socket::DrainingSocket;
 use crate::{Trust, timing};
 
 /// The most requests that are open on one connection. It is below a node's limit, beyond which
@@ -63,12 +64,13 @@ impl NodeEndpoint {
     pub async fn connect(
         &self,
         protocols: &[&str],
-    ) -> io::Result<Either<TlsStream<TcpStream>, TcpStream>> {
+    ) -> io::Result<Either<TlsStream<DrainingSocket>, DrainingSocket>> {
         let usual_port = if self.tls.is_some() { 443 } else { 80 };
         let host = self.address.host();
         let port = self.address.port_u16().unwrap_or(usual_port);
         let socket = TcpStream::connect(format!("{host}:{port}")).await?;
         socket.set_nodelay(true)?;
+        let socket = DrainingSocket(socket);
         Ok(match &self.tls {
             Some(trust) => Either::Left(trust.encrypt(host, protocols, socket).await?),
             None => Either::Right(socket),

@@ -10,10 +10,10 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use crate::draining_socket::DrainingSocket;
 use crate::{Error, explain_tls};
 
 /// A bearer token, which is never printed. Clones are the same token, and are renewed together.
@@ -72,8 +72,8 @@ impl Trust {
         &self,
         host: &str,
         protocols: &[&str],
-        socket: TcpStream,
-    ) -> io::Result<TlsStream<TcpStream>> {
+        socket: DrainingSocket,
+    ) -> io::Result<TlsStream<DrainingSocket>> {
         let settings = self.0.get_or_init(|| {
             let mut roots = RootCertStore::empty();
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
