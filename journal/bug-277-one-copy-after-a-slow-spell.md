@@ -18,3 +18,5 @@ That left 1 of 266: a PUT that had failed was given up once its batch was durabl
 
 **What is left.** While carry is limited, a batch can be acknowledged with its copies still on their way: 1 of 150 seeds caught that. Its loss in that moment would be reported.
 During the spell, after one so short that it brings only three or four cuts, and after a second one within 18 s, the store counts as short of bandwidth.
+
+[Bug 307](bug-307-batches-with-one-copy.md) has replaced all of this: the second copy is always sent.

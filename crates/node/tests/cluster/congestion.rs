@@ -157,6 +157,16 @@ async fn appends_beyond_the_stores_bandwidth_wait_if_their_clients_do() {
     }
 }
 
+/// Two copies of these appends take the store as long as a call may last.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 445")]
+async fn patient_appends_wait_though_the_store_is_too_narrow_for_even_one_of_their_two_copies() {
+    let cluster = Cluster::start(Floor::TwoObjects).await;
+    let short = cluster.load_from(Requester::default(), bandwidth(0.8), 4).await;
+    cluster.recovers().await;
+    assert_eq!(short.refused, 0, "bug 445");
+}
+
 #[tokio::test(start_paused = true)]
 async fn pacing_ends_with_the_shortage_although_the_load_goes_on() {
     let cluster = Cluster::start(Floor::TwoObjects).await;

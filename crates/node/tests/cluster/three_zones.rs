@@ -654,17 +654,29 @@ async fn a_standby_that_finds_its_bucket_emptied_during_a_recovery_joins_again()
     rig.until("a new epoch", async || standby.epoch().is_some_and(|it| it != node)).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_restart_takes_up_an_emptied_bucket_though_that_is_slow() {
+/// Starts a node while an emptied bucket is slow, and appends there once another bucket is down.
+async fn assert_restart_takes_up_an_emptied_bucket(latency: Duration) {
     let rig = rig_with(&ZONES);
     let _not_yet_restarted = rig.start(1).await;
     rig.log_stores.empty("a");
-    rig.log_stores.bring_up("a", Duration::from_millis(400));
+    rig.log_stores.bring_up("a", latency);
     let restarted = rig.start(1).await.remove(0);
     rig.log_stores.bring_up("a", FAST);
     let name = stream_at(&restarted).await;
     rig.log_stores.take_down("b");
-    append(&restarted, &name, 1, "second").await;
+    let answer = restarted.call(name, stamped(1, "second")).await;
+    assert!(answer.is_ok(), "bug 360: {answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_takes_up_an_emptied_bucket_though_that_is_slow() {
+    assert_restart_takes_up_an_emptied_bucket(Duration::from_millis(400)).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 360")]
+async fn a_restart_takes_up_an_emptied_bucket_though_that_takes_seconds_to_answer() {
+    assert_restart_takes_up_an_emptied_bucket(Duration::from_secs(4)).await;
 }
 
 #[tokio::test(start_paused = true)]
