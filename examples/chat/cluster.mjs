@@ -64,10 +64,16 @@ export class Cluster {
     return this.#nodes.find((node) => node.url === url);
   }
 
-  #admin(path, request) {
-    const { adminUrl } = this.#nodes.find((node) => node.isUp);
+  // A node that has just started answers 503 until it knows which tokens are revoked.
+  async #admin(path, request) {
     const headers = { Authorization: `Bearer ${this.#adminToken}` };
-    return fetch(`${adminUrl}/${path}`, { ...request, headers });
+    const signal = AbortSignal.timeout(30_000);
+    for (; ; await sleep(100)) {
+      const { adminUrl } = this.#nodes.find((node) => node.isUp);
+      const response = await fetch(`${adminUrl}/${path}`, { ...request, headers, signal });
+      if (response.status !== 503) return response;
+      await response.body?.cancel();
+    }
   }
 
   #run(...args) {
