@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use freshet_meta::Commit;
 use futures::future::join;
+use tokio::sync::Notify;
 
 use crate::context::NodeContext;
 use crate::owner::shards::{Committer, OwnedShards};
@@ -18,21 +19,26 @@ pub(crate) struct OutageWatch {
 impl OutageWatch {
     /// The two loops are separate, so that a wait for the database does not look like a pause of the node.
     pub async fn run(self) {
-        join(self.observe_forever(), self.commit_forever()).await;
+        let unstored = Notify::new();
+        join(self.observe_forever(&unstored), self.commit_forever(&unstored)).await;
     }
 
-    async fn observe_forever(&self) {
+    async fn observe_forever(&self, unstored: &Notify) {
         loop {
             self.context.host.sleep(OUTAGE_CHECK_INTERVAL).await;
             for shard in self.shards.current().open_shards() {
-                shard.outage_log.lock().observe(&self.context);
+                let mut log = shard.outage_log.lock();
+                log.observe(&self.context);
+                if !log.is_stored() {
+                    unstored.notify_one();
+                }
             }
         }
     }
 
-    async fn commit_forever(&self) {
+    async fn commit_forever(&self, unstored: &Notify) {
         loop {
-            self.context.host.sleep(OUTAGE_CHECK_INTERVAL).await;
+            unstored.notified().await;
             if !self.shards.current().open_shards().all(|it| it.outage_log.lock().is_stored()) {
                 self.commit().await;
                 self.context.host.sleep(OUTAGE_COMMIT_PAUSE).await;
