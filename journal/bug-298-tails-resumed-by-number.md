@@ -9,3 +9,5 @@
 **Fix.** They resume by the last delivery's offset, which a restored cluster refuses if it lies after the backup. The tail then ends with `not_found`, as it does when its stream is replaced.
 
 **Test.** `a_running_tail_does_not_go_on_among_a_restored_clusters_other_records`.
+
+TypeScript's and Python's tails resume with the `next_offset` of their last page. The test is the shared case "a tail resumes by its offset, which a restored cluster can refuse".
