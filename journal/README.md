@@ -157,6 +157,9 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [A seed must replay](simulation-replay.md): every run has a digest, and `--repeat` demands that three runs agree.
 - [The simulation at peak](simulation-at-peak.md): simulated work costs CPU time and bandwidth, so overload can be simulated.
 - [Rules and their tests](rules-and-tests.md): each rule of the design has a test that fails when the rule is taken out.
+- [Whole lives](whole-lives.md): restores, moves, rebuilds and losses in a seeded order, against a model of every record and offset.
+- [The inventory](inventory.md): a verdict for each failure that the journal, the documents or the tests admit.
+- [The cost of the fixes since 0.2.0](cost-of-the-fixes.md): appends and failovers against that release, and the simulation's margins.
 - [Fuzzing](fuzzing.md): an input says what lies behind the checksums, and the target uses it as a node would.
 - [Real faults](real-faults.md): safety is judged through every node, and time only through those that were not hurt.
 - [Failing at peak](failing-at-peak.md): fault tests use aged clusters, pinned cores, heavy load and clients that time out.
@@ -465,3 +468,161 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 117](bug-117-age-from-an-earlier-stream.md): the simulation counted a record's age from its copy in an earlier stream.
 - [Bug 72](bug-72-flaky-tests.md): tests on a paused clock print a seed, and two rare failures were faults of the node.
 - [Bug 135](bug-135-revocation-by-a-slow-clock.md): a revocation left tokens valid if the cluster's time was behind.
+
+### Fixed or found since 0.2.0
+
+- [Bug 7](bug-07-silence-of-a-listing-or-a-bucket.md), open: both cases have expected failures, and need a witness.
+- [Bug 295](bug-295-joined-runs.md): ranks come from one function, and a shard is sorted before it is served.
+- [Bug 296](bug-296-offsets-of-no-stream.md): an acknowledgement names its stream, and a forgotten tag fits none.
+- [Bug 297](bug-297-appends-returned-numbers.md): every append returns the server's offset.
+- [Bug 298](bug-298-tails-resumed-by-number.md): tails resume by offset.
+- [Bug 299](bug-299-rebuild-after-a-killed-restore.md): the restore's marker, and not the command, begins the era.
+- [Bug 300](bug-300-offsets-after-a-rollback.md), open: an upgrade from 0.1.0 begins no era.
+- [Bug 301](bug-301-release-check-in-an-outage.md): an old node's silence counts only while the database answers.
+- [Bug 302](bug-302-resume-discards-later-wals.md), open: later WALs need their holes marked.
+- [Bug 303](bug-303-spared-stream-called-erased.md), open: a prefix's mark covers the streams that its erasure spares.
+- [Bug 304](bug-304-missing-data.md): the package, the image and the chart create a cluster once, and an empty `freshet-data/` is refused. Open for a bare node on PostgreSQL.
+- [Bug 305](bug-305-era-ended-over-damage.md): a shard stays closed until its era can end.
+- [Bug 306](bug-306-old-export-began-again.md): an export leaves a file that 0.1.0 refuses.
+- [Bug 307](bug-307-batches-with-one-copy.md): every object carries the batch before it, and only two copies make a batch durable.
+- [Bug 308](bug-308-no-answer-taken-for-absence.md): surveys wait for every key, and each WAL is audited by itself.
+- [Bug 309](bug-309-forgotten-write-beside-a-lost-key.md), open: it needs a witness.
+- [Bug 310](bug-310-two-lost-unused-keys.md), open: the stop is safe, and says that no record is known to be lost.
+- [Bug 311](bug-311-ttl-ends-in-an-outage.md): each shard keeps its outages, and a TTL that lapses in one gets a grace.
+- [Bug 312](bug-312-nginx-logs-tokens.md): nginx keeps no error log for Freshet, and has a format without queries.
+- [Bug 313](bug-313-repeated-put-records-no-key.md): any caller's `PUT` gives a key to a subscription that has none.
+- [Bug 314](bug-314-late-upload-outlives-a-purge.md), open: neither a wait nor a fence is built.
+- [Bug 315](bug-315-ttl-after-a-slow-repeat.md): a replay renews touches too.
+- [Bug 316](bug-316-shortened-retention.md): the owner looks up the records' ages before it decides the change.
+- [Bug 317](bug-317-configured-fork-keeps-inherited-records.md): a delta with settings has all cohorts.
+- [Bug 318](bug-318-token-to-a-stranger.md): the Rust client checks each new connection to an address from the map.
+- [Bug 319](bug-319-token-to-a-successor.md): an address is checked again after a lost connection or a second of silence.
+- [Bug 320](bug-320-append-all-undoes-an-erasure.md): `appendAll` looks its name up when it begins, and its appends name that look-up.
+- [Bug 321](bug-321-second-tab-erased-a-tool.md): a continuation counts only if it directly follows what its page has checked.
+- [Bug 322](bug-322-question-of-a-failed-post.md): the next message brings along those whose requests have failed.
+- [Bug 323](bug-323-late-loader-lost-rows.md): the loader keeps tombstones, and asks the cluster about each new ID.
+- [Bug 324](bug-324-export-lacked-inherited-records.md): a fork's rows include what it has inherited.
+- [Bug 325](bug-325-close-hides-failed-records.md): a failure is unreported until the caller's thread raises it.
+- [Bug 326](bug-326-forkserver-child.md): the last flush is also registered when a child begins.
+- [Bug 327](bug-327-errors-and-headers-lose-content.md): both are refused.
+- [Bug 328](bug-328-stop-in-a-tool-broke-the-chat.md): open calls are ended for the model, and stored as they are.
+- [Bug 329](bug-329-words-kept-after-a-stop.md): the answer is what its token stream has taken.
+- [Bug 330](bug-330-resume-gave-a-wrong-chat.md): a page resumes its own unread turn.
+- [Bug 331](bug-331-stored-hid-a-models-error.md): an `error` chunk is a failure, and comes last.
+- [Bug 332](bug-332-page-hung-on-open-tokens.md): the token stream is ended on every path.
+- [Bug 333](bug-333-narrow-uplink.md): large calls that have timed out go again one at a time.
+- [Bug 334](bug-334-new-append-says-not-found.md): open, since the fix that was tried undid erasures.
+- [Bug 335](bug-335-events-garbled-text.md): a character goes with the record that completes it. A change from a plain read is still open.
+- [Bug 336](bug-336-one-stream-ends-every-follow.md): after the patience, a stream's transient error ends that stream alone.
+- [Bug 337](bug-337-silent-token-function.md): the waiters share a failed renewal.
+- [Bug 338](bug-338-fork-without-keep-last.md): the header is read.
+- [Bug 339](bug-339-move-during-a-database-outage.md): open, with a test that is expected to fail.
+- [Bug 340](bug-340-fences-starve-the-command-log.md): a node sets one fence at a time, for up to 32 prefixes, with tenants in turn.
+- [Bug 341](bug-341-long-wal-and-slow-listings.md): open, with a test that is expected to fail.
+- [Bug 342](bug-342-third-failover-and-slow-listings.md): open, with a test that is expected to fail.
+- [Bug 343](bug-343-hung-session-renewal.md): sessions of S3 Express are renewed early and in the background.
+- [Bug 344](bug-344-memory-of-erasures.md): a request for many streams reserves their memory first.
+- [Bug 345](bug-345-conflict-taken-for-exists.md): a 409 is retried, and a refused PUT counts as a taken key only after a read.
+- [Bug 346](bug-346-skipped-numbers-counted-as-records.md): a number's low 40 bits count the records before it.
+- [Bug 347](bug-347-salvage-between-rounds.md): rounds go on while an old fork is a new suspect.
+- [Bug 348](bug-348-killed-overwrite-left-empty-forks.md): a stream takes no other client's append until its restore has ended.
+- [Bug 349](bug-349-era-of-a-restored-stream.md): a restored stream takes the era of its own shard.
+- [Bug 350](bug-350-deep-forks-forgot-offsets.md): a head keeps all of its originals; an import still brings only 128 (partly open).
+- [Bug 351](bug-351-restore-note-after-a-resume.md): a restore's note is read past its lost numbers.
+- [Bug 352](bug-352-offset-after-a-final-skip.md): skipped numbers after a restore's last append count as copied.
+- [Bug 353](bug-353-stray-files-among-backups.md): only keys of the right form are backups.
+- [Bug 354](bug-354-encoded-prefixes.md): a new prefix that would be percent-encoded is refused.
+- [Bug 355](bug-355-months-taken-for-minutes.md): a prune refuses a bare `m`.
+- [Bug 356](bug-356-denial-taken-for-loss.md): a denied read is a read without an answer, and nothing denied is given up.
+- [Bug 357](bug-357-repair-overwrote-fences.md): operators copy only what is missing, and a retried replay fences again.
+- [Bug 358](bug-358-writer-without-news.md), open: a trial has a writer without news test conditions before it acknowledges.
+- [Bug 359](bug-359-listing-of-short-pages.md), open: a proof must see the store's own pages.
+- [Bug 360](bug-360-restart-kept-a-lost-cookie.md), partly open: a restart waits 3 s for a new cookie.
+- [Bug 361](bug-361-restores-undo-erasures.md), open: four ways in which a restore undoes an erasure or a revocation.
+- [Bug 362](bug-362-old-versions-of-a-wals-end.md): `progress/` is searched too.
+- [Bug 363](bug-363-erased-names-in-sqlite.md): each purge vacuums the file and empties its write-ahead file.
+- [Bug 364](bug-364-session-token-in-the-log.md): a store's error keeps only its code and its message.
+- [Bug 365](bug-365-purge-of-a-large-bucket.md): each page of versions is retried by itself.
+- [Bug 366](bug-366-purge-waits-for-repaired-damage.md): each request for a purge has the damage checked again.
+- [Bug 367](bug-367-records-after-a-failover-outlast-their-retention.md), open: they wait behind a renewed record, for at most 10 s.
+- [Bug 368](bug-368-ttl-waits-for-the-database.md): a lone node waits for no relay.
+- [Bug 369](bug-369-fractional-expiry.md): `exp` is read as `iat` is.
+- [Bug 370, at the server](bug-370-requests-held-in-a-pause.md): a node that wakes from a long pause refuses the changes that it held.
+- [Bug 370](bug-370-late-erasure-by-name.md): a name is planned and erased by ID, as a prefix is.
+- [Bug 371](bug-371-nextjs-cache.md): `fetch` is asked not to cache, except where that does harm.
+- [Bug 372](bug-372-renamed-answer-stored-empty.md): a continued answer is never renamed.
+- [Bug 373](bug-373-producer-ignores-conditions.md): every call that changes a stream checks its options.
+- [Bug 374](bug-374-resume-ran-a-tool-again.md): a page is given each call once.
+- [Bug 375](bug-375-second-event-loop.md): each event loop has its own connections.
+- [Bug 376](bug-376-unawaited-append.md): a failed `append` counts as handled, since `flush` reports it.
+- [Bug 377](bug-377-gevent.md): a loop's state follows its greenlet.
+- [Bug 378](bug-378-logging-deadlock.md): the plain client's loop logs nothing.
+- [Bug 379](bug-379-cancelled-read-leaks.md): a request runs to its end, though its caller is cancelled.
+- [Bug 380](bug-380-chats-after-a-resume.md): a chat is read across skipped numbers.
+- [Bug 381](bug-381-large-results-blocked-the-chat.md): only advanced calls are amended, and a large message goes in pieces.
+- [Bug 382](bug-382-inferred-content-type.md): every upload names its type.
+- [Bug 383](bug-383-stock-readers-of-events.md): events are small, and a reader that never reconnects gets no regular end.
+- [Bug 384](bug-384-empty-token.md): `appendAll` skips empty pieces.
+- [Bug 385](bug-385-oversized-append-fails-its-neighbours.md): joined appends that are refused are sent again in halves.
+- [Bug 386](bug-386-claim-fences-twice.md): a relay repeats no claim that may have been made.
+- [Bug 387](bug-387-first-request-not-retried.md): both are retried within the patience.
+- [Bug 388](bug-388-earlier-sdk-repeated-words.md): the peer range begins at the tested version.
+- [Bug 389](bug-389-stalled-log-reader.md): a node's log goes through a bounded queue that drops and counts.
+- [Bug 390](bug-390-etags-without-quotes.md): an ETag goes in quotes, unless the store has refused the right one in that form.
+- [Bug 391](bug-391-ignored-aws-settings.md): a profile's endpoint for S3 counts, and every request names its bucket.
+- [Bug 392](bug-392-neighbours-wait-for-a-standby.md): only Freshet's own waits show that the standby is down.
+- [Bug 393](bug-393-sealed-for-joining-nodes.md): a node that is still joining accuses no peer, and no peer is blamed for failing to reach it.
+- [Bug 394](bug-394-restart-of-eighty-nodes.md): open, untraced, and without a test.
+- [Bug 395](bug-395-wals-left-in-log-buckets.md): `adopt-copy` refuses a copy that needs a WAL in log buckets.
+- [Bug 396](bug-396-new-names-called-erased.md): a restore fails if only the new names have been erased.
+- [Bug 397](bug-397-restore-expired-streams-in-use.md): a TTL counts from a whole restore.
+- [Bug 398](bug-398-zone-that-stayed-ready.md): nodes that are cut off together, or blamed for a partition, send their clients elsewhere.
+- [Bug 399](bug-399-fork-retry-undoes-an-erasure.md): a fork in doubt takes no newer deletion.
+- [Bug 400](bug-400-flush-passes-append-all.md): an array is queued at once, and a flush waits for any synchronous iterable.
+- [Bug 401](bug-401-reload-erased-approvals.md): decisions are put back before a page's copy is posted.
+- [Bug 402](bug-402-removing-one-expiry-removes-the-other.md), open: the change has no way to name a kind.
+- [Bug 403](bug-403-older-state-exported-twice.md): an export refuses files beyond its state's count.
+- [Bug 404](bug-404-tail-drops-its-start.md): a stream without a start gets the tail's, and `on_end` is awaited.
+- [Bug 405](bug-405-overwrite-repeated-from-a-newer-backup.md): after a skip, an `--overwrite` takes another backup only with `--at`.
+- [Bug 406](bug-406-pgbouncer-mode.md): the manual names PgBouncer's mode.
+- [Bug 407](bug-407-oldest-postgresql.md): PostgreSQL 12 is the oldest, and a node says so.
+- [Bug 408](bug-408-profile-of-the-backups.md): the backups' profile gives their keys, region and endpoint.
+- [Bug 409](bug-409-memory-limit-of-a-service.md): the default `--memory` heeds every control group above the process.
+- [Bug 410](bug-410-express-at-an-endpoint.md): at any endpoint of AWS's, a directory bucket is reached in its zone.
+- [Bug 411](bug-411-minio-releases.md): the manual names the releases of MinIO whose conditions are incomplete.
+- [Bug 412](bug-412-ttl-of-zero.md): the command line refuses a TTL of zero.
+- [Bug 413](bug-413-append-on-a-signal.md): an interrupted `freshet append` stores what it has read.
+- [Bug 414](bug-414-comment-in-the-store.md): a value of `--store` that ends in a comment is refused.
+- [Bug 415](bug-415-coordinator-without-the-store.md): a coordinator that is cut from the store is sealed, with or without shards.
+- [Bug 416](bug-416-paused-node-holds-sqlite.md): open, with a test that is expected to fail.
+- [Bug 417](bug-417-woken-node-takes-a-revoked-token.md): after a pause, tokens wait until the tenants' settings are confirmed.
+- [Bug 418](bug-418-frozen-node-after-a-move.md): a database leaves its bucket only once no shard has an owner.
+- [Bug 419](bug-419-slow-key-dropped-from-a-backup.md): gone with the survey's timeout.
+- [Bug 420](bug-420-follow-lets-its-stream-expire.md): a follower that is behind keeps using its stream.
+- [Bug 421](bug-421-erase-prefix-denies-its-pages.md): a failure after the first page is `unknown`.
+- [Bug 422](bug-422-python-exit-drops-late-records.md): the last flush comes after the threads and the other exit handlers.
+- [Bug 423](bug-423-first-pass-gets-no-warning.md): every feed notes when it began, as groups did.
+- [Bug 424](bug-424-tool-ran-before-its-approval-was-stored.md): the model is called once the message is stored.
+- [Bug 425](bug-425-late-store-probes.md): an idle probe of the store looks for a reason every 150 ms.
+- [Bug 426](bug-426-node-that-cannot-read-runs.md): open, with a test that is expected to fail.
+- [Bug 427](bug-427-restart-during-the-release-check.md): a node seals only the outdated members that it has watched.
+- [Bug 428](bug-428-move-revived-expired-streams.md): only a restore renews TTLs, as of its backup's time.
+- [Bug 429](bug-429-last-records-behind-a-410.md): `last=N` steps over skips in memory too; live reads and inherited records are open.
+- [Bug 430](bug-430-unfinished-copy-forked-or-served.md): an empty unfinished copy cannot be forked; after a move it is still served (open).
+- [Bug 431](bug-431-erasures-in-a-disordered-backup.md): a restore fails if runs that are out of order hide erasures.
+- [Bug 432](bug-432-repair-revived-deleted-forks.md): in a repair, a client's tombstone always counts.
+- [Bug 433](bug-433-append-passes-a-look-up.md): no value waits for `appendAll`'s look-up.
+- [Bug 434](bug-434-receipt-without-an-offset.md): a missing offset becomes one that every node refuses.
+- [Bug 435](bug-435-history-hid-a-tools-failure.md): a turn's own outcome wins.
+- [Bug 436](bug-436-two-readers-ran-a-tool-twice.md): an answer's readers share the list of given calls.
+- [Bug 437](bug-437-resume-ended-a-waiting-call.md): a given call is replayed as waiting, and not run.
+- [Bug 438](bug-438-upgrade-revives-expired-streams.md), open: a node of 0.2.0 does not end the outage that a newer node has left.
+- [Bug 439](bug-439-reopened-queue-undoes-an-erasure.md): the fix of bug 334 is undone.
+- [Bug 440](bug-440-late-first-use-in-a-child.md): a thread takes the place of a finalizer that comes too late.
+- [Bug 441](bug-441-cancelled-reads-pile-up.md): abandoned requests are bounded, and end after a second.
+- [Bug 442](bug-442-rebuild-ends-ttls.md): a rebuild notes an outage from the last table on; still open for `restore --prefix`.
+- [Bug 443](bug-443-late-first-value.md): open, since nothing tells a purged name from an unused one.
+- [Bug 444](bug-444-denied-wal-object.md), open: the tools retry a denied WAL object for ever.
+- [Bug 445](bug-445-patient-appends-on-a-narrow-store.md), open: two copies on a very narrow store outlast a call's deadline.
+- [Bug 446](bug-446-abandoned-requests-leak.md), open: a late cancellation can still lose a connection.
+- [Bug 447](bug-447-write-error-drops-answers.md): a write to a closed connection is dropped, so that its answers are still read.

@@ -35,3 +35,5 @@ a node lists `sorted/` before it adopts a shard whose note it has not seen, and 
 
 **The tests** are `streams_and_offsets_outlast_the_restore_and_the_move_of_a_backup_that_left_out_a_fork`, those of `reconcile.rs`, and [`joined_runs.rs`](../testing/e2e/tests/releases/joined_runs.rs),
 which opens four clusters and their backups as the real 0.2.0 has corrupted them. The review's three scripts find no harm.
+
+**An independent trial** of the first fix. The three scripts pass. Clusters that 0.2.0 corrupted regained their streams and offsets by upgrade, rebuild and restore, despite kills. Sound clusters and backups passed the checks. But the repair revives deleted forks (432), and a restore can undo erasures (431).

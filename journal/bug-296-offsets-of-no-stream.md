@@ -13,3 +13,5 @@ The wildcard is left for callers' numbers, and for a subscription's link to a na
 **Cost.** An owner hashes 16 bytes once more for each append. No stored or sent byte changes: peers still send the tag beside the answer.
 
 **Test.** `an_append_that_is_found_in_a_dead_owners_wal_gets_an_offset_of_its_own_stream`.
+
+**An independent trial** of the first fix. Both reproducers pass. Over 50,000 offsets from appends, duplicates, closes and refusals were checked through kills and pauses, half of them on a restored cluster with a 0.2.0 owner. Each named its own stream.

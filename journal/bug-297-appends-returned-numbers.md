@@ -17,3 +17,5 @@ and the `freshet` command is replaced together with its machine's node, so it me
 **Test.** `no_position_that_an_append_has_returned_trims_a_later_stream`.
 
 TypeScript and Python now take an append's offset from its receipt. Appends that a `batch` has joined get offsets in the receipt's stream. `offsetAt` and `offset_at` have lost their default, so the only wildcard that they make is for a number which the caller gives to `fork`. The test is the shared case "an append gives the offset that a read gives, even if it was joined with others".
+
+**An independent trial** of the first fix. The script shows no harm. Against a node of 0.2.0, TypeScript dropped a condition in silence and Python raised KeyError (434). After the mend, the condition is refused.

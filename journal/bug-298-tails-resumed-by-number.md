@@ -11,3 +11,5 @@
 **Test.** `a_running_tail_does_not_go_on_among_a_restored_clusters_other_records`.
 
 TypeScript's and Python's tails resume with the `next_offset` of their last page. The test is the shared case "a tail resumes by its offset, which a restored cluster can refuse".
+
+**An independent trial** of the first fix. The script shows no harm. TypeScript's and Python's tails repeated and missed nothing through kills, pauses and cut connections.

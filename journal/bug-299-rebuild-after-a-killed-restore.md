@@ -9,3 +9,5 @@
 **The cost.** None.
 
 **The test** is `a_restore_that_a_rebuild_finishes_refuses_only_the_originals_later_offsets`. The review's script finds no harm.
+
+**An independent trial** of the first fix. Read the fix and reran the script, which finds no harm.

@@ -12,3 +12,5 @@ Two answered reads would not do: the database may be away between them, and an o
 **Cost.** The first start after an upgrade that stops all nodes takes 8 s longer, if an old node was killed and did not leave. A rolling upgrade never waits.
 
 **Test.** `an_outage_of_the_database_makes_no_running_node_of_an_earlier_release_pass_for_stopped`.
+
+**An independent trial** of the first fix. The reproducer passes with 0.1.0's real server. But an old node that restarts during the new node's wait is sealed while it serves, and the fix made that window 8 s longer: bug 427.

@@ -9,3 +9,5 @@
 **The cost.** Until then all of that shard answers 503, where only the damaged run's streams got 500. That includes a run that was damaged before the move.
 
 **The test** is `a_copy_whose_runs_arrive_late_keeps_its_offsets`, with `a_copy_that_lacks_its_runs_is_served_once_their_loss_is_accepted`. The review's script finds no harm.
+
+**An independent trial** of the first fix. The script finds no harm. A run that was missing during a repair kept its shards closed, and they were whole once it was back. Accepting the loss opened them too.

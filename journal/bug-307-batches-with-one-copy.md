@@ -19,3 +19,5 @@ On a very narrow store, [patient appends now reach their deadline sooner](bug-44
 
 **The tests** are `a_batch_beyond_the_limit_on_carry_outlasts_any_one_of_its_objects`, `every_batch_has_two_copies_during_and_after_slow_spells_and_on_a_narrow_store` and
 `a_busy_writer_without_carry_makes_up_for_the_copies_that_lost_keys_have_refused`. Each failed without the fix. The model now finds no gap after any one fault, whatever is carried. Both scripts give `harm: 0`.
+
+**An independent trial** of the first fix. Both scripts give 0. Beside a node of 0.2.0, four kills that each lost a recent WAL object, and two pauses, lost none of 3,119 acknowledged appends, 29 of them of 3 MB.

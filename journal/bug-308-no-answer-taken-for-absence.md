@@ -20,3 +20,5 @@ An audit can now wait for ever, so each runs by itself. Two timers stay, for a s
 
 **The tests** are `the_only_object_beyond_a_gap_is_waited_for_though_its_reads_fail`, which again allows no short read, `an_audit_waits_for_an_object_that_it_cannot_read_and_holds_up_no_other_audit` and
 `a_progress_report_that_cannot_be_read_is_waited_for_only_if_it_exists`. The first failed while only the two timeouts were gone. The others were not run without the fix. The script gave `harm: 0` in one run.
+
+**An independent trial** of the first fix. The script gives 0. One older WAL object that failed its reads, or a log bucket that denied every object, did not delay a failover.

@@ -9,3 +9,5 @@
 **What has changed.** The reason for the stop now says when no record is known to be lost. That is no proof: the keys may have held the last acknowledged batch. `two_lost_unused_keys_stop_the_shards_and_a_resume_keeps_every_record` checks that, and failed without it.
 
 **The test** is expected to fail: `two_lost_keys_that_were_never_used_stop_no_shard`.
+
+**An independent trial** of the first fix. The shards still stop, as expected. The first wording said that nothing showed the keys were used, even of two damaged copies of an acknowledged batch.

@@ -41,3 +41,5 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 **The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.
 
 The review's script `ttl_runs_out_under_clients_in_an_outage.py` gives 0 with `restart`, `pause` and `owner`.
+
+**An independent trial** of the first fix. The scripts give 0. TTLs of 8 s outlasted a frozen store, that with kills, a pause of all nodes, and three crashes; idle streams stayed expired. A rebuild and a restore by prefix (442) and a mixed cluster (438) failed.

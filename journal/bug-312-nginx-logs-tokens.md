@@ -11,3 +11,5 @@
 **HAProxy** needed no change. Its file has no `log`, and its frontend is in `mode tcp`, so even `option httplog` logs no URL.
 
 **The tests** are the last two of `testing/clients/balancers.test.js`. The one of nginx fails without the fix. The review's script `nginx_logs_tokens.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0: no token is in nginx's log.

@@ -9,3 +9,5 @@
 An identity provider's keys are [still not recorded](bug-234-retired-keys-subscription.md): a node cannot tell a routine rotation from a leak. A revocation of the subject ends such a subscription.
 
 **The test** is `an_operators_put_ties_a_subscription_without_a_key_to_the_operators_key`.
+
+**An independent trial** of the first fix. The script gives 0.

@@ -10,3 +10,5 @@
 
 **The test** is `a_ttl_counts_from_the_late_answer_to_a_repeat_though_its_owner_dies_at_once`.
 The review's script `ttl_ends_early_after_a_slow_repeat_and_a_crash.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0.

@@ -14,3 +14,5 @@ No head has a fork's time of creation, so inherited records count as no older th
 
 **The test** is `records_keep_their_ages_under_a_far_shorter_retention`.
 The review's script `shortened_retention_keeps_old_records.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0. A retention was shortened over records in several runs and in forks, before a kill or a return to 0.2.0. None left early, and streams' own records left about 10 s late.

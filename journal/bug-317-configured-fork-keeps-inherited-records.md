@@ -8,3 +8,5 @@
 
 **The test** is `inherited_records_are_as_old_as_their_fork_after_a_change_of_settings_and_an_eviction`.
 The review's script `configured_fork_keeps_inherited_records.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0.

@@ -15,3 +15,5 @@ A node that was short of CPU answered both requests with 204, so no client could
 
 **The test** is the shared case "a stranger at an owner's address gets neither the token nor a record", from which the Rust client had been excepted.
 The review's script `command_gives_its_token_to_a_stranger.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm. No other attack was tried.

@@ -20,3 +20,5 @@ So outside Node.js, or with a `fetch` that has its own connections, a stranger t
 
 **The test** is the shared case "a stranger that takes a known owner's address gets neither the token nor a record".
 The review's script `idle_client_gives_its_token_to_a_dead_owners_successor.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm. A minute of direct calls through node faults kept every stream's order.

@@ -15,3 +15,5 @@ If an append is refused for a sequence's look-up, that sequence fails. Other pro
 
 **The test** is the shared case "an appendAll that awaits its first value brings no erased stream back, and fills no later one".
 The review's script `append_all_brings_back_an_erased_stream.py` now shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm. Deletions of other names, expiry, forks and a wait of 5.5 minutes caused no false failure. Its look-up let later appends and flushes pass (433), which is mended.

@@ -17,3 +17,5 @@ The seeded search in `chat-search.test.js` then found one more way. A page that 
 **Cost.** A read of the chat before each continuation. Both the page and the route must be upgraded, and `answer` must be a function. An approval is used up even if its route fails before the tool runs.
 
 **Test.** "a page that is behind can neither deny nor repeat a call that has run" and "of two pages that approve at once, one runs the tool" and "a page that continues an earlier answer runs no call of the last" in `chat-agreement.test.js`, which fail without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm. The history kept a page's confirmation in place of the tool's failure (435), which is mended.

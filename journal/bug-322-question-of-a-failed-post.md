@@ -11,3 +11,5 @@
 **Cost.** A page of the history cannot begin at such a turn, so it may read a little further back.
 
 **Test.** "a question or an edit whose request has failed is stored with the next" and "a question whose response was lost is stored once, and its answer can be resumed" in `chat-agreement.test.js`, which fail without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -12,3 +12,5 @@
 
 **The test** is `test_closing_raises_the_failure_of_an_append_all_that_was_interrupted`, with its twin for a cancellation.
 The review's script `python_close_hides_failed_records_of_append_all.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -12,3 +12,5 @@
 
 **The test** is `test_every_kind_of_child_flushes_a_client_that_its_module_has_made`.
 The review's script `python_forkserver_child_drops_queued_records.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

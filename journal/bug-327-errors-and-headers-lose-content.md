@@ -12,3 +12,5 @@
 
 **The test** is "an error with properties, and headers that are no plain object, are refused".
 The review's script `typescript_stores_errors_and_headers_without_their_content.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -12,3 +12,5 @@ The stored call stays as it is. An error chunk would overwrite a result that the
 **Cost.** None.
 
 **Test.** "a chat goes on after a stop while a tool runs" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -11,3 +11,5 @@
 **Cost.** The answer is stored one commit later.
 
 **Test.** "a stop that overtakes an answer's last words keeps none of them" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm. In 180 turns with stops and reloads through node faults, every page matched its history.

@@ -11,3 +11,5 @@
 **Cost.** A page must load the chat again to see another tab's new turn.
 
 **Test.** "a page resumes its cut answer after that has finished" and "a page resumes no answer whose question it lacks" in `chat-agreement.test.js`, which fail without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -11,3 +11,5 @@
 **Cost.** `stored` has only the chunk's text. The details go to `streamText`'s `onError`.
 
 **Test.** "the route is told of a model's error, and the page of all that is kept" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

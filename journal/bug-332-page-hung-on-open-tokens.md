@@ -11,3 +11,5 @@
 **Cost.** One more read in a stop.
 
 **Test.** "a page fails at once if a chunk is refused" and "a stop ends an answer whose route has died after storing it" in `chat-agreement.test.js`, which fail without the fix. Both of the review's scripts show no harm.
+
+**An independent trial** of the first fix. Read, and both scripts show no harm.

@@ -13,3 +13,5 @@ To begin with a narrow window would avoid the first timeout too. It was not buil
 
 **The test** is the shared case "large calls that have timed out together go again one at a time".
 The review's script `producers_fail_on_a_narrow_uplink.py` now shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm. Backlogs of 16 MB in TypeScript and Python came through a pause of 35 s, once and in order.

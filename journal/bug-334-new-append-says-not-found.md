@@ -12,3 +12,5 @@
 But that [undid erasures](bug-439-reopened-queue-undoes-an-erasure.md), which is worse, so it was taken out. A fix must know that the record was given after the deletion. A client knows that only of its own deletions, unless it looks the name up for each record.
 
 **The test** is the shared case `a_new_producer_looks_a_deleted_name_up_again`, which is expected to fail.
+
+**An independent trial** of the first fix. The fix let delayed records of a second producer bring an erased stream back (439). It is undone, and 439's script then shows no harm.

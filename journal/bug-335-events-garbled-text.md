@@ -17,3 +17,5 @@ Only base64 could carry just the missing bytes. But the node cannot tell that re
 **Cost.** A look at the last three bytes of each event of text.
 
 **Test.** `a_character_that_records_share_arrives_once_wherever_its_reader_reconnects` and `a_reader_that_would_take_events_for_latin_1_is_told_their_charset`. `a_reader_that_changes_to_events_within_a_character_gets_each_byte_once` is expected to fail. The review's script shows that case, and so still a harm of 1.
+
+**An independent trial** of the first fix. Randomly cut texts, resumed at random events and across a fork, arrived exactly. The script still shows one harm: npm's reader garbles a character where it changes to events.

@@ -12,3 +12,5 @@
 
 **The test** is the shared case "a stream that stays unavailable ends alone, and the tail's others go on".
 The review's script `follow_of_a_healthy_stream_fails_with_another.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -12,3 +12,5 @@
 
 **The test** is in `settings_change_one_at_a_time`.
 The review's script `fork_command_leaves_out_keep_last.py` now shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm.

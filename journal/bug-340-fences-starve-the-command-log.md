@@ -10,3 +10,5 @@
 
 **The test** is `fences_share_their_commands_and_another_tenants_does_not_wait_behind_them`, which saw 1,001 commands without the fix.
 The review's scripts `one_tenants_erasures_stall_a_failover.py` and `one_tenants_fences_starve_the_command_log.py` give 0.
+
+**An independent trial** of the first fix. Both scripts give 0.

@@ -26,3 +26,5 @@ Each call that is new since `67822936` was read for the same mistake:
 
 **The tests** are the first three of `crates/node/tests/cluster/erasure_floods.rs`. Without the fix they took 55 to 102 MB of a pool of 22.
 The review's script `erasures_by_id_take_a_node_past_its_memory.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0.

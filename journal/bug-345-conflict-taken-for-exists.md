@@ -18,3 +18,5 @@ The review's scripts `rebuild_after_a_conflict_takes_a_live_bucket.py` and `rest
 **The cost** is one GET after a refusal of those writes.
 
 **Not done.** A gap that 0.2.0 has already left in a chain is not filled.
+
+**An independent trial** of the first fix. Both reproducers pass. With a fifth of all conditional writes answered 409, three nodes lost nothing through two pauses and a kill. The store check, exports, a backup, a restore and its backup all succeeded.

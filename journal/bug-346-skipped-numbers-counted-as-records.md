@@ -19,3 +19,5 @@ That leaves the question of which skips precede the Nth last record:
 A live read from `last=N`, and one that begins among a fork's inherited records, still get the 410 for the skipped numbers. The counts that the command line prints include them.
 
 **The tests** are `a_retention_spares_just_the_last_records_on_both_sides_of_skips`, `a_read_of_the_last_records_counts_no_skipped_numbers` and `a_trim_keeps_as_many_records_as_it_is_told_to`. The review's script finds no harm.
+
+**An independent trial** of the first fix. The script passes. A model of 115 streams through three losses and a restore found no record destroyed by a retention or a trim. Some reads of the last records still get a 410 that points past them (429).

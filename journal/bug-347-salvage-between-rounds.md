@@ -11,3 +11,5 @@
 **What is left.** A fork that is both created and orphaned after the last round but one is still left out.
 
 **The test** is `a_backup_has_a_fork_that_is_orphaned_between_its_rounds`. The review's script finds no harm.
+
+**An independent trial** of the first fix. One run of the script found no harm. It often misses its bug, so that shows little.

@@ -11,3 +11,5 @@
 **What is left.** Between a skip of lost numbers and the restore's next append, other appends are still taken. The head cannot tell that skip from one after a loss, which no restore could follow.
 
 **The test** is `a_fork_that_a_killed_overwrite_has_left_empty_is_unavailable_until_the_next_run`. The review's script demands that those appends succeed. A copy that lets them be refused finds no harm.
+
+**An independent trial** of the first fix. The script stops at the new refusal. After a killed overwrite by 0.2.0's command, reads and appends got 503, and the new command finished it. The empty copy can still be forked, and is served after a move (430).

@@ -9,3 +9,5 @@
 **The cost.** None.
 
 **The test** is `streams_keep_their_offsets_in_a_backup_during_which_a_copys_first_node_starts`. The review's script finds no harm.
+
+**An independent trial** of the first fix. Reran the script, which finds no harm.

@@ -11,3 +11,5 @@
 **What is left.** `restore --prefix` still gives a copy only the nearest 128, since a node of 0.2.0 cannot decode an import with more. `the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix` is expected to fail.
 
 **The test** is `the_deepest_fork_accepts_its_ancestors_offsets_after_three_moves`. The review's script finds no harm.
+
+**An independent trial** of the first fix. Read the fix and reran the script, which finds no harm. It was not tried beside 0.2.0.

@@ -9,3 +9,5 @@
 **The cost.** None.
 
 **The test** is `a_restore_reads_the_note_of_an_earlier_one_past_its_skipped_numbers`. The review's script finds no harm.
+
+**An independent trial** of the first fix. Read the fix and reran the script, which finds no harm.

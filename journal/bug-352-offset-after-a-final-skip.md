@@ -11,3 +11,5 @@
 **What is left.** If a salvage has lost the original's very last records, the copy still refuses the offsets among and after those.
 
 **The test** is `a_restored_stream_accepts_the_offset_after_its_last_skip`. The review's script finds no harm.
+
+**An independent trial** of the first fix. Read the fix and reran the script, which finds no harm.

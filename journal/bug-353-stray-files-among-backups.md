@@ -9,3 +9,5 @@
 **The cost.** None.
 
 **The test** is `stray_files_stop_no_backup_prune_or_restore_and_are_left_alone`. The review's script finds no harm.
+
+**An independent trial** of the first fix. Read the fix and reran the script, which finds no harm.

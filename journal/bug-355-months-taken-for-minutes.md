@@ -9,3 +9,5 @@
 **The cost.** A script that did mean minutes must say `min`.
 
 **The test** is `a_prune_refuses_an_age_that_could_be_minutes_or_months`. The review's script finds no harm.
+
+**An independent trial** of the first fix. Read the fix and reran the script, which finds no harm.

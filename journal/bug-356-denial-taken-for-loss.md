@@ -16,3 +16,5 @@ A salvage fails at a denied object, with nothing lost. To give up an archived ob
 
 **The tests** are `a_node_that_is_denied_a_log_leaves_its_recovery_and_its_shards_to_another`, `an_object_that_the_store_refuses_to_give_is_given_up_only_once_it_is_deleted` and
 `a_salvage_gives_up_an_unreadable_object_only_once_it_is_deleted_and_nothing_else`. They were not run without the fix. The script gave `harm: 0` in one run.
+
+**An independent trial** of the first fix. The script gives 0. But one denied WAL object now hangs a backup and verify, and a denied last object blocks the failover until it is deleted (444).

@@ -12,3 +12,5 @@ The audit does not: every repair ends in such a replay. Between a copy that diso
 **The cost** is 32 GETs in each bucket for each retry of a stopped replay.
 
 **The test** is `no_repair_of_a_wal_lets_its_sealed_writer_acknowledge`, which follows both the new steps and the old. It was not run without the fix. The script, which often misses, gave `harm: 0` in one run, on a build that also had the trial of bug 358.
+
+**An independent trial** of the first fix. With the new fences alone, the script still lost acknowledged appends three times of three. Copying only the lost keys lost none.

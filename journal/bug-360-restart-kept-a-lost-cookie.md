@@ -12,3 +12,5 @@
 To leave out every bucket that is down would make each node that starts in a zone's outage rejoin later. To ask the members' heartbeats misses a lone node. A node that drains and rejoins by itself when a *reused* cookie turns out lost would do, and is untried.
 
 **The tests** are `a_restart_takes_up_an_emptied_bucket_though_that_is_slow`, and `a_restart_takes_up_an_emptied_bucket_though_that_takes_seconds_to_answer`, which is expected to fail. They were not run without the fix. The script gave `harm: 0` in one run.
+
+**An independent trial** of the first fix. The script gives 0. If the emptied bucket is down during the restart, nodes still take its lost cookie, and the next bucket's outage stopped all appends.

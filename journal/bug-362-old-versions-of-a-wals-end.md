@@ -8,3 +8,5 @@
 
 **The test** is `old_versions_are_sought_in_every_folder_that_holds_records`.
 The review's script `purge_overlooks_old_versions_of_a_wals_end.py` gives 0.
+
+**An independent trial** of the first fix. Read only. The script needs SeaweedFS, which was not in the checkout.

@@ -10,3 +10,5 @@
 
 **The test** is `an_erased_name_has_left_sqlites_files_once_a_purge_is_confirmed`.
 The review's script `erased_name_stays_in_sqlites_files.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0.

@@ -10,3 +10,5 @@
 The review's script `log_holds_the_stores_session_token.py` finds no harm.
 
 **The cost.** Of a proxy's error page, the log shows only the status.
+
+**An independent trial** of the first fix. The reproducer passes. A token quoted in XML and HTML answers of nine statuses, and in an S3 Express session's error, never reached a backup command's output.

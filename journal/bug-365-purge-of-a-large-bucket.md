@@ -8,3 +8,5 @@
 
 **The test** is `an_old_version_is_found_on_a_later_page_and_a_current_one_is_passed_over`, whose second page now fails once.
 The review's script `purge_of_a_large_bucket_is_never_confirmed.py` gives 0.
+
+**An independent trial** of the first fix. Read only.

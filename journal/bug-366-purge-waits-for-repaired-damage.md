@@ -9,3 +9,5 @@ A purge that was requested before the repair still waits for the next look, or f
 
 **The test** is `a_purge_does_not_wait_for_the_next_look_at_damage_that_has_been_repaired`.
 The review's script `purge_waits_for_a_stale_report_of_damage.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0.

@@ -10,3 +10,5 @@ With several nodes the wait stays. A client may be retrying through a relay that
 
 **The test** is `a_lone_node_waits_for_no_relays_readers_while_the_database_is_down`.
 The review's script `ttl_outlasts_a_database_outage_after_a_failover.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0.

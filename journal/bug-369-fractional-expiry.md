@@ -6,3 +6,5 @@
 
 **The test** is `a_tokens_expiry_may_have_a_fraction`.
 The review's script `token_with_a_fractional_expiry_is_refused.py` gives 0.
+
+**An independent trial** of the first fix. The script gives 0.

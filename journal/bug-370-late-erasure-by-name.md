@@ -16,3 +16,5 @@ After a lost answer it could not tell that from its own deletion, and would eras
 
 **The tests** are the shared cases "no late copy of a name's erasure harms a later stream, or one under that name" and "the erasure of a free name refuses a first record that is on its way".
 The review's script `late_erasure_by_name_destroys_a_later_stream.py` now shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm. Erasing a deleted source takes its fork. On a node of 0.2.0, the new erasure fails with 400 and erases nothing.

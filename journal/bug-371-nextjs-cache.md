@@ -13,3 +13,5 @@ When Next.js meets the option while it renders ahead of time, it throws from `fe
 
 **The test** is in `clients/typescript/test/frameworks.test.js`.
 The review's script `nextjs_cache_gives_stale_reads.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

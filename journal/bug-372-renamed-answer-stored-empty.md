@@ -11,3 +11,5 @@
 **Cost.** The route's `onFinish` may see another ID, unless it passes `originalMessages`.
 
 **Test.** "a continued answer is kept whole, though its route names messages itself" and "the route is told of a chunk that fits no part of its answer" in `chat-agreement.test.js`, which fail without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

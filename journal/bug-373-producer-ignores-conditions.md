@@ -12,3 +12,5 @@
 
 **The test** is "a condition that a call cannot keep is refused before any request".
 The review's script `typescript_producer_drops_conditions_in_silence.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

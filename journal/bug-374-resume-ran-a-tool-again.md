@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** "a page that resumes does not run its tool again" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm. `a_resumed_page_keeps_its_unposted_result` is expected to fail.
+
+**An independent trial** of the first fix. A resume during a send still ran the tool twice (436), and a resume ended a waiting call (437). Both are mended, on SDK 6.0.357 and 7.1.30. The mend depends on how often the SDK reads one property.

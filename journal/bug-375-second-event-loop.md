@@ -12,3 +12,5 @@
 
 **The test** is `test_an_async_client_works_in_one_event_loop_after_another`.
 The review's script `python_async_client_fails_in_a_second_event_loop.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -12,3 +12,5 @@
 
 **The test** is "a failed append that nobody awaits is left to flush, and ends no process".
 The review's script `unawaited_append_kills_the_process.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -12,3 +12,5 @@
 
 **The test** is `test_a_logging_handler_may_wait_for_the_client`.
 The review's script `python_logging_handler_deadlocks_its_client.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -13,3 +13,5 @@ To cancel each request just once was tried first. It still leaked 22 connections
 
 **The test** is `test_a_read_that_is_cancelled_again_and_again_closes_its_response`.
 The review's script `python_leaks_connections_when_a_reader_leaves.py` now shows no harm.
+
+**An independent trial** of the first fix. In a node's pause, cancelled reads took 1,611 descriptors and froze the loop (441). The mend bounds them, but its timed cancellation leaked connections again on busy cores (446).

@@ -11,3 +11,5 @@
 **Cost.** One more request for each gap.
 
 **Test.** "a chat loads across numbers that a recovery has skipped" in `chat-agreement.test.js`, which fails without the fix. That test imitates the node's refusal. The review's script, which resumes a real cluster, shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

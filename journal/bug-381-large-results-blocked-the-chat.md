@@ -11,3 +11,5 @@
 **Cost.** Pages of 0.2.0 ignore the pieces, so they cannot show such an answer.
 
 **Test.** "an answer with more results than a record holds takes an approval, and a question" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

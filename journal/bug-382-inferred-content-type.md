@@ -9,3 +9,5 @@
 **The test** is `every_upload_names_its_type`, which fails without the fix. The review's script `export_is_stuck_on_a_store_that_names_types.py` finds no harm.
 
 **The cost** is one header in each PUT. A file that 0.2.0 has staged keeps its type, so an export that is stuck already needs that file uploaded again with this type.
+
+**An independent trial** of the first fix. The reproducer passes. On real SeaweedFS and Ceph, the store check, a failover, an export, backups and a purge all work with typed uploads.

@@ -13,3 +13,5 @@ A larger record is still one event, since an offset cannot point into it. That r
 **Cost.** About 200 bytes of framing for each 32 KiB of a replay.
 
 **Test.** `a_replay_has_no_line_that_is_too_long_for_a_stock_reader` and `a_reader_that_never_reconnects_gets_a_record_after_ten_quiet_minutes`. On a real node, aiohttp 3.14.5 read 9,000 records, and `durable-streams` 0.1.0 got a record after 200 quiet seconds. Both failed on 0.2.0.
+
+**An independent trial** of the first fix. Replays of 1 MB had no line above 37 KB, in text, JSON and base64. The quiet minute of the protocol's Python reader was not tried.

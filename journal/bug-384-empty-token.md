@@ -12,3 +12,5 @@
 
 **The test** is the shared case "an appendAll leaves out empty pieces of a text, and keeps an empty string of JSON".
 The review's script `empty_token_ends_append_all.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

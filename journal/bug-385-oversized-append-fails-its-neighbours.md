@@ -12,3 +12,5 @@
 
 **The test** is the shared case "in a batch, a record over the nodes' limit fails no other append of its stream".
 The review's script `one_oversized_append_fails_its_neighbours_in_a_batch.py` now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

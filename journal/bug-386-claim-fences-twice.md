@@ -12,3 +12,5 @@
 
 **The test** is `a_claim_that_was_stored_unheard_is_neither_denied_nor_made_again`.
 The review's script `one_claim_fences_twice_in_a_failover.py` now shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm, and 226 claims through node faults fenced rightly.

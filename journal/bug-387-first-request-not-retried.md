@@ -12,3 +12,5 @@
 
 **The test** is the shared case "a proxy's 503 or 408 is retried, even for a client's very first request".
 The review's script `command_gives_up_at_once_if_its_first_request_fails.py` now shows no harm, and nor does `command_takes_a_proxys_408_as_final.py`.
+
+**An independent trial** of the first fix. Read, and both scripts show no harm.

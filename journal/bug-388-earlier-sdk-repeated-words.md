@@ -11,3 +11,5 @@
 **Cost.** Applications must upgrade the SDK.
 
 **Test.** "the lowest AI SDK that the package allows is the one that is tested". The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. Its script was not rerun. Four scripts about tools and resumes show no harm on 6.0.357 and on 7.1.30.

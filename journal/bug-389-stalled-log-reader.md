@@ -11,3 +11,5 @@ The last error and a panic take the same way, and wait for at most 2 s, since th
 **The tests** are in `testing/e2e/tests/serve/stalled_log.rs`, and fail without the fix. The review's script `stalled_log_reader_freezes_the_node.py` finds no harm.
 
 **The cost.** One thread. A node that is killed with SIGKILL loses the lines that are still queued.
+
+**An independent trial** of the first fix. The reproducer passes. With its log on a stalled, closed or non-blocking pipe, or a full device, a node served after 7,000 lines and left within 3 s. A failed start printed its reason 40 times of 40.

@@ -12,3 +12,5 @@ A separate probe would have needed a key of its own in every bucket, an export's
 The review's script `no_append_on_r2.py` finds no harm. Neither R2 nor Ceph itself was run.
 
 **The cost.** Before a process's first replacement in a bucket, a refused one takes a round trip more. That can be a standby's first fence, if it loses its race. On such a Ceph, the first replacements take two more.
+
+**An independent trial** of the first fix. The reproducer passes. On real Ceph with two gateways, and on a stand-in that refuses quoted tags, three nodes lost nothing through pauses and a kill. The longest wait was 2.6 s. R2 itself was not run.

@@ -16,3 +16,5 @@ A node on probation still complains, since it has clients. No format changes, an
 **The tests** are in `crates/node/tests/cluster/joining.rs`. One forces each way, and both fail without the fix. A third shows that the owner is still sealed if the others cannot reach it once they serve.
 
 **The cost.** An owner that is cut off from joining nodes is sealed once they have joined, and no sooner.
+
+**An independent trial** of the first fix. Forced on real processes, with two joiners held up and cut off: 0.2.0 sealed its only owner and stalled 8 s; the fix sealed nobody. Five partitions of serving nodes then gave the same waits as on 0.2.0, and no loss.

@@ -9,3 +9,5 @@
 **The cost.** A drill on a running cluster with log buckets needs that flag, as one without them does.
 
 **The test** is `a_bucket_moves_only_once_no_record_is_left_in_the_log_buckets_alone`. The finder's script finds no harm.
+
+**An independent trial** of the first fix. The script finds no harm. Three nodes of 0.2.0 with log buckets were stopped at once, and their move was accepted and lost nothing.

@@ -9,3 +9,5 @@
 **The cost.** An erased scratch prefix cannot be used again with an older backup.
 
 **The test** is `a_stream_is_not_called_erased_because_its_new_name_has_been`. The finder's script demands that the restore into the erased prefix succeeds, and so still counts a harm.
+
+**An independent trial** of the first fix. The restore now fails and names the cause. The script counts that intended failure as harm.

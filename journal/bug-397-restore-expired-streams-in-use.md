@@ -9,3 +9,5 @@
 **The cost.** A restore can lengthen a TTL by its whole length.
 
 **The test** is `a_ttl_counts_from_the_restore_however_old_the_backup_is`. The finder's script finds no harm.
+
+**An independent trial** of the first fix. The script finds no harm. But a move or a whole restore now brings back streams whose TTL had long run out, 50 of 50, which 0.2.0 does not (428).

@@ -12,3 +12,5 @@
 
 **The test** is the shared case "a fork whose answer is lost is made once, and not again after its erasure".
 The finder's script now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -12,3 +12,5 @@
 
 **The test** is "neither a later append nor a flush passes the values that appendAll was given".
 The finder's script now shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm. A Set or a range was still passed (433), which is mended.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** "a reload in a continued answer takes no decision from the chat or the model" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm. `a_resumed_page_shows_a_denial` is expected to fail.
+
+**An independent trial** of the first fix. The script shows no harm.

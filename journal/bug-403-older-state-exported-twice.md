@@ -11,3 +11,5 @@
 **Cost.** Without the latest state, the export must begin again in another place.
 
 **Test.** `an_export_refuses_a_state_that_is_older_than_its_files`, which fails without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm. Exports that were killed 16 times were never wrongly refused.

@@ -12,3 +12,5 @@
 
 **The test** is "a tail gives its start to a stream that has none of its own", with its twin in `test_runtimes.py`.
 The finder's script now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

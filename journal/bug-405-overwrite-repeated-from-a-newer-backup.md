@@ -10,3 +10,5 @@ A whole restore that finds its bucket in use now says that an interrupted one ne
 **The cost.** A later `--overwrite` of that prefix needs `--at` once.
 
 **The test** is `the_repeat_of_an_overwrite_that_has_skipped_a_stream_takes_no_newer_backup_unasked`. The finder's script finds no harm.
+
+**An independent trial** of the first fix. The script finds no harm. The repeat is refused, and later appends stay.

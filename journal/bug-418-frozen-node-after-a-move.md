@@ -10,3 +10,5 @@ The command cannot fence the WAL itself, since it has no access to the old bucke
 **The cost.** After a kill, a move takes one more start and stop. `--of-running-cluster` overrides the refusal, since a drill's copy at the original's address looks the same.
 
 **The test** is `a_database_does_not_leave_a_bucket_in_which_an_owner_is_unfenced`. The finder's script ends at the refusal, which it counts as a failed step.
+
+**An independent trial** of the first fix. The move is refused beside a frozen node, and after kills. After the kills, following the message finished it with every record. A simultaneous clean stop is accepted.

@@ -9,3 +9,5 @@
 **The fix** and its cost are [bug 308's](bug-308-no-answer-taken-for-absence.md).
 
 **The test** is `a_backup_waits_for_a_slow_key_that_has_the_last_batch`. It was not run without the fix. The finder's script gave `harm: 0` in one run.
+
+**An independent trial** of the first fix. The script gives 0.

@@ -12,3 +12,5 @@
 
 **The test** is "a stream does not expire while its follower works through a backlog".
 The finder's script now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

@@ -12,3 +12,5 @@
 
 **The test** is the shared case "the erasure of a prefix that fails after its first page does not say that nothing was done".
 The finder's script now shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.

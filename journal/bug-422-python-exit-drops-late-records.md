@@ -12,3 +12,5 @@
 
 **The test** is `test_a_child_flushes_the_records_of_a_thread_that_outlasts_its_target`, with the one after it.
 The finder's script now shows no harm.
+
+**An independent trial** of the first fix. The script shows no harm. A child's thread that first used a client after its target had returned still lost records (440), which is mended.

@@ -11,3 +11,5 @@
 **Cost.** An answer's first token comes one commit later.
 
 **Test.** "no tool runs on an approval that could not be stored" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm.
+
+**An independent trial** of the first fix. Read, and the script shows no harm.
