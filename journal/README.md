@@ -534,7 +534,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 354](bug-354-encoded-prefixes.md): a new prefix that would be percent-encoded is refused.
 - [Bug 355](bug-355-months-taken-for-minutes.md): a prune refuses a bare `m`.
 - [Bug 356](bug-356-denial-taken-for-loss.md): a denied read is a read without an answer, and nothing denied is given up.
-- [Bug 357](bug-357-repair-overwrote-fences.md): operators copy only what is missing, and a retried replay fences again.
+- [Bug 357](bug-357-repair-overwrote-fences.md), partly open: operators copy only what is missing, and a retried replay fences again.
 - [Bug 358](bug-358-writer-without-news.md), open: a trial has a writer without news test conditions before it acknowledges.
 - [Bug 359](bug-359-listing-of-short-pages.md), open: a proof must see the store's own pages.
 - [Bug 360](bug-360-restart-kept-a-lost-cookie.md), partly open: a restart waits 3 s for a new cookie.
@@ -626,3 +626,4 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 445](bug-445-patient-appends-on-a-narrow-store.md), open: two copies on a very narrow store outlast a call's deadline.
 - [Bug 446](bug-446-abandoned-requests-leak.md), open: a late cancellation can still lose a connection.
 - [Bug 447](bug-447-write-error-drops-answers.md): a write to a closed connection is dropped, so that its answers are still read.
+- [Bug 448](bug-448-chat-example-young-node.md): the chat example repeats an admin request that gets a 503.

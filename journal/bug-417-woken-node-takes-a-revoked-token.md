@@ -12,3 +12,5 @@
 
 **The test** is `a_node_that_wakes_takes_no_token_until_it_knows_the_revocations_of_its_pause`.
 The finder's script gives 0.
+
+**An independent trial** of the first fix. Read only.

@@ -8,3 +8,5 @@
 
 **The test** is `a_feed_that_resumes_from_before_its_first_change_is_warned_of_forgotten_deletions`.
 The finder's script gives 0.
+
+**An independent trial** of the first fix. Read only.

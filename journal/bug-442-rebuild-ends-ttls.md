@@ -11,3 +11,5 @@
 **Still open:** `restore --prefix` leaves out a stream whose TTL lapsed in an outage just before the backup. A backup reads only the bucket, so it knows of no outage. Nothing has been tried.
 
 **The tests** are `a_ttl_outlasts_an_outage_that_a_rebuild_ends`, and the expected failure `a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup`.
+
+**An independent trial** of the first fix. Read only. The fix brings back streams that lapsed unseen in an idle cluster.
