@@ -74,8 +74,13 @@ So a type in memory may still be the stored type, but no change to it is silent.
 
 ## What is left
 
-- No two real releases have run together. The mock changes bytes, and no behaviour.
+- The mock changes bytes, and no behaviour.
 - The SQL schema has one version, which a node must know exactly. The first release that changes it must keep the old functions beside the new.
 - No record covers the JSON under `_freshet/`, what a command does to the map, or a hand-written encoding whose writer and reader change alike outside a table or a WAL object.
 - A table's record is made of invented entries, so a new kind of entry demands a new version of tables too, whether or not they change.
 - The plain list of a binary batch is still read, though no client since `070fa5e` sends it: the load generator does.
+
+## The second version
+
+The version rose to 2 before any format had changed, so that several fixes could wait for it. This release also writes version 1, which is 0.2.0's.
+`chaos last-release` rolled from 0.2.0's executable, back and forward again, and finalised. Its longest wait was 1.24 s.
