@@ -47,6 +47,8 @@ def run_program(text, url=URL):
 def deliver(copies):
     with httpx.Client() as http:
         for request in copies:
+            # The client's trace of its own attempt is asynchronous, and no part of what is sent.
+            request.extensions.pop("trace", None)
             http.send(request)
 
 
