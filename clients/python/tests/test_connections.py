@@ -1,8 +1,12 @@
-"""The answers that a producer's own connections may get from a proxy."""
+"""The client's connections: the answers that they may get from a proxy, and callers who leave."""
 
 import asyncio
 import re
 import unittest
+from contextlib import suppress
+from time import monotonic
+
+import httpx
 
 from freshet import AsyncFreshet, FreshetError
 
@@ -39,6 +43,41 @@ async def outcome(to_look_up, to_deletion, hangs_up):
                 return error.code
 
 
+async def connections_left_open(begin_call, turns):
+    """Cancels a call after so many turns of the loop, and at each later one, as Starlette does."""
+    still_open = set()
+
+    async def serve(reader, writer):
+        still_open.add(writer)
+        with suppress(asyncio.IncompleteReadError, ConnectionError):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 1\r\n\r\n\n")
+            await reader.read()
+        still_open.remove(writer)
+        writer.close()
+
+    async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        transport = httpx.AsyncHTTPTransport(verify=False)
+        async with AsyncFreshet(url, patience=0, direct=False, transport=transport) as client:
+            call = asyncio.ensure_future(begin_call(client))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            while call.cancel():
+                await asyncio.sleep(0)
+            await asyncio.gather(call, return_exceptions=True)
+            # On a busy machine, seconds can pass between any two turns.
+            loop = asyncio.get_running_loop()
+            ahead = loop.time() - monotonic() + 1.5
+            loop.time = lambda: monotonic() + ahead
+            for _ in range(100):
+                await asyncio.sleep(0)
+            deadline = loop.time() + 5
+            while still_open and loop.time() < deadline:
+                await asyncio.sleep(0.01)
+            return len(still_open)
+
+
 class Connections(unittest.IsolatedAsyncioTestCase):
     async def test_only_a_whole_answer_counts_however_it_is_framed(self):
         chunked = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%b\r\n" % (
@@ -60,3 +99,14 @@ class Connections(unittest.IsolatedAsyncioTestCase):
     async def test_an_answer_that_nobody_asked_for_is_not_taken_for_the_next(self):
         refusal = b"HTTP/1.1 403 Forbidden\r\ncontent-length: 0\r\n\r\n"
         self.assertEqual(await outcome(whole(FOUND) + whole(BODY), refusal, False), "forbidden")
+
+    async def test_a_read_leaks_no_connection_whenever_it_is_cancelled(self):
+        await self.check_every_turn(lambda client: client.page("a"))
+
+    async def test_a_tail_leaks_no_connection_whenever_it_is_cancelled(self):
+        await self.check_every_turn(lambda client: anext(client.tail("a")))
+
+    async def check_every_turn(self, begin_call):
+        asyncio.get_running_loop().set_debug(False)
+        for turns in range(60):
+            self.assertEqual(await connections_left_open(begin_call, turns), 0, turns)

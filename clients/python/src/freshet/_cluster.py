@@ -6,6 +6,7 @@ import re
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, nullcontext
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any, Literal
 
 import httpx
@@ -232,20 +233,27 @@ class Cluster:
                     yield answer[2]
                     return
                 raise _rejection(*answer)
-            exchange = connections.stream(
-                route, request.method, request.path, headers, request.json, request.urgent_timeout
+            timeout = request.urgent_timeout
+            begin = partial(
+                connections.stream,
+                route,
+                request.method,
+                request.path,
+                headers,
+                request.json,
+                timeout,
             )
-            if not request.is_endless:
-                exchange = connections.whole(exchange, bool(request.urgent_timeout))
-            async with exchange as response:
+            async with connections.shelter(begin, request.is_endless, bool(timeout)) as sent:
+                response = await sent.head()
                 if not response.is_success:
-                    raise _rejection(response.status_code, response.headers, await response.aread())
+                    body = b"".join([piece async for piece in sent.pieces()])
+                    raise _rejection(response.status_code, response.headers, body)
                 # The answer to a PUT has no body by which to tell that it is a node's.
                 if request.method == "PUT" and "freshet-stream-epoch" not in response.headers:
                     raise foreign_answer()
                 if request.on_response:
                     request.on_response(response.headers)
-                async for piece in response.aiter_bytes():
+                async for piece in sent.pieces():
                     yield piece
                 return
         except FreshetError as refusal:

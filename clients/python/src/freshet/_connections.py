@@ -1,8 +1,8 @@
 """The connections to the nodes, of which each event loop of each process has its own."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from ssl import SSLContext
 from urllib.request import getproxies
 
@@ -15,6 +15,7 @@ from ._http1 import Http1Connection
 from ._process import ProcessLocal, current_process
 from ._recognition import Recognitions
 from ._router import Route
+from ._sheltered import BeginRequest, ShelteredRequest
 
 # The most calls in flight, tails aside. Each takes a connection.
 _MAX_CALLS = 64
@@ -37,13 +38,15 @@ class Connections:
         )
         # For each node, the idle connections for small calls, with the most recently used last.
         self._idle: dict[str, list[Http1Connection]] = {}
-        self._room_for_fetches = asyncio.Semaphore(_MAX_CALLS)
-        self._fetches: set[asyncio.Task[httpx.Response]] = set()
+        self._room_for_requests = asyncio.Semaphore(_MAX_CALLS)
+        self._requests: set[ShelteredRequest] = set()
         self._recognitions = Recognitions(self._ask_for_cluster)
 
     async def aclose(self) -> None:
-        if running := [fetch for fetch in self._fetches if fetch.cancel()]:
-            await asyncio.wait(running)
+        for request in self._requests:
+            request.abandon()
+        if self._requests:
+            await asyncio.wait([request.task for request in self._requests])
         await self._recognitions.aclose()
         for idle in self._idle.values():
             while idle:
@@ -76,10 +79,12 @@ class Connections:
         headers: dict[str, str],
         body: str | None,
         timeout: float | None,
+        on_event: Callable[[str], None],
     ) -> AsyncIterator[httpx.Response]:
         """Makes any request, through httpx."""
 
         async def trace(event: str, _: object) -> None:
+            on_event(event)
             if event == "connection.connect_tcp.started":
                 await self._check(route)
 
@@ -91,45 +96,29 @@ class Connections:
             headers=headers,
             content=body,
             timeout=timeout or httpx.USE_CLIENT_DEFAULT,
-            extensions={"trace": trace} if route.cluster else None,
+            extensions={"trace": trace},
         ) as response:
             self._recognitions.note_answer(route.url)
             yield response
 
     @asynccontextmanager
-    async def whole(
-        self, exchange: AbstractAsyncContextManager[httpx.Response], is_urgent: bool
-    ) -> AsyncIterator[httpx.Response]:
-        """Reads all of a response, even if its caller is cancelled meanwhile.
-
-        httpx can lose a connection for good if it is cancelled while it opens or releases that. A
-        request that still has no answer a while later is doing neither, and is cancelled then.
-        """
-
-        async def fetch() -> httpx.Response:
-            async with exchange as response:
-                await response.aread()
-                return response
-
-        def forget(task: asyncio.Task[httpx.Response]) -> None:
-            self._fetches.discard(task)
-            if not is_urgent:
-                self._room_for_fetches.release()
-            if not task.cancelled():
-                task.exception()
-
-        # A cancelled caller gives up its place in `calls`, so that alone bounds no connections.
-        if not is_urgent:
-            await self._room_for_fetches.acquire()
-        task = asyncio.create_task(fetch())
-        self._fetches.add(task)
-        task.add_done_callback(forget)
+    async def shelter(
+        self, begin: BeginRequest, is_endless: bool, is_urgent: bool
+    ) -> AsyncIterator[ShelteredRequest]:
+        """Runs a request that `stream` makes, for as long as the caller stays."""
+        # A cancelled caller gives up its place in `calls`, while its request may still be connecting.
+        takes_room = not (is_endless or is_urgent)
+        if takes_room:
+            await self._room_for_requests.acquire()
+        request = ShelteredRequest(begin, is_endless)
+        self._requests.add(request)
+        request.task.add_done_callback(lambda _: self._requests.remove(request))
+        if takes_room:
+            request.task.add_done_callback(lambda _: self._room_for_requests.release())
         try:
-            response = await asyncio.shield(task)
-        except asyncio.CancelledError:
-            asyncio.get_running_loop().call_later(_timing.ABANDONED_REQUEST_LASTS, task.cancel)
-            raise
-        yield response
+            yield request
+        finally:
+            request.abandon()
 
     async def _open(self, route: Route) -> Http1Connection:
         await self._check(route)

@@ -29,8 +29,6 @@ KEEP_ALIVE = 5.0
 # The timeout for the head of a response, and for each later part of it. A node may hold a request
 # for 10 s, and sends something on a tail every 5 s.
 RESPONSE_TIMEOUT = 15
-# How long a request goes on after its caller has been cancelled.
-ABANDONED_REQUEST_LASTS = 1.0
 # The pause before a call's first retry, which doubles with each further one.
 FIRST_RETRY_PAUSE = 0.02
 # The cap on that pause, so that a call goes through soon after a failover has ended.
