@@ -1,12 +1,29 @@
-# Bug 361: restores bring back erased streams and revoked tokens
+# Bug 361: restores brought back erased streams and revoked tokens
 
-**How it showed.** The review of `72a49042` found four ways, none of which gives a warning. **All are open, and no fix has been tried.**
+**How it showed.** The review of `72a49042` found four ways, none of which gave a warning.
 
-| What comes back | The cause | A way to fix it |
+| What came back | The cause | The fix |
 |---|---|---|
-| A stream that was erased after the latest backup | A new cluster reads only the backups' logs. | Read the original's bucket if it is there, or make the operator say that it is not. |
-| A deleted stream under an erasure that begins with `after` | Such a page [logs no prefix](bug-271-late-erasure-hides-newer-streams.md). | A mark is a hash, and cannot stand for a range. Refuse an `after` that no earlier page has given. |
-| A copy that `--as` has made | Nothing links it to its original's name. | Link it as a restored fork is linked. An erasure of a spoiled original would then delete the recovered copy too. |
-| A revoked token | Nothing carries revocations over. | Apply those of the latest backup. |
+| A stream that was erased after the latest backup | A new cluster read only the backups' logs. | A whole restore also cuts the log's shard in the original's bucket, into memory. If it cannot, it fails unless the operator gives `--without-original`. |
+| A revoked token | Nothing carried revocations over. | The new cluster gets the later records of `_freshet/tenants`, from the latest backup and the original. It gets those of the erasure log too, or a restore by prefix would bring the streams back after all. |
+| A deleted stream under an erasure that begins with `after` | Such a page [logged no prefix](bug-271-late-erasure-hides-newer-streams.md). | It logs its range, as a trie of marks. |
+| A copy that `--as` has made | Nothing linked it to its original's name. | It is linked as a restored fork is, to the old names of its ancestors too. |
 
-**The test** of the second is `an_erasure_that_begins_after_a_name_keeps_the_deleted_streams_behind_it_out_of_a_restore`, which is expected to fail.
+**What was weighed.**
+
+- To carry over only revocations would need the settings' JSON in `storage`, and a rule for a suspension that has been lifted since. So limits are carried over too.
+- To refuse an `after` that no page has given would break programs that divide a prefix between them.
+- Any record of a range lets a guess be compared with its start. So a page that follows on from an erased one logs no range: a full page leaves a mark of its last name, and the next plan looks for that in the last 32 records.
+
+**The costs,** counted and not timed.
+
+- A restore after the loss of the bucket needs a flag that 0.2.0 did not. If the store is silent, it says so after 15 s.
+- An erasure of a spoiled original deletes the recovered copy too.
+- `--as` takes a stand-in and two links for each stream. A later page of an erasure takes two more reads of the log.
+
+No format has changed, since 0.2.0 passes over marks of a new kind. Its nodes would refuse a plan with a range, so ranges are logged only from the cluster's version 2 on.
+
+**What is left.** `restore --prefix` into another cluster does not read the original's bucket. Nothing records the erasures of 0.1.0, or the copies that 0.2.0 made with `--as`.
+
+**The tests** are in `erased_in_backups/since_the_latest.rs`, and `an_erasure_that_begins_after_a_name_keeps_the_deleted_streams_behind_it_out_of_a_restore` and `an_erasure_deletes_the_copies_that_restores_have_made_under_other_names`.
+The review's script `restores_undo_erasures_and_revocations.py` finds no harm.

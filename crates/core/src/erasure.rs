@@ -35,7 +35,7 @@ pub struct Relative {
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct ErasurePlan {
     pub streams: Vec<ErasureRoot>,
-    /// To be sent with the streams' erasure. Only the first page has it.
+    /// To be sent with the streams' erasure. A page that follows on from an erased one has none.
     #[cfg_attr(feature = "schema", schemars(with = "Option<String>"))]
     pub planned: Option<PlannedErasure>,
     /// The page is complete up to this name. `None` at the end.
@@ -47,6 +47,11 @@ pub struct ErasurePlan {
 pub enum ErasureScope {
     Name(StreamName),
     Prefix(String),
+    /// The names within the prefix that sort after a name which begins with it.
+    Range {
+        prefix: String,
+        after: StreamName,
+    },
 }
 
 /// The scope of a plan, with the end that the [erasure log](crate::erasure_log) had once the plan was made.
@@ -62,6 +67,7 @@ impl From<PlannedErasure> for String {
         match scope {
             ErasureScope::Name(name) => format!("{log_end}={name}"),
             ErasureScope::Prefix(prefix) => format!("{log_end}:{prefix}"),
+            ErasureScope::Range { prefix, after } => format!("{log_end}>{}>{after}", prefix.len()),
         }
     }
 }
@@ -71,10 +77,16 @@ impl TryFrom<String> for PlannedErasure {
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let advice = "give planned as the plan has it";
-        let (log_end, rest) = text.split_at(text.find([':', '=']).ok_or(advice)?);
+        let (log_end, rest) = text.split_at(text.find([':', '=', '>']).ok_or(advice)?);
         let scope = match rest.split_at(1) {
             (_, "") => return Err(advice),
             ("=", name) => ErasureScope::Name(StreamName::new(name).or(Err(advice))?),
+            (">", range) => {
+                let (length, after) = range.split_once('>').ok_or(advice)?;
+                let prefix = length.parse().ok().and_then(|length: usize| after.get(..length));
+                let prefix = prefix.filter(|it| !it.is_empty()).ok_or(advice)?.into();
+                ErasureScope::Range { prefix, after: StreamName::new(after).or(Err(advice))? }
+            }
             (_, prefix) => ErasureScope::Prefix(prefix.into()),
         };
         Ok(Self { scope, log_end: Seq(log_end.parse().or(Err(advice))?) })

@@ -33,6 +33,8 @@ impl StreamName {
     pub const SYSTEM_PREFIX: &str = "_freshet/";
     /// The stream that holds a subscription's state has this name, followed by the subscription's ID.
     pub const SUBSCRIPTION_PREFIX: &str = "_freshet/subscriptions/";
+    /// The stream of changes to the tenants' limits, revocations and suspensions.
+    pub const TENANTS: &str = "_freshet/tenants";
 
     pub fn new(name: &str) -> Result<Self, BadName> {
         if name.is_empty() {

@@ -54,6 +54,16 @@ pub fn of_directory(directory: &Path, sqlite_file: Option<&Path>) -> io::Result<
     Ok(name.display().to_string())
 }
 
+/// The `--store` of the bucket with this name, if the same endpoint is set. `folder` is that of the SQLite file.
+pub fn to_url(name: &str, folder: &Path) -> String {
+    let Some((scheme, path)) = name.split_once("://") else {
+        return folder.join(name.trim_start_matches("./")).display().to_string();
+    };
+    let path = path.split_once('@').map_or(path, |(path, _endpoint)| path);
+    let within_account = path.split_once('/').filter(|_| scheme == "az");
+    format!("{scheme}://{}", within_account.map_or(path, |(_account, path)| path))
+}
+
 /// The addresses of the database at `url`. A SQLite file whose bucket is named from its folder goes by
 /// its own name alone, since the two move together.
 pub fn database_addresses(url: &str, bucket_name: &str) -> anyhow::Result<Vec<String>> {
@@ -77,6 +87,14 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_leads_back_to_its_bucket() {
+        let url = |name: &str| to_url(name, Path::new("data"));
+        assert_eq!(url(&of_s3("bucket/a", Some("http://minio:9000"))), "s3://bucket/a");
+        assert_eq!(url(&of_azure("account", "container/a", None)), "az://container/a");
+        assert_eq!([url("./bucket"), url("/srv/bucket")], ["data/bucket", "/srv/bucket"]);
+    }
 
     #[test]
     fn an_endpoint_is_part_of_the_name_only_if_it_says_which_store_it_is() {

@@ -17,7 +17,7 @@ use crate::logging::LogFormat;
 use crate::memory_limit::memory_limit_bytes;
 use crate::security::{PortKind, SecurityFlags};
 
-const LOCAL_FOLDER: &str = "freshet-data";
+pub const LOCAL_FOLDER: &str = "freshet-data";
 pub const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
 pub const LOCAL_STORE: &str = "freshet-data/bucket";
 

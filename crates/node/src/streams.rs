@@ -124,7 +124,7 @@ impl<'a> Streams<'a> {
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
         let _memory = FanOut::new(&self.relay.context, self.requester).reserve(roots.len()).await?;
-        erasure.within_deadline(erasure.erase(roots, planned)).await
+        erasure.within_deadline(erasure.erase(&self.relay.lists, roots, planned)).await
     }
 
     /// Makes each of these streams go with any later erasure of its ancestor's name. It may be repeated.
@@ -201,14 +201,14 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, PrefixError> {
         let this = self.for_steps();
-        if after.is_none() {
+        let mut plan = this.plan_erasure_of_segments(prefix, after.clone()).await?;
+        if let Some(planned) = &plan.planned {
             // The prefix is logged and fenced before the page is found. So a late first record or a restore's import
             // is either refused, or has created its stream in time for the page.
-            let planned = this.plan_erasure_of_segments(prefix, None).await?.planned;
-            this.erase_roots(Vec::new(), planned.as_ref(), may_delete).await?;
+            this.erase_roots(Vec::new(), Some(planned), may_delete).await?;
+            plan = this.plan_erasure_of_segments(prefix, after).await?;
         }
-        let ErasurePlan { streams, planned, next_after } =
-            this.plan_erasure_of_segments(prefix, after).await?;
+        let ErasurePlan { streams, planned, next_after } = plan;
         let planned = planned.filter(|_| !streams.is_empty());
         let erased = this.erase_roots(streams, planned.as_ref(), may_delete).await?;
         Ok(ErasedPage { next_after, ..erased })

@@ -195,3 +195,5 @@ pub const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 /// By how much a backup's time may be ahead of the cluster's, when a restore looks for the erasures that ran
 /// while the backup was taken.
 pub const BACKUP_CLOCK_ERROR: Duration = Duration::from_secs(10);
+/// How long a restore waits for the first answers of the original cluster's store, which may be in a lost region.
+pub const ORIGINAL_ANSWER_TIMEOUT: Duration = Duration::from_secs(15);

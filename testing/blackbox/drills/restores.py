@@ -31,7 +31,7 @@ async def each_restore_into_one_place_has_only_its_own_records(node):
     for life, count in enumerate((50, 10, 10)):
         node.kill()
         await empty_the_bucket()
-        await command("restore", f"--sql=sqlite:{life}.db")
+        await command("restore", "--without-original", f"--sql=sqlite:{life}.db")
         await start(life)
         records = [f"{life}.{n}" for n in range(count)]
         for number, record in enumerate(records, 1):

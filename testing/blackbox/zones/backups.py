@@ -70,7 +70,7 @@ class Backups(Workload):
     async def restore_a_cluster(self, backup):
         port, admin, peer = (next(self.cluster.free) for _ in range(3))
         places = [f"--sql=sqlite:{self.cluster.out}/restored-{port}.db", f"--store=s3://restored-{port}"]
-        restore = ["restore", *places, "--at", backup["time"]]
+        restore = ["restore", "--without-original", *places, "--at", backup["time"]]
         await self.command(*restore, patience=1)
         ran = await self.command(*restore)
         self.note("restore_command", code=ran.code, said=ran.error[-300:] if ran.code else "")

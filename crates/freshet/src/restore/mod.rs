@@ -1,5 +1,6 @@
 //! `freshet restore`: makes a new cluster out of a backup, or brings some of its streams into a running one.
 
+mod original;
 mod spool;
 mod unfinished;
 
@@ -22,6 +23,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::json;
 
+use self::original::OriginalFlags;
 use self::spool::SpoolFolder;
 use self::unfinished::UnfinishedRestore;
 use crate::backup::{
@@ -62,6 +64,8 @@ pub struct RestoreFlags {
     output: OutputFormat,
     #[command(flatten, next_help_heading = "A new cluster, in an empty database and bucket")]
     locations: LocationFlags,
+    #[command(flatten)]
+    original: OriginalFlags,
     #[command(flatten)]
     streams: StreamSelectionFlags,
     #[command(flatten)]
@@ -109,10 +113,8 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         if flags.include_erased { ErasedStreams::Include } else { ErasedStreams::LeaveOut };
     let Some(prefix) = prefix else {
         let backup = flags.choice.find(&backups).await?;
-        let left_out = match erased {
-            ErasedStreams::LeaveOut => LeftOut::find(&backups, &backup).await?,
-            ErasedStreams::Include => LeftOut::default(),
-        };
+        let original = flags.original.open(&host, &backups).await?;
+        let left_out = LeftOut::find(&backups, &backup, original.as_ref(), erased).await?;
         restore_cluster(host, &backups, &backup, &left_out, &flags.locations).await?;
         left_out.names().for_each(|name| eprintln!("erased: {name}: {ERASED}"));
         let erased = left_out.names().len() as u64;

@@ -80,7 +80,9 @@ impl ErasureRequest {
                 let planned = planned.map_err(ApiError::bad_request)?;
                 match planned.as_ref().map(|it| &it.scope) {
                     Some(ErasureScope::Name(name)) => access.may(Right::Delete, name)?,
-                    Some(ErasureScope::Prefix(prefix)) => access.may_erase(prefix)?,
+                    Some(ErasureScope::Prefix(prefix) | ErasureScope::Range { prefix, .. }) => {
+                        access.may_erase(prefix)?
+                    }
                     None => {}
                 }
                 Ok(Self::EraseRoots { planned })

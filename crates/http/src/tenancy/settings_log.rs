@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
-use freshet_core::{Bodies, Seq};
+use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use tokio::time::{sleep, timeout};
 
@@ -14,7 +14,7 @@ use super::system_stream::SystemStream;
 use crate::error::ApiError;
 use crate::timing::{APPLY_SETTINGS_TIMEOUT, SYSTEM_STREAM_RETRY_PAUSE};
 
-pub const SETTINGS_STREAM: &str = "_freshet/tenants";
+pub const SETTINGS_STREAM: &str = StreamName::TENANTS;
 const SETTINGS_LOG: SystemStream = SystemStream { name: SETTINGS_STREAM, retention_s: None };
 /// Every node holds all settings in memory, at some 200 bytes each besides the subject.
 const MAX_SUBJECTS: usize = 100_000;

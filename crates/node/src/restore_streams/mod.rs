@@ -132,8 +132,8 @@ struct RestoringStream {
     ancestors: BTreeSet<(StreamName, StreamId)>,
     /// The same under their new names, and the stream itself under its own.
     new_names: BTreeSet<(StreamName, StreamId)>,
-    /// The new names of its ancestors, until it has been linked to them with its stream in place.
-    unlinked: Vec<StreamName>,
+    /// Its old name, and the old and new names of its ancestors, until it has been linked to them with its stream in place.
+    unlinked: BTreeSet<StreamName>,
 }
 
 impl RestoringStream {
@@ -293,7 +293,11 @@ where
         ancestry: &Ancestry,
     ) -> Result<RestoringStream, StreamOutcome> {
         let ancestors = ancestry.ancestors_of(&self.reader, &saved).await;
-        let is_fork = ancestors.as_ref().is_ok_and(|it| !it.is_empty());
+        // To an erasure, a copy under another name is a fork of its original. Only an overwrite can lose its
+        // first link, and so must begin that copy empty too.
+        let StreamSelection { prefix, new_prefix, restore_id, .. } = &self.selection;
+        let is_fork = prefix != new_prefix && restore_id.is_some()
+            || ancestors.as_ref().is_ok_and(|it| !it.is_empty());
         let copy = self.begin(saved, taken, is_fork)?;
         let ancestors = ancestors.map_err(|error| StreamOutcome::Failed(error.to_string()))?;
         let renamed = |name: &StreamName| {
@@ -301,7 +305,9 @@ where
             selected.and_then(|it| self.selection.new_name(it).ok()).unwrap_or_else(|| name.clone())
         };
         let mut new_names = Vec::from_iter(ancestors.iter().map(|(name, id)| (renamed(name), *id)));
-        let unlinked = Vec::from_iter(new_names.iter().map(|(name, _)| name.clone()));
+        let linked = new_names.iter().chain(&ancestors).map(|(name, _)| name);
+        let linked = linked.chain([&copy.saved.name]).filter(|name| **name != copy.name);
+        let unlinked = linked.cloned().collect();
         new_names.push((copy.name.clone(), copy.saved.head.id));
         Ok(RestoringStream {
             copy,

@@ -34,7 +34,7 @@ pub struct Vault {
     pub rig: Rig,
     pub backups: BackupStore,
     pub own_faults: Arc<Faults>,
-    source_faults: Arc<Faults>,
+    pub source_faults: Arc<Faults>,
     progress: RefCell<BackupProgress>,
 }
 
@@ -55,16 +55,18 @@ impl Vault {
         self.try_take(EarlierCopies::Trust).await.unwrap()
     }
 
-    pub async fn try_take(&self, earlier_copies: EarlierCopies) -> Result<Backup, BackupError> {
-        let bucket = RetryingStore::new(self.source_faults.clone(), self.rig.host.clone());
-        let source = BackupSource {
-            bucket,
+    pub fn source(&self) -> BackupSource {
+        BackupSource {
+            bucket: RetryingStore::new(self.source_faults.clone(), self.rig.host.clone()),
             bucket_name: self.rig.config.bucket_name.clone(),
             open_log_store: self.rig.log_stores.opener(),
-        };
+        }
+    }
+
+    pub async fn try_take(&self, earlier_copies: EarlierCopies) -> Result<Backup, BackupError> {
         self.progress.take();
         let progress = self.progress.borrow().clone();
-        backup::take(source, &self.backups, earlier_copies, progress).await
+        backup::take(self.source(), &self.backups, earlier_copies, progress).await
     }
 
     /// Holds up the next cut of the node's shards at its reads of the WAL, once it has found the WAL's end and
@@ -85,11 +87,22 @@ impl Vault {
         backup::verify(&self.backups, backup, BackupProgress::default()).await
     }
 
+    /// Restores as if the original's bucket were lost.
     pub async fn restore_into(&self, backup: &Backup, rig: &Rig) -> Result<(), RestoreError> {
+        self.restore_beside(None, backup, rig).await
+    }
+
+    pub async fn restore_beside(
+        &self,
+        original: Option<&BackupSource>,
+        backup: &Backup,
+        rig: &Rig,
+    ) -> Result<(), RestoreError> {
         let Rig { host, store, database, config, .. } = rig;
         let from = (&self.backups, backup);
         let progress = BackupProgress::default();
-        let left_out = backup::LeftOut::find(&self.backups, backup).await?;
+        let left_out =
+            backup::LeftOut::find(&self.backups, backup, original, <_>::default()).await?;
         restore(
             host.clone(),
             from,

@@ -1,5 +1,7 @@
 //! No restore brings back what has been erased since its backup, and no restored fork escapes an erasure.
 
+mod since_the_latest;
+
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -139,7 +141,7 @@ async fn a_restore_refuses_a_log_of_erasures_that_is_trimmed_past_its_backup() {
 
         rig.host.sleep(Duration::from_secs(60)).await;
         let later = vault.take().await;
-        let refused = LeftOut::find(&vault.backups, &backup).await;
+        let refused = LeftOut::find(&vault.backups, &backup, None, ErasedStreams::LeaveOut).await;
         assert!(matches!(refused, Err(BackupError::TrimmedErasures)), "{refused:?}");
         assert_eq!(restore_all(node, (&vault, &later)).await, [""; 0]);
 
@@ -457,6 +459,41 @@ async fn an_erasure_deletes_each_restored_copy_of_one_fork() {
     assert_eq!(live(node).await, [""; 0]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_the_copies_that_restores_have_made_under_other_names() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    write(node, &["users/4/chat", "users/5/chat"]).await;
+    fork(node, "users/6/fork", "users/4/chat").await;
+    let vault = Vault::of(&rig);
+    for names in [["users/", "copy/"], ["copy/", "again/"]] {
+        let [prefix, new_prefix] = names.map(String::from);
+        let beside = StreamSelection { prefix, new_prefix, ..<_>::default() };
+        restore(node, (&vault, &vault.take().await), beside).await;
+    }
+    let backup = vault.take().await;
+    delete(node, &["users/4/chat", "users/5/chat", "users/6/fork", "copy/4/chat"]).await;
+    purge(&rig, node).await;
+    assert_eq!(live(node).await.len(), 5);
+
+    erase(node, "users/4/").await;
+    assert_eq!(live(node).await, ["again/5/chat", "copy/5/chat"]);
+    restore_all(node, (&vault, &backup)).await;
+    assert_eq!(live(node).await, ["again/5/chat", "copy/5/chat", "users/5/chat"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_page_of_a_long_erasure_logs_more_than_its_streams() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let names = Vec::from_iter((0..1010).map(|it| named(&format!("users/4/{it}"))));
+    futures::future::join_all(names.iter().map(|name| create(node, name))).await;
+    let streams = node.streams(Tenant::DEFAULT);
+    let after = streams.erase_prefix("users/4/", None, &|_| true).await.unwrap().next_after;
+    let plan = streams.plan_erasure("users/4/", after).await.unwrap();
+    assert_eq!((plan.streams.len(), plan.planned), (10, None));
+}
+
 async fn look_up(node: &Node, name: &str) -> LogicalTime {
     match node.call(named(name), Op::LookUpName).await {
         Ok(Answer::LookedUp { last_deletion }) => last_deletion,
@@ -622,7 +659,6 @@ async fn a_stream_is_not_called_erased_because_its_new_name_has_been() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 303")]
 async fn a_stream_that_an_erasure_by_ids_has_spared_is_restored() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
@@ -634,11 +670,10 @@ async fn a_stream_that_an_erasure_by_ids_has_spared_is_restored() {
     let backup = vault.take().await;
     streams.erase_roots(plan.streams, plan.planned.as_ref(), &|_| true).await.unwrap();
     delete(node, &["users/4/new"]).await;
-    assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/old"], "bug 303");
+    assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/old"]);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 361")]
 async fn an_erasure_that_begins_after_a_name_keeps_the_deleted_streams_behind_it_out_of_a_restore()
 {
     let rig = Rig::new();
@@ -649,7 +684,7 @@ async fn an_erasure_that_begins_after_a_name_keeps_the_deleted_streams_behind_it
     delete(node, &["users/4/z"]).await;
     let streams = node.streams(Tenant::DEFAULT);
     streams.erase_prefix("users/4/", Some(named("users/4/a")), &|_| true).await.unwrap();
-    assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/z"], "bug 361");
+    assert_eq!(restore_all(node, (&vault, &backup)).await, ["users/4/z"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -675,6 +710,6 @@ async fn a_restore_does_not_pass_over_the_erasures_in_a_later_backup_with_joined
     }
     let later = vault.take().await;
     assert!(matches!(vault.verify(&later).await, Err(BackupError::OutOfOrder(_))));
-    let found = LeftOut::find(&vault.backups, &earlier).await;
+    let found = LeftOut::find(&vault.backups, &earlier, None, ErasedStreams::LeaveOut).await;
     assert!(matches!(found, Err(BackupError::UnknownErasures(_))), "{found:?}");
 }

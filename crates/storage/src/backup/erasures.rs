@@ -9,14 +9,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_core::erasure_log::{self, ErasureMark};
+use freshet_core::erasure_log::{self, ErasureMark, LoggedMarks};
 use freshet_core::{HashSeed, Seq, Span, StreamId, StreamName, Timestamp};
 use parking_lot::Mutex;
 
 use super::error::BackupError;
 use super::reader::{BackupReader, SavedStream};
 use super::store::BackupStore;
-use crate::{ReadError, keys, timing};
+use crate::{ReadError, timing};
 
 const READ_BYTES: usize = 1 << 20;
 const AFTER_THE_BACKUP: Timestamp = Timestamp(u64::MAX);
@@ -41,8 +41,8 @@ pub struct KnownErasures<'a> {
     own_log: SavedLog<'a>,
     /// The last record of the backup's own log. A copy that has it has the same records before it.
     last: Option<LoggedErasure>,
-    /// For each cluster's seed and each mark, the time before which a covered stream was last changed.
-    marks: Mutex<BTreeMap<u64, BTreeMap<ErasureMark, Timestamp>>>,
+    /// By the seeds of the clusters that have logged them.
+    marks: Mutex<BTreeMap<u64, LoggedMarks>>,
 }
 
 impl<'a> KnownErasures<'a> {
@@ -54,32 +54,16 @@ impl<'a> KnownErasures<'a> {
         Ok(this)
     }
 
-    /// Adds what the latest backup in the `store` tells, for a cluster that has not seen those erasures. If
-    /// that one is damaged, which may be why an earlier one is restored, the one before it counts.
+    /// Adds what the latest backup in the `store` tells, for a cluster that has not seen those erasures.
     pub async fn add_later_backup(&self, store: &BackupStore) -> Result<(), BackupError> {
-        let own = keys::backup(self.own_log.reader.time);
-        let mut listed = store.keys_in(keys::BACKUPS).await;
-        while let Some(key) = listed.pop_if(|key| *key > own) {
-            match self.add_backup(store, &key).await {
-                added @ (Ok(())
-                | Err(BackupError::Unavailable(_) | BackupError::TrimmedErasures)) => return added,
-                Err(error @ BackupError::OutOfOrder(_)) => {
-                    return Err(error.in_search_for_erasures());
-                }
-                Err(BackupError::Format(error)) if error.needs_later_release() => {
-                    return Err(error.into());
-                }
-                Err(error) => tracing::warn!(key, %error, "passing over the erasures in a backup"),
-            }
-        }
-        Ok(())
+        let add = |later| async move { self.add_later(&later).await };
+        self.own_log.reader.read_latest(store, add).await.map(drop)
     }
 
-    async fn add_backup(&self, store: &BackupStore, key: &str) -> Result<(), BackupError> {
-        let backup = store.read_listed(key).await?.ok_or(BackupError::NoBackup)?;
-        let reader = BackupReader::new(store, &backup);
+    /// Adds what a later state of the backup's cluster tells.
+    pub(super) async fn add_later(&self, reader: &BackupReader) -> Result<(), BackupError> {
         reader.manifest_with(&erasure_log::name()).await?;
-        let log = SavedLog::open(&reader).await?;
+        let log = SavedLog::open(reader).await?;
         self.check_trim(log.stream.head.first)?;
         self.add_log(reader.seed, |from| log.read(from)).await.map(drop)
     }
@@ -130,13 +114,10 @@ impl<'a> KnownErasures<'a> {
 
     /// Whether the stream has been erased, or one of these `others`.
     pub fn cover(&self, saved: &SavedStream, others: &BTreeSet<(StreamName, StreamId)>) -> bool {
-        self.marks.lock().iter().any(|(&seed, times)| {
-            let seed = HashSeed(seed);
+        self.marks.lock().iter().any(|(&seed, marks)| {
             let others = others.iter().map(|(name, id)| (name, *id));
-            let mut marks = others.chain([(&saved.name, saved.head.id)]).flat_map(|(name, id)| {
-                ErasureMark::covering(seed, name).chain([ErasureMark::of_stream(seed, name, id)])
-            });
-            marks.any(|mark| times.get(&mark).is_some_and(|&at| saved.head.changed < at))
+            let mut streams = others.chain([(&saved.name, saved.head.id)]);
+            streams.any(|(name, id)| marks.cover(HashSeed(seed), name, id, saved.head.changed))
         })
     }
 
@@ -145,11 +126,7 @@ impl<'a> KnownErasures<'a> {
     }
 
     fn add(&self, seed: HashSeed, record: &LoggedErasure, at: Timestamp) {
-        let mut marks = self.marks.lock();
-        for &mark in &record.marks {
-            let latest = marks.entry(seed.0).or_default().entry(mark).or_default();
-            *latest = at.max(*latest);
-        }
+        self.marks.lock().entry(seed.0).or_default().add(&record.marks, at);
     }
 
     async fn add_those_during_the_backup(&mut self) -> Result<(), BackupError> {

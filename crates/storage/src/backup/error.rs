@@ -80,6 +80,12 @@ pub enum BackupError {
          erasures"
     )]
     TrimmedErasures,
+    #[error(
+        "cannot tell what has been erased or revoked since the latest backup, because the original \
+         cluster's bucket cannot be read: {0}. Give its address with --original. If it is lost, add \
+         --without-original, and repeat those erasures and revocations in the new cluster"
+    )]
+    NoOriginal(String),
     #[error("a prune has begun meanwhile; run this again")]
     Pruning,
     #[error(transparent)]

@@ -1,16 +1,19 @@
-//! Keeping the streams that have been erased since a backup out of a new cluster.
+//! Keeping the streams that have been erased since a backup, and the tokens that have been revoked, out of a new cluster.
 
 use std::collections::BTreeMap;
 
 use freshet_core::cluster::{Ownership, Shard};
-use freshet_core::{NodeEpoch, StreamId, StreamName, Timestamp};
+use freshet_core::{NodeEpoch, StreamId, StreamName, Timestamp, erasure_log};
 use futures::{StreamExt, TryStreamExt, future};
 
 use super::ancestry::Ancestry;
+use super::carried_logs::CarriedLog;
 use super::deletions::{UnloggedDeletion, log_in_new_epoch};
-use super::erasures::KnownErasures;
+use super::erasures::{ErasedStreams, KnownErasures};
 use super::error::BackupError;
+use super::original;
 use super::reader::{BackupReader, SavedStream};
+use super::rounds::BackupSource;
 use super::store::{Backup, BackupStore};
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
@@ -19,9 +22,14 @@ use crate::wal::BatchRange;
 use crate::{ObjectIdAllocator, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 64;
+/// A running cluster may delete an object between the cut and its read.
+const ORIGINAL_ATTEMPTS: usize = 3;
 
 #[derive(Debug, Default)]
-pub struct LeftOut(BTreeMap<StreamName, ErasedStream>);
+pub struct LeftOut {
+    streams: BTreeMap<StreamName, ErasedStream>,
+    logs: Vec<CarriedLog>,
+}
 
 #[derive(Debug)]
 struct ErasedStream {
@@ -31,14 +39,59 @@ struct ErasedStream {
 }
 
 impl LeftOut {
-    /// Finds the streams of `backup` that it or a later one shows to be erased.
-    pub async fn find(store: &BackupStore, backup: &Backup) -> Result<Self, BackupError> {
+    /// Finds what has been erased or revoked since `backup`, as the latest backup and the `original` cluster's bucket
+    /// tell. Only an operator may decide to do without that bucket.
+    pub async fn find(
+        store: &BackupStore,
+        backup: &Backup,
+        original: Option<&BackupSource>,
+        erased: ErasedStreams,
+    ) -> Result<Self, BackupError> {
         let reader = &BackupReader::new(store, backup);
-        let erasures = &KnownErasures::read(reader).await?;
-        erasures.add_later_backup(store).await?;
-        if erasures.is_empty() {
-            return Ok(Self::default());
+        let mut names = vec![StreamName::new(StreamName::TENANTS).expect("it is a constant")];
+        let mut erasures = None;
+        if erased == ErasedStreams::LeaveOut {
+            names.push(erasure_log::name());
+            erasures.insert(KnownErasures::read(reader).await?).add_later_backup(store).await?;
         }
+        let mut logs = Vec::new();
+        for name in &names {
+            let (node, serial) = (NodeEpoch(backup.position.0), store.bucket.host().random());
+            let log = &CarriedLog::new(name.clone(), StreamId { node, serial });
+            let extend = |later| async move { log.extended(reader, &later).await };
+            logs.push(reader.read_latest(store, extend).await?.unwrap_or_else(|| log.clone()));
+        }
+        if let Some(original) = original {
+            let (names, erasures, earlier) = (&names, &erasures, &logs.clone());
+            let read = || async move {
+                let later = &original::cut(original, backup, names).await?;
+                if let Some(erasures) = erasures {
+                    erasures.add_later(later).await?;
+                }
+                future::try_join_all(earlier.iter().map(|log| log.extended(reader, later))).await
+            };
+            let mut attempts = 1..ORIGINAL_ATTEMPTS;
+            logs = loop {
+                match read().await {
+                    Err(error @ (BackupError::TrimmedErasures | BackupError::Format(_))) => {
+                        return Err(error);
+                    }
+                    Err(_) if attempts.next().is_some() => {}
+                    read => break read.map_err(|it| BackupError::NoOriginal(it.to_string()))?,
+                }
+            };
+        }
+        let streams = match erasures.filter(|it| !it.is_empty()) {
+            Some(erasures) => Self::find_streams(reader, &erasures).await?,
+            None => BTreeMap::new(),
+        };
+        Ok(Self { streams, logs })
+    }
+
+    async fn find_streams(
+        reader: &BackupReader,
+        erasures: &KnownErasures<'_>,
+    ) -> Result<BTreeMap<StreamName, ErasedStream>, BackupError> {
         let ancestry =
             &Ancestry::read(reader).await.map_err(BackupError::in_search_for_erasures)?;
         let if_erased = move |saved: SavedStream| async move {
@@ -55,24 +108,31 @@ impl LeftOut {
             )))
         };
         let found = reader.all_heads("").map_ok(if_erased).try_buffer_unordered(PARALLEL_STREAMS);
-        Ok(Self(found.try_filter_map(future::ok).boxed().try_collect().await?))
+        found.try_filter_map(future::ok).boxed().try_collect().await
     }
 
     pub fn names(&self) -> impl ExactSizeIterator<Item = &StreamName> {
-        self.0.keys()
+        self.streams.keys()
     }
 
-    /// Deletes the streams in one more run of the backup's `shards`.
-    pub(super) async fn delete_in(
+    /// Deletes the streams, and extends the logs, in one more run of the backup's `shards`.
+    pub(super) async fn apply_to(
         &self,
         backup: &Backup,
         bucket: &RetryingStore,
         shards: &mut [MarkedShard],
     ) {
-        let deletions = self.0.iter().map(|(name, &ErasedStream { id, changed, has_forks })| {
-            UnloggedDeletion { name: name.clone(), id, at: changed, stays_for_its_forks: has_forks }
-        });
-        let BatchRange { batches, end } = log_in_new_epoch(shards, backup.seed, deletions);
+        let deletions =
+            self.streams.iter().map(|(name, &ErasedStream { id, changed, has_forks })| {
+                UnloggedDeletion {
+                    name: name.clone(),
+                    id,
+                    at: changed,
+                    stays_for_its_forks: has_forks,
+                }
+            });
+        let BatchRange { mut batches, end } = log_in_new_epoch(shards, backup.seed, deletions);
+        batches[0].extend(self.logs.iter().flat_map(|log| log.entries.clone()));
         let free = |shard: &MarkedShard| Shard::new(shard.range, shard.epoch, Ownership::Free);
         let next = Vec::from_iter(shards.iter().map(free));
         let index_of = |hash| next.partition_point(|shard| shard.range.last < hash);

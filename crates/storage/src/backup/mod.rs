@@ -9,6 +9,7 @@
 //! garbage collection has got to an object first.
 
 mod ancestry;
+mod carried_logs;
 mod copier;
 mod cut;
 mod deletions;
@@ -17,6 +18,7 @@ mod error;
 mod forks;
 mod hold;
 mod left_out;
+mod original;
 mod progress;
 mod prune;
 mod reader;
@@ -32,6 +34,7 @@ pub use erasures::{ErasedStreams, KnownErasures};
 pub use error::BackupError;
 pub use hold::BackupHold;
 pub use left_out::LeftOut;
+pub use original::check_original;
 pub use progress::{BackupProgress, CopyCounts};
 pub use prune::{PruneNote, Pruned, prune};
 pub use reader::{BackupReader, SavedStream};

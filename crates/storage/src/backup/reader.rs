@@ -70,6 +70,39 @@ impl BackupReader {
         Timestamp(time.saturating_sub(self.clock_lead.as_millis() as u64))
     }
 
+    /// Has `learn` read the latest backup in the `store`, if that is later than this one. If that one is damaged, which
+    /// may be why an earlier one is restored, the one before it counts.
+    pub(super) async fn read_latest<T, Learn: Future<Output = Result<T, BackupError>>>(
+        &self,
+        store: &BackupStore,
+        learn: impl Fn(Self) -> Learn,
+    ) -> Result<Option<T>, BackupError> {
+        let own = keys::backup(self.time);
+        let mut listed = store.keys_in(keys::BACKUPS).await;
+        while let Some(key) = listed.pop_if(|key| *key > own) {
+            let learnt = match store.read_listed(&key).await {
+                Ok(Some(backup)) => learn(Self::new(store, &backup)).await,
+                Ok(None) => continue,
+                Err(error) => Err(error),
+            };
+            match learnt {
+                Ok(_) | Err(BackupError::Unavailable(_) | BackupError::TrimmedErasures) => {
+                    return learnt.map(Some);
+                }
+                Err(error @ BackupError::OutOfOrder(_)) => {
+                    return Err(error.in_search_for_erasures());
+                }
+                Err(BackupError::Format(error)) if error.needs_later_release() => {
+                    return Err(error.into());
+                }
+                Err(error) => {
+                    tracing::warn!(key, %error, "passing over erasures or revocations in a backup")
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// The era of the stream's latest offsets. Shards may differ in it while a copy's nodes are starting.
     pub fn era_of(&self, name: &StreamName) -> Era {
         self.eras[self.index_of(self.seed.hash(name))]

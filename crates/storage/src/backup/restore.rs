@@ -79,7 +79,7 @@ async fn copy_and_mark(
     let restored =
         |shard: &MarkedShard| MarkedShard { adopted_under: Generation(0), ..shard.clone() };
     let mut shards = Vec::from_iter(backup.shards.iter().map(restored));
-    left_out.delete_in(backup, bucket, &mut shards).await;
+    left_out.apply_to(backup, bucket, &mut shards).await;
     let body = MarkerBody {
         version: backup.version,
         seed: backup.seed,

@@ -22,7 +22,7 @@ use super::progress::BackupProgress;
 use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
-use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker, UnnamedRuns};
+use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker, Roots, UnnamedRuns};
 use crate::wal::{GapReport, LogStores, StoreOpener};
 use crate::{Put, ReadError, RetryingStore, claim, keys, time_setting, timing};
 
@@ -32,6 +32,23 @@ pub struct BackupSource {
     pub bucket: RetryingStore,
     pub bucket_name: String,
     pub open_log_store: StoreOpener,
+}
+
+impl BackupSource {
+    /// Opens the log buckets of the `roots`, and reads the runs that those do not name. Fails if a root is stale.
+    pub(super) async fn find_wals(
+        &self,
+        roots: &Roots,
+    ) -> Result<(LogStores, UnnamedRuns), BackupError> {
+        let MarkerBody { seed, life, .. } = *roots.latest_body();
+        let log_stores = LogStores::new(&self.bucket, self.open_log_store.clone());
+        log_stores.set_folder(keys::log_bucket_folder(seed, &self.bucket_name, life));
+        let runs = UnnamedRuns::read(&self.bucket, roots).await;
+        match Adoptions::find_stale_root(&self.bucket, &log_stores, roots, &runs).await {
+            Some(range) => Err(BackupError::NoRoot(range)),
+            None => Ok((log_stores, runs)),
+        }
+    }
 }
 
 /// A complete copy of every shard.
@@ -73,25 +90,21 @@ pub async fn take(
 
 /// Takes a backup of a source whose bucket has a landmark.
 async fn take_from(
-    BackupSource { bucket: source, bucket_name, open_log_store }: BackupSource,
+    source: BackupSource,
     store: &BackupStore,
     earlier_copies: EarlierCopies,
     progress: BackupProgress,
 ) -> Result<Backup, BackupError> {
-    let roots = read_roots(&source).await?;
+    let roots = read_roots(&source.bucket).await?;
     if roots.version()? < SupportedVersions::THIS_RELEASE.oldest {
         return Err(BackupError::OlderCluster);
     }
-    let MarkerBody { seed, life, .. } = *roots.latest_body();
-    if let Some(report) = GapReport::read_audited(&source).await.pop() {
+    if let Some(report) = GapReport::read_audited(&source.bucket).await.pop() {
         return Err(BackupError::AuditedGap(report.reason));
     }
-    let log_stores = LogStores::new(&source, open_log_store);
-    log_stores.set_folder(keys::log_bucket_folder(seed, &bucket_name, life));
-    let runs = UnnamedRuns::read(&source, &roots).await;
-    if let Some(range) = Adoptions::find_stale_root(&source, &log_stores, &roots, &runs).await {
-        return Err(BackupError::NoRoot(range));
-    }
+    let (log_stores, runs) = source.find_wals(&roots).await?;
+    let BackupSource { bucket: source, bucket_name, .. } = source;
+    let seed = roots.latest_body().seed;
     let first_claim = claim::read(&source, Generation(1)).await.and_then(|found| found.claim);
     store.reserve_for(&SourceIdentity { bucket_name, first_claim }).await?;
     let copy = |store| async move {

@@ -125,6 +125,11 @@ impl BackupStore {
         outcome.ok_or(BackupError::Swapped("the place for the backups"))?
     }
 
+    /// The name of the bucket that the backups are of.
+    pub async fn source_name(&self) -> Result<Option<String>, BackupError> {
+        Ok(self.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?.map(|it| it.bucket_name))
+    }
+
     /// The complete backups, oldest first.
     pub async fn list(&self) -> Result<Vec<Backup>, BackupError> {
         let mut backups = Vec::new();

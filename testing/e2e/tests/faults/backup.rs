@@ -122,7 +122,8 @@ async fn back_up_and_restore(workload: Workload) -> Result<()> {
     workload.check(&client, 1, written, written).await?;
 
     let whole = async {
-        succeed(restored.run_command(&["restore", "--backups", backups])).await?;
+        succeed(restored.run_command(&["restore", "--backups", backups, "--without-original"]))
+            .await?;
         restored.add_nodes(2).await?;
         workload.check(&Client::connect(restored.state().urls()).await?, 1, least, most).await?;
         ensure!(restored.verify().await?.clean);

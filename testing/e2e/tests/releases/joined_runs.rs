@@ -37,7 +37,7 @@ state!(moved_and_compacted, "moved-and-compacted");
 async fn the_backup_that_left_out_the_forks_is_sound() {
     let folder = Folder::unpack("original").await;
     assert_eq!(folder.run("backup verify --backups=backups").await, Ok(()));
-    assert_eq!(folder.run("restore --backups=backups").await, Ok(()));
+    assert_eq!(folder.run("restore --backups=backups --without-original").await, Ok(()));
     assert_eq!(folder.run("verify").await, Ok(()));
     folder.check(&folder.start().await).await;
 }
@@ -55,7 +55,7 @@ async fn restore(state: &'static str) {
     std::fs::remove_dir_all(folder.path().join("freshet-data")).unwrap();
     folder.finds_disorder("backup verify --backups=backups").await;
     assert_eq!(folder.run("backup prune --keep=1 --backups=backups").await, Ok(()));
-    assert_eq!(folder.run("restore --backups=backups").await, Ok(()));
+    assert_eq!(folder.run("restore --backups=backups --without-original").await, Ok(()));
     assert_eq!(folder.run("verify").await, Ok(()));
     let node = folder.start().await;
     folder.check(&node).await;

@@ -57,7 +57,7 @@ async fn the_next_release_backs_up_and_restores_a_cluster_without_upgrading_it()
     frozen.program = programs::next_release().unwrap();
     frozen.run("backup --backups=new-backups").await;
     std::fs::remove_dir_all(frozen.path("freshet-data")).unwrap();
-    frozen.run("restore --backups=new-backups").await;
+    frozen.run("restore --backups=new-backups --without-original").await;
     frozen.program = programs::freshet().unwrap();
     frozen.expected.check(&frozen.start().await).await;
 }
@@ -138,7 +138,7 @@ async fn back_up_and_restore(release: &str) {
 async fn restore_from(frozen: Frozen, backups: &str) {
     std::fs::remove_dir_all(frozen.path("freshet-data")).unwrap();
     frozen.run(&format!("backup verify --backups={backups}")).await;
-    frozen.run(&format!("restore --backups={backups}")).await;
+    frozen.run(&format!("restore --backups={backups} --without-original")).await;
     let node = frozen.start().await;
     frozen.expected.check(&node).await;
     for layer in frozen.expected.layer_names() {

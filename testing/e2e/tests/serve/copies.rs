@@ -106,7 +106,8 @@ async fn a_running_tail_does_not_go_on_among_a_restored_clusters_other_records()
 
     node.crash().await;
     shell(node.dir.path(), "rm -r freshet-data");
-    assert!(node.run(&["restore", "--backups=backups"]).await.success());
+    assert!(!node.run(&["restore", "--backups=backups"]).await.success());
+    assert!(node.run(&["restore", "--backups=backups", "--without-original"]).await.success());
     node.restart().await;
     node.stream("s", Http1).post("[3, 4]").expect(204).await;
     assert_eq!(tail.try_next().await, Err(Refusal::NotFound.into()));

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ErasureScope, PlannedErasure};
 use freshet_core::erasure_log::{self, ErasureMark};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
@@ -29,6 +30,10 @@ use crate::timing::relay::ERASURE_RETRY_PAUSE;
 
 /// The most forks that a pass takes on in one generation while memory is short.
 const FEW_FORKS: usize = 32;
+/// So many records are searched for the end of the page before. If it is older, a range is logged needlessly.
+const RECENT_RECORDS: u64 = 32;
+/// A page with this many streams may have been cut short by its limit.
+const FULL_PAGE: usize = MAX_LIMIT - 1;
 
 /// One request's erasure of some streams, its *roots*.
 pub(crate) struct Erasure<'a> {
@@ -108,12 +113,26 @@ impl Erasure<'_> {
             self.calls.memory().charge(self.requester.tenant, found.len() * BYTES_PER_STREAM);
         let roots = try_join_all(found.iter().map(|(name, stored)| self.find_root(name, stored)));
         let streams = roots.await?.into_iter().flatten().collect();
-        // A later page must not log the prefix, which would cover the streams that are created behind that page.
-        let planned = match names.after {
-            None => Some(self.planned(ErasureScope::Prefix(names.prefix)).await?),
-            Some(_) => None,
+        Ok(ErasurePlan { streams, planned: self.plan_scope(names).await?, next_after })
+    }
+
+    /// What an erasure that begins with this page must log. That is nothing if the page follows on from an erased one,
+    /// since the first page of that erasure has logged all of its names.
+    async fn plan_scope(&self, names: NameRange) -> Result<Option<PlannedErasure>, Refusal> {
+        let NameRange { prefix, after } = names;
+        let Some(after) = after.filter(|it| *it.as_str() >= *prefix) else {
+            return self.planned(ErasureScope::Prefix(prefix)).await.map(Some);
         };
-        Ok(ErasurePlan { streams, planned, next_after })
+        // A node of 0.2.0 would refuse a plan with a range.
+        let context = &self.calls.context;
+        if !after.as_str().starts_with(&prefix) || context.map().version() < ClusterVersion::V2 {
+            return Ok(None);
+        }
+        let page_end = ErasureMark::of_page_end(context.identity.seed, &after);
+        let planned = self.planned(ErasureScope::Range { prefix, after }).await?;
+        let recent = Seq(planned.log_end.0.saturating_sub(RECENT_RECORDS));
+        let follows_on = self.not_logged_since(recent, vec![page_end]).await.is_empty();
+        Ok((!follows_on).then_some(planned))
     }
 
     /// The plan for one name, which has a single page.
@@ -180,42 +199,89 @@ impl Erasure<'_> {
     /// Without roots this is the first step of an erasure, which logs the scope and then fences it.
     pub async fn erase(
         &self,
+        lists: &ListClient,
         roots: Vec<ErasureRoot>,
         planned: Option<&PlannedErasure>,
     ) -> Result<ErasedPage, Refusal> {
         let seed = self.calls.context.identity.seed;
         let mut marks = match planned {
-            Some(planned) => self.unlogged_marks(planned).await?,
+            Some(planned) => self.unlogged_marks(planned).await,
             None => Vec::new(),
         };
         let is_covered = |name| ErasureMark::covering(seed, name).any(|it| marks.contains(&it));
         let others = Vec::from_iter(roots.iter().filter(|root| !is_covered(&root.name)));
         marks.extend(try_join_all(others.into_iter().map(|root| self.mark_of(root))).await?);
-        self.log(&marks).await?;
         if roots.is_empty() {
+            self.log(&marks).await?;
             match planned.map(|it| &it.scope) {
                 Some(ErasureScope::Name(name)) => self.fence_name(name).await?,
                 Some(ErasureScope::Prefix(prefix)) => {
                     self.fencer.fence(self.requester.tenant, prefix).await?
                 }
-                None => {}
+                Some(ErasureScope::Range { .. }) | None => {}
             }
             return Ok(ErasedPage::default());
         }
-        let page = self.delete_with_forks(roots).await?;
+        let ids = String::from_iter(roots.iter().map(|root| format!("{} ", root.id)));
+        let description = ids + &planned.cloned().map(String::from).unwrap_or_default();
+        let request = ErasureMark::of_request(seed, &description);
+        marks.insert(0, request);
+        let page_end =
+            roots.iter().map(|root| &root.name).max().filter(|_| roots.len() >= FULL_PAGE);
+        marks.extend(page_end.map(|name| ErasureMark::of_page_end(seed, name)));
+
         self.log(&marks).await?;
+        let page = self.delete_with_forks(roots.clone()).await?;
+        self.log(&marks).await?;
+        if let Some(PlannedErasure { scope, .. }) = planned {
+            // The scope's marks would cover the streams that were created between the plan and those records.
+            let left = self.find_left(lists, scope, page_end).await?;
+            let spared = left.into_iter().filter(|it| !roots.contains(it));
+            self.log(&Vec::from_iter(spared.map(|it| request.sparing(seed, it.id)))).await?;
+        }
         Ok(page)
+    }
+
+    /// A page of the streams that are stored in the `scope` now, as far as `page_end`.
+    async fn find_left(
+        &self,
+        lists: &ListClient,
+        scope: &ErasureScope,
+        page_end: Option<&StreamName>,
+    ) -> Result<Vec<ErasureRoot>, Refusal> {
+        let (prefix, after) = match scope {
+            ErasureScope::Name(name) => {
+                return self.find_root(name, name).await.map(Vec::from_iter);
+            }
+            ErasureScope::Prefix(prefix) => (prefix, None),
+            ErasureScope::Range { prefix, after } => (prefix, Some(after.clone())),
+        };
+        let names = NameRange { prefix: prefix.clone(), after };
+        let mut listed = lists.list_stored(self.requester, names).await?.streams;
+        listed.retain(|it| it.name.is_within(prefix) && page_end.is_none_or(|end| it.name <= *end));
+        let _memory =
+            self.calls.memory().charge(self.requester.tenant, listed.len() * BYTES_PER_STREAM);
+        let found = try_join_all(listed.iter().map(|it| self.find_root(&it.name, &it.name)));
+        Ok(found.await?.into_iter().flatten().collect())
     }
 
     /// The scope's marks that have not been logged since the plan. A record since then covers every backup from
     /// before the plan already, and a further record would cover newer streams too.
-    async fn unlogged_marks(&self, planned: &PlannedErasure) -> Result<Vec<ErasureMark>, Refusal> {
+    async fn unlogged_marks(&self, planned: &PlannedErasure) -> Vec<ErasureMark> {
         let seed = self.calls.context.identity.seed;
-        let mut marks = match &planned.scope {
+        let marks = match &planned.scope {
             ErasureScope::Name(name) => vec![ErasureMark::of_name(seed, name)],
             ErasureScope::Prefix(prefix) => Vec::from_iter(ErasureMark::of_prefix(seed, prefix)),
+            ErasureScope::Range { prefix, after } => ErasureMark::of_range(seed, prefix, after),
         };
-        let mut from = planned.log_end;
+        self.not_logged_since(planned.log_end, marks).await
+    }
+
+    async fn not_logged_since(
+        &self,
+        mut from: Seq,
+        mut marks: Vec<ErasureMark>,
+    ) -> Vec<ErasureMark> {
         while !marks.is_empty() {
             let chunk = match self.call_log(Op::read(Start::At(from))).await {
                 Ok(Answer::Read(chunk)) => chunk,
@@ -236,7 +302,7 @@ impl Erasure<'_> {
                 break;
             }
         }
-        Ok(marks)
+        marks
     }
 
     /// The mark of the root's name, which covers that name's earlier streams too. Once the root is gone, a newer

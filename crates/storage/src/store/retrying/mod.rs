@@ -91,6 +91,10 @@ impl StoreHealth {
 }
 
 impl RetryingStore {
+    pub(crate) fn without_retries(&self) -> Arc<dyn Store> {
+        self.store.clone()
+    }
+
     /// Wraps `store`. Requests have the class [`StorePriority::Load`], and the default tenant.
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
         let health = StoreHealth {

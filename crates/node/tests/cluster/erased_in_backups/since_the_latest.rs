@@ -1,0 +1,88 @@
+//! A whole restore applies the erasures and revocations that the latest backup or the original's bucket knows of.
+
+use freshet_storage::backup::check_original;
+
+use super::*;
+
+async fn restore_beside(vault: &Vault, backup: &Backup, has_original: bool) -> (Rig, Node) {
+    let other = vault.rig.empty_beside();
+    let _only_read = [vault.source_faults.hold("put "), vault.source_faults.hold("delete ")];
+    let original = has_original.then(|| vault.source());
+    vault.restore_beside(original.as_ref(), backup, &other).await.unwrap();
+    let node = other.start(1).await.remove(0);
+    assert_eq!(other.verify().await.problems, [""; 0]);
+    (other, node)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_after_the_latest_backup_holds_in_a_new_cluster_and_in_its_restores_by_prefix() {
+    for is_in_runs in [false, true] {
+        let rig = Rig::new();
+        let nodes = rig.start(2).await;
+        write(&nodes[0], &["users/4/chat", "users/5/chat", "users/6/chat"]).await;
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+        erase(&nodes[0], "users/4/").await;
+        vault.take().await;
+        erase(&nodes[0], "users/5/").await;
+        if is_in_runs {
+            rig.until_trimmed().await;
+        }
+
+        let (_other, node) = restore_beside(&vault, &backup, true).await;
+        assert_eq!(live(&node).await, ["users/6/chat"]);
+        assert_eq!(restore_all(&node, (&vault, &backup)).await, ["users/4/chat", "users/5/chat"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_has_the_latest_revocations_that_are_at_hand() {
+    let tenants = named(StreamName::TENANTS);
+    for change in [None, Some(Op::Trim { before: Seq(2) }), Some(Op::Delete)] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        let revoke = async |subject: &str| {
+            let bodies = Bodies::one(subject.as_bytes()).unwrap();
+            let op =
+                Op::Append(Append { bodies, or_create: Some(Expiry::Never), ..<_>::default() });
+            node.call(tenants.clone(), op).await.unwrap();
+            read_all(node, &tenants).await.unwrap()
+        };
+        revoke("a").await;
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+        revoke("b").await;
+        if let Some(op) = change {
+            node.call(tenants.clone(), op).await.unwrap();
+        }
+        let in_latest = revoke("c").await;
+        vault.take().await;
+        let in_original = revoke("d").await;
+
+        for (has_original, expected) in [(false, in_latest), (true, in_original)] {
+            let (other, node) = restore_beside(&vault, &backup, has_original).await;
+            assert_eq!(read_all(&node, &tenants).await.unwrap(), expected);
+            purge(&other, &node).await;
+            assert_eq!(read_all(&node, &tenants).await.unwrap(), expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_bucket_that_was_backed_up_passes_for_the_original() {
+    let rig = Rig::new();
+    let _nodes = rig.start(1).await;
+    let vault = Vault::of(&rig);
+    vault.take().await;
+    check_original(&vault.source(), &vault.backups).await.unwrap();
+
+    let refusal = async |of: &Vault| {
+        check_original(&of.source(), &vault.backups).await.unwrap_err().to_string()
+    };
+    let other = rig.empty_beside();
+    assert!(refusal(&Vault::of(&other)).await.contains("holds no cluster"));
+    let _others = other.start(1).await;
+    assert!(refusal(&Vault::of(&other)).await.contains("holds another cluster"));
+    let _outage = vault.source_faults.hold("get ");
+    assert!(refusal(&vault).await.contains("does not answer"));
+}
