@@ -11,4 +11,5 @@ and goes on with the old session until that is 280 s old. An unanswered request 
 
 **The cost.** A busy bucket gets a new session every three minutes, and not every four.
 
-**Not done.** Tokens of Azure and Google Cloud are still renewed under that lock, as [Stores](../docs/stores.md#azure-blob-storage) says.
+**Azure and Google Cloud** had their tokens renewed under the same lock, four or five minutes before they expire. [`tokens.rs`](../crates/storage/src/store/backend/tokens.rs) now asks the library in the background every 5 s,
+and requests use its last token for up to 200 s meanwhile. The test is in `crates/storage/tests/providers/tokens.rs`. Neither provider itself was run.

@@ -26,6 +26,10 @@ pub const RENEW_SESSION_AFTER: Duration = Duration::from_secs(180);
 pub const SESSION_USABLE_FOR: Duration = Duration::from_secs(280);
 /// How long a request for a session may go unanswered before another is sent beside it.
 pub const SESSION_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// How often `object_store` is asked for its token of Azure or Google Cloud, so that it renews the token in time.
+pub const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a token is used after `object_store` has given it out. The token then had at least 240 s left.
+pub const TOKEN_USABLE_FOR: Duration = Duration::from_secs(200);
 /// How long a read that somebody waits for is retried, from its first failure.
 pub const READ_PATIENCE: Duration = Duration::from_secs(5);
 /// How long an adoption waits for a filter whose object keeps failing. Most streams may not need it.

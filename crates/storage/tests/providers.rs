@@ -5,6 +5,8 @@
 mod sessions;
 #[path = "providers/tags.rs"]
 mod tags;
+#[path = "providers/tokens.rs"]
+mod tokens;
 
 use std::mem::discriminant;
 use std::sync::Arc;

@@ -52,7 +52,7 @@ async fn token_of_get(express: &Provider, tokens: &[Option<&str>]) -> String {
     token
 }
 
-async fn skip(seconds: u64) {
+pub async fn skip(seconds: u64) {
     tokio::time::pause();
     tokio::time::advance(Duration::from_secs(seconds)).await;
     tokio::time::resume();

@@ -9,6 +9,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
 use super::old_versions::{VersionApi, VersionListing};
+use super::tokens::renewed_in_background;
 use super::uploads::UploadChecksum;
 use super::{endpoints, express};
 use crate::timing;
@@ -66,12 +67,14 @@ pub fn gcs(
         builder = builder.with_config(GoogleConfigKey::Client(key), value);
     }
     let builder = builder.with_bucket_name(bucket).with_retry(no_retries());
-    let client = builder.clone().with_http_connector(UploadChecksum::Gcs).build()?;
+    let builder = builder.with_http_connector(UploadChecksum::Gcs);
+    let credentials = renewed_in_background(builder.clone().build()?.credentials().clone());
+    let client = builder.clone().with_credentials(credentials.clone()).build()?;
     let setting = |key| builder.get_config_value(&key);
     let endpoint = setting(GoogleConfigKey::BaseUrl)
         .unwrap_or_else(|| "https://storage.googleapis.com".to_owned());
     let url = below(&endpoint, &format!("storage/v1/b/{bucket}/o"));
-    let api = VersionApi::Gcs { credentials: client.credentials().clone() };
+    let api = VersionApi::Gcs { credentials };
     Ok(with_prefix(client, prefix, api, url, setting(GoogleConfigKey::SkipSignature)))
 }
 
@@ -86,8 +89,10 @@ pub fn azure(
     let builder = builder.with_container_name(container).with_retry(no_retries());
     // Only a finished client tells which credentials the builder has chosen.
     let credentials = builder.clone().build()?.credentials().clone();
-    let checksum = UploadChecksum::Azure { credentials: credentials.clone() };
-    let client = builder.clone().with_http_connector(checksum).build()?;
+    let builder = builder.with_http_connector(UploadChecksum::Azure { credentials });
+    // Tokens are requested through that connector too, which gives those requests their timeout.
+    let credentials = renewed_in_background(builder.clone().build()?.credentials().clone());
+    let client = builder.clone().with_credentials(credentials.clone()).build()?;
     let setting = |key| builder.get_config_value(&key);
     let account = setting(AzureConfigKey::AccountName).unwrap_or_default();
     let endpoint = setting(AzureConfigKey::Endpoint)

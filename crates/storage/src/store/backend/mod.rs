@@ -8,6 +8,7 @@ mod errors;
 mod express;
 mod old_versions;
 mod tags;
+mod tokens;
 mod uploads;
 
 use std::collections::BTreeSet;
