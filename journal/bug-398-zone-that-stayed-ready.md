@@ -12,4 +12,5 @@ One unreachable owner during an outage of the database is not enough: that owner
 
 **The cost.** A standby that is blamed for one broken link serves no stream until the link is mended.
 
-**What is left.** By the same reasoning, nodes stay ready if more than half of the cluster is cut off together from the database and from the rest.
+**A majority that is cut off** stayed ready too. So a third case was added: a node is isolated if it reaches neither the database, nor the store, nor some owner, however many peers it still has.
+Its test fails without that. A majority that still reaches the store learns of its seals there, and its test passed as it was.

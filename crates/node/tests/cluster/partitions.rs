@@ -10,9 +10,18 @@ use futures::future::try_join_all;
 use crate::faults::Faults;
 use crate::rig::{Rig, create, name_at};
 
+/// What is out of reach, besides some writers.
+#[derive(Clone, Copy)]
+enum Lost {
+    Nothing,
+    DatabaseForAll,
+    /// These calls, of the standbys and of the writers that they reach.
+    ForTheirSide(&'static [&'static str]),
+}
+
 /// Three writers, and two standbys that reach each other but not the first `cut` writers. Returns whether the
 /// standbys are still ready after 5 s. If not, their tails must end at once.
-async fn standbys_stay_ready(cut: usize, has_database: bool) -> bool {
+async fn standbys_stay_ready(cut: usize, lost: Lost) -> bool {
     let mut rig = Rig::new();
     let started = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
     let (writers, of_writers): (Vec<_>, Vec<_>) = started.into_iter().unzip();
@@ -26,11 +35,22 @@ async fn standbys_stay_ready(cut: usize, has_database: bool) -> bool {
     let start = |faults: &Arc<Faults>| rig.try_start_with(faults.clone(), faults.clone());
     let standbys = try_join_all(faults.iter().map(start)).await.unwrap();
     rig.until("the map", async || standbys.iter().all(|it| it.map().members.len() == 5)).await;
-    let _outage = (!has_database)
-        .then(|| Vec::from_iter(of_writers.iter().chain(&faults).map(|it| it.hold("sql"))));
+    let _outage = match lost {
+        Lost::Nothing => Vec::new(),
+        Lost::DatabaseForAll => of_writers.iter().chain(&faults).map(|it| it.hold("sql")).collect(),
+        Lost::ForTheirSide(calls) => of_writers[cut..]
+            .iter()
+            .chain(&faults)
+            .flat_map(|it| calls.iter().map(|calls| it.hold(calls)))
+            .collect(),
+    };
+    if matches!(lost, Lost::ForTheirSide(["sql"])) {
+        rig.until("the seals", async || writers[0].map().live().count() == cut).await;
+    }
 
     rig.host.sleep(Duration::from_secs(5)).await;
-    assert!(writers.iter().all(Node::is_ready));
+    let unharmed = if matches!(lost, Lost::ForTheirSide(_)) { cut } else { writers.len() };
+    assert!(writers[..unharmed].iter().all(Node::is_ready));
     let is_ready = standbys.iter().any(Node::is_ready);
     let mut tail = standbys[0].tail(stream, Start::Oldest);
     let ended = rig.host.timeout(Duration::from_secs(1), tail.next()).await;
@@ -40,20 +60,30 @@ async fn standbys_stay_ready(cut: usize, has_database: bool) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn nodes_that_reach_only_each_other_send_their_clients_elsewhere() {
-    assert!(!standbys_stay_ready(3, false).await);
+    assert!(!standbys_stay_ready(3, Lost::DatabaseForAll).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn nodes_that_are_blamed_for_not_reaching_a_writer_send_their_clients_elsewhere() {
     for cut in [1, 3] {
-        assert!(!standbys_stay_ready(cut, true).await, "{cut}");
+        assert!(!standbys_stay_ready(cut, Lost::Nothing).await, "{cut}");
     }
 }
 
 /// That writer may have failed during an outage of the database, and the other writers' streams need relays.
 #[tokio::test(start_paused = true)]
 async fn nodes_that_miss_the_database_and_only_one_writer_stay_ready() {
-    assert!(standbys_stay_ready(1, false).await);
+    assert!(standbys_stay_ready(1, Lost::DatabaseForAll).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_that_is_cut_off_from_everything_else_sends_its_clients_elsewhere() {
+    assert!(!standbys_stay_ready(1, Lost::ForTheirSide(&["sql", "get", "put", "list"])).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_that_learns_of_its_seals_from_the_store_sends_its_clients_elsewhere() {
+    assert!(!standbys_stay_ready(1, Lost::ForTheirSide(&["sql"])).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | Any of its peers | |
 //! | Half of the nodes | Nor the database. Its whole zone may be cut off. |
+//! | Some owner | Nor the database, nor the store. However many nodes share that fate, they can serve nothing. |
 //! | Some peer | It has heard that it is sealed. |
 //! | Some owner | The heartbeats blame this node for that, so the owner will keep its shards. |
 
@@ -53,11 +54,12 @@ impl IsolationDetector {
     pub fn update(&self, map: &ClusterMap) -> bool {
         let Self { context, peers, .. } = self;
         let own_epoch = peers.own_epoch();
+        let is_store_silent = context.bucket.stalled() >= STORE_STALL_TIMEOUT;
         // The link to itself ends with the node's epoch, which its map may never get to show.
         let serves_own_shards = || {
             map.shards_of(own_epoch).next().is_some()
                 && peers.link(own_epoch).is_some()
-                && context.bucket.stalled() < STORE_STALL_TIMEOUT
+                && !is_store_silent
         };
         // A node that still reaches some peer may hear from it that the others have sealed it.
         let is_excluded = || !map.is_live(own_epoch) && !peers.unreachable(map).is_empty();
@@ -66,6 +68,7 @@ impl IsolationDetector {
             || peers.unreachable(map).iter().any(|&it| map.shards_of(it).next().is_some());
         let is_cut_off = peers.reaches_nobody(map)
             || is_database_silent && peers.has_lost_half()
+            || is_database_silent && is_store_silent && misses_an_owner()
             || is_excluded()
             || self.is_blamed.load(Relaxed) && misses_an_owner();
         let is_suspected = is_cut_off && !serves_own_shards();
