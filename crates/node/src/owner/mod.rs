@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use freshet_admission::MemoryPool;
 use freshet_core::NodeEpoch;
+use freshet_core::cluster::ClusterMap;
 use freshet_core::cluster::LogBuckets;
 use freshet_host::ThreadPool::{Background, Compute, Helpers, Requests};
 use freshet_storage::wal::has_seal_notice;
@@ -42,7 +43,7 @@ use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::{Acknowledger, WalBuffer};
 use crate::context::NodeContext;
 use crate::third_bucket;
-use crate::timing::control::BUCKET_CHECK_INTERVAL;
+use crate::timing::control::{BUCKET_CHECK_INTERVAL, PROBATION};
 use crate::timing::owner::BEHIND_AFTER_LAG;
 
 /// The number of concurrent cold loads above which they queue for the store.
@@ -191,11 +192,23 @@ impl Owner {
         let bucket = &self.context.bucket;
         let is_writing = self.wal.rings.is_used() || !self.wal.lag().is_zero();
         let half = if is_writing { bucket.half_stalled() } else { Duration::ZERO };
-        let silence = bucket.stalled().max(half).max(self.wal.buckets.stalled());
+        let silence =
+            bucket.stalled().max(half).max(self.silence_of_runs()).max(self.wal.buckets.stalled());
         // On a slow store every request is silent for a while, each probe too. While no append waits,
         // that is no sign of a stall, or the probes would never end.
         let is_usual = self.wal.lag().is_zero() && silence < bucket.last_latency() * 2;
         if is_usual { Duration::ZERO } else { silence }
+    }
+
+    /// For how long the GETs of runs have had no answer, if another node might do better. Without shards that counts
+    /// only after a probation's length, so that a node which was sealed for it gets none again.
+    fn silence_of_runs(&self) -> Duration {
+        let silence = self.context.bucket.runs_stalled();
+        let counts = |map: &ClusterMap| {
+            map.live().any(|(node, _)| node != self.epoch)
+                && (silence >= PROBATION || map.shards_of(self.epoch).next().is_some())
+        };
+        if self.context.map_watcher.peek(counts) { silence } else { Duration::ZERO }
     }
 
     /// Whether work is queueing for the node's threads, its WAL, or its loads of cold streams.

@@ -139,6 +139,9 @@ pub const DEFER_HANDOFFS_AFTER_SILENCE: Duration = Duration::from_millis(500);
 /// How long a checkpoint's batches stay in memory for the listing of its objects. After that, only its
 /// commit waits. It is also the pause before a checkpoint that has gone astray is written again.
 pub const UPLOAD_PROOF_PATIENCE: Duration = Duration::from_millis(500);
+/// For how long, in all, a replay waits for the listings of the runs that it cannot hold in memory. After that,
+/// only its commit waits.
+pub const REPLAY_PROOF_PATIENCE: Duration = Duration::from_secs(2);
 /// A handoff closes its shards only after a listing has come within this time.
 pub const HANDOFF_TRIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How much longer than usual closed shards wait for the proof of their last checkpoint. After that, their

@@ -34,6 +34,7 @@ use crate::outage_log::{OutageLog, outages_in};
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
 use crate::owner::wal::WalRings;
+use crate::quarantine::JobAttempt;
 use crate::timing::owner::{HELD_UP_ADOPTION_PAUSE, READER_RECONNECT_GRACE};
 
 /// Each holds up to a table in memory.
@@ -239,10 +240,16 @@ impl Adopter {
         }
         match self.mark_and_open(&shards, stored, &assigned_by).await {
             Some((runs, outcome)) if !shards[0].deferred.is_empty() => {
-                if !self.commit_replay(runs, &shards, outcome, StorePriority::Checkpoint).await {
+                // A node that dies while it only waits for listings was not crashed by the shards' data.
+                let (mut attempt, is_open) = (Some(attempt), outcome == ReplayOutcome::Whole);
+                let survive = || _ = attempt.take_if(|_| is_open).map(JobAttempt::complete);
+                if !self
+                    .commit_replay(runs, &shards, outcome, StorePriority::Checkpoint, survive)
+                    .await
+                {
                     return shards;
                 }
-                attempt.complete();
+                attempt.into_iter().for_each(JobAttempt::complete);
                 // The WALs are swept once a marker shows that they are no longer needed.
                 self.gc.save_marker().await;
             }
@@ -259,7 +266,7 @@ impl Adopter {
         if !shards[0].deferred.is_empty() {
             let replayed = self.refuser.refuse_if_hung(shards, async {}, self.replay(shards));
             let Some(((), (runs, outcome))) = replayed.await else { return false };
-            if !self.commit_replay(runs, shards, outcome, StorePriority::Recovery).await {
+            if !self.commit_replay(runs, shards, outcome, StorePriority::Recovery, || {}).await {
                 return false;
             }
         }
@@ -360,13 +367,14 @@ impl Adopter {
         shards: &[Shard],
         outcome: ReplayOutcome,
         priority: StorePriority,
+        once_uploaded: impl FnOnce(),
     ) -> bool {
         let is_stopped = matches!(outcome, ReplayOutcome::Stopped(..));
         if let ReplayOutcome::Stopped(node, gap) = &outcome {
             self.context.report_gap(*node, gap).await;
             tracing::error!(%node, damage = gap.reason, "stopped a sealed node's shards");
         }
-        let position = self.replayer.commit(runs, shards, outcome, priority).await;
+        let position = self.replayer.commit(runs, shards, outcome, priority, once_uploaded).await;
         self.context.map_watcher.reach(position).await;
         if is_stopped {
             // An empty change dispatches the shards' waiting calls, to be refused.

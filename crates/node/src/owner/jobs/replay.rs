@@ -11,20 +11,21 @@ use freshet_core::cluster::{Command, DeferredLog, ReplayOutcome, Shard, WalGap};
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::Entry;
 use freshet_core::{LogPosition, NodeEpoch, ObjectId};
-use freshet_host::ThreadPool;
+use freshet_host::{Instant, Task, ThreadPool};
 use freshet_meta::Commit;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Manifest, Run, Table};
 use freshet_storage::wal::{BatchRange, DeferredReader, WantedEntries};
 use freshet_storage::{HeldCheckpoint, ObjectIdLease, StorePriority};
-use futures::future::join_all;
+use futures::future::{Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::upload_proof::upload_and_prove;
+use super::upload_proof::upload_and_read_back;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
 use crate::owner::shards::{Committer, OwnedShards};
+use crate::timing::owner::{REPLAY_PROOF_PATIENCE, UPLOAD_PROOF_PATIENCE};
 
 #[derive(Clone)]
 pub(super) struct WalReplayer {
@@ -47,6 +48,8 @@ enum ReplayedRange {
 
 struct StoredRange {
     tables: Vec<Table>,
+    /// Whether listings show that their objects are in the cluster's bucket.
+    proof: Shared<Task<bool>>,
     /// Keeps garbage collection away from their objects.
     _lease: Arc<ObjectIdLease>,
 }
@@ -110,6 +113,7 @@ impl WalReplayer {
         let NodeContext { host, bucket, log_stores, recovery_budget, bucket_check, .. } =
             &**context;
         let writer = log.wal.node;
+        let awaits_proofs_until = host.now() + REPLAY_PROOF_PATIENCE;
         let range_bytes = context.config.batch_range_bytes();
         let wanted = WantedEntries::of(context.identity.seed, &shards);
         let mut reader =
@@ -120,7 +124,7 @@ impl WalReplayer {
             let mut decoded_bytes = 0;
             while let Some(range) = reader.next_range(range_bytes).await? {
                 let bytes: usize = range.batches.iter().flatten().map(Entry::bytes).sum();
-                let build = self.clone().build(writer, shards.clone(), range);
+                let build = self.clone().build(writer, shards.clone(), range, awaits_proofs_until);
                 builds.push(host.spawn(ThreadPool::Compute, build).map(move |it| (it, bytes)));
                 decoded_bytes += bytes;
                 while !builds.is_empty() && decoded_bytes + range_bytes > reader.entry_allowance() {
@@ -139,13 +143,15 @@ impl WalReplayer {
         (ReplayedRuns(ranges), reader.gap())
     }
 
+    /// A range that cannot be held is uploaded. That is repeated if its proof fails before `awaits_proofs_until`.
     async fn build(
         self,
         writer: NodeEpoch,
         shards: Arc<[Shard]>,
         BatchRange { batches, end }: BatchRange,
+        awaits_proofs_until: Instant,
     ) -> ReplayedRange {
-        let NodeContext { bucket, config, identity, run_reader, .. } = &*self.context;
+        let NodeContext { host, bucket, config, identity, run_reader, .. } = &*self.context;
         let checkpoint = Checkpoint {
             seed: identity.seed,
             sizes: self.context.table_sizes(),
@@ -156,7 +162,14 @@ impl WalReplayer {
         let held = HeldCheckpoint::build(checkpoint, bucket, writer, batches).await;
         let held = held.expect("the other shards' entries have been dropped");
         if bucket.held_bytes() > config.held_run_bytes() {
-            return ReplayedRange::Stored(self.store(&held, StorePriority::Recovery).await);
+            loop {
+                let stored = self.store(&held, StorePriority::Recovery).await;
+                let patience = awaits_proofs_until - host.now();
+                if host.timeout(patience, stored.proof.clone()).await != Some(false) {
+                    return ReplayedRange::Stored(stored);
+                }
+                host.sleep(UPLOAD_PROOF_PATIENCE).await;
+            }
         }
         held.tables().iter().for_each(|written| run_reader.admit(written));
         ReplayedRange::Held(held)
@@ -167,18 +180,52 @@ impl WalReplayer {
         let (lease, bucket) =
             (committer.object_ids.lease(), context.bucket.with_priority(priority));
         let upload = || held.upload(&bucket, &lease);
-        let written = upload_and_prove(context, shards, &lease, priority, upload).await;
+        let (written, proof) =
+            upload_and_read_back(context, shards, &lease, priority, upload).await;
         written.iter().for_each(|written| context.run_reader.admit(written));
-        StoredRange { tables: written.into_iter().map(|it| it.table).collect(), _lease: lease }
+        StoredRange {
+            tables: written.into_iter().map(|it| it.table).collect(),
+            proof: proof.shared(),
+            _lease: lease,
+        }
+    }
+
+    /// Waits for the proof of a `held` range that has been `stored`, and stores the range again until a proof succeeds.
+    async fn prove(
+        &self,
+        held: &HeldCheckpoint,
+        mut stored: StoredRange,
+        priority: StorePriority,
+    ) -> StoredRange {
+        while !stored.proof.clone().await {
+            self.context.host.sleep(UPLOAD_PROOF_PATIENCE).await;
+            stored = self.store(held, priority).await;
+        }
+        stored
+    }
+
+    /// Waits for the proofs of the ranges that are no longer in memory. If one fails, only the WAL still has the
+    /// range's entries. The epoch then ends, so that the shards' next owner replays the WAL.
+    async fn prove_stored(&self, runs: &ReplayedRuns) {
+        for range in &runs.0 {
+            if let ReplayedRange::Stored(stored) = range
+                && !stored.proof.clone().await
+            {
+                tracing::error!("a replayed run has gone astray; giving up this node's shards");
+                self.committer.end_epoch_and_hang().await
+            }
+        }
     }
 
     /// Uploads the `runs` of these `shards`, and commits them. Shards that are open go on with the uploaded ones.
+    /// `once_uploaded` is called when no more of the WALs' data has to be handled.
     pub async fn commit(
         &self,
         runs: ReplayedRuns,
         shards: &[Shard],
         outcome: ReplayOutcome,
         priority: StorePriority,
+        once_uploaded: impl FnOnce(),
     ) -> LogPosition {
         let Self { context, committer, server, .. } = self;
         let held = runs.0.iter().filter_map(|range| match range {
@@ -187,7 +234,11 @@ impl WalReplayer {
         });
         let held = Vec::from_iter(held);
         let uploads = Vec::from_iter(held.iter().map(|held| self.store(held, priority)));
-        let uploaded = join_all(uploads).await;
+        let unproved = join_all(uploads).await;
+        once_uploaded();
+        let proofs = held.iter().zip(unproved).map(|(held, it)| self.prove(held, it, priority));
+        let uploaded = join_all(Vec::from_iter(proofs)).await;
+        self.prove_stored(&runs).await;
         let held_tables =
             Vec::from_iter(held.iter().flat_map(|it| it.tables()).map(|it| &it.table));
         let new_ids = uploaded.iter().flat_map(|it| &it.tables).map(|table| table.object);

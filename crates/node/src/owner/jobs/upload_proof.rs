@@ -5,7 +5,6 @@ use std::sync::Arc;
 use freshet_host::{Task, ThreadPool};
 use freshet_storage::upload_proof::CommittedObjects;
 use freshet_storage::{ObjectIdLease, StorePriority};
-use futures::future::join;
 
 use crate::context::NodeContext;
 use crate::owner::shards::OwnedShards;
@@ -20,10 +19,29 @@ pub(super) async fn upload_and_prove<F: Future>(
     upload: impl Fn() -> F,
 ) -> F::Output {
     loop {
+        let (uploaded, proof) =
+            upload_and_read_back(context, shards, lease, priority, &upload).await;
+        if proof.await {
+            return uploaded;
+        }
+        context.host.sleep(UPLOAD_PROOF_PATIENCE).await;
+    }
+}
+
+/// Repeats an `upload` under `lease` until its objects read back. They may be served then, but committed only
+/// once the returned proof has succeeded.
+pub(super) async fn upload_and_read_back<F: Future>(
+    context: &Arc<NodeContext>,
+    shards: &OwnedShards,
+    lease: &ObjectIdLease,
+    priority: StorePriority,
+    upload: impl Fn() -> F,
+) -> (F::Output, Task<bool>) {
+    loop {
         let uploaded = context.bucket_check.check_during(upload()).await;
         let proof = start_proof(context, shards, lease, priority);
-        if join(context.bucket_check.has_uploads(lease), proof).await == (true, true) {
-            return uploaded;
+        if context.bucket_check.has_uploads(lease).await {
+            return (uploaded, proof);
         }
         context.host.sleep(UPLOAD_PROOF_PATIENCE).await;
     }
