@@ -44,11 +44,9 @@ pub(super) fn configure(
         match (info.settings.retention, settings.retention.filter(|_| head.first < head.next)) {
             (_, None) => Cohorts::default(),
             (None, Some(new)) => Cohorts::one(head.first, at, new),
-            (Some(old), Some(new)) => head.cohorts.rescheduled(old, new, at).aged(
-                head.first..head.next,
-                context.ages,
-                new,
-            ),
+            (Some(old), Some(new)) => {
+                head.cohorts.rescheduled(head.first..head.next, context.ages, old, new, at)
+            }
         };
     // Nobody has tracked the readers of a stream without a TTL, so what its head says of them is void.
     let tailed = if head.ttl().is_none() { TailState::Until(at) } else { TailState::No };

@@ -116,6 +116,11 @@ impl ProducerState {
         None
     }
 
+    /// The number after the latest append.
+    fn end(&self) -> Option<Seq> {
+        self.records_of(self.counter).map(|records| records.end)
+    }
+
     fn remembered(&self) -> u32 {
         self.latest.iter().fold(0, |sum, streak| sum.saturating_add(streak.appends))
     }
@@ -187,8 +192,13 @@ impl Producers {
 
     /// The number after the first producer's latest append.
     pub(super) fn end_of_first(&self) -> Option<Seq> {
-        let (_, producer) = self.first.as_ref()?;
-        producer.records_of(producer.counter).map(|records| records.end)
+        self.first.as_ref()?.1.end()
+    }
+
+    /// Whether a producer other than `own` has appended the record `from`, or a later one.
+    pub(super) fn has_other_from(&self, own: Option<&ProducerId>, from: Seq) -> bool {
+        let all = self.first.iter().map(|(id, producer)| (id, producer)).chain(&self.others);
+        all.filter(|&(id, _)| Some(id) != own).any(|(_, producer)| producer.end() > Some(from))
     }
 
     pub(super) fn absorb(&mut self, newer: Self) {

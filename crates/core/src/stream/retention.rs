@@ -85,6 +85,11 @@ impl Retention {
     pub(super) fn duration(self) -> Duration {
         Duration::from_secs(self.as_secs())
     }
+
+    /// The time from a cohort's beginning until it is due.
+    fn cohort_life(self) -> Duration {
+        Duration::from_millis(self.as_secs() * 17_000 / 16)
+    }
 }
 
 /// Says that all of a stream's records before `end` have timestamps before `time`.
@@ -121,10 +126,32 @@ impl CohortChoice {
 pub struct Cohorts(Vec<Cohort>);
 
 /// The records from `first` up to the next cohort's, which are trimmed at `due`.
+///
+/// A record's age counts from its timestamp or from its cohort's [beginning](Self::began), whichever is later, or
+/// from up to [`CALL_ENDS_WITHIN`] after that. The beginning is the later one after a stream's first retention is
+/// set, after a slow write or a replay, and for what a fork inherits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Cohort {
     first: Seq,
     due: Timestamp,
+}
+
+impl Cohort {
+    fn began(&self, retention: Retention) -> Timestamp {
+        self.due - retention.cohort_life()
+    }
+
+    /// The latest time from which the age of a record with this `timestamp` can count.
+    fn latest_birth(&self, timestamp: Timestamp, retention: Retention) -> Timestamp {
+        self.began(retention).max(timestamp) + CALL_ENDS_WITHIN
+    }
+
+    /// When records of this cohort are due under the `new` retention, if no age counts from later than `birth`.
+    /// The cohort's beginning never moves back.
+    fn due_under(&self, birth: Timestamp, old: Retention, new: Retention) -> Timestamp {
+        let birth = birth.min(self.due - old.duration());
+        (birth + new.duration()).max(self.began(old) + new.cohort_life())
+    }
 }
 
 impl Cohorts {
@@ -137,52 +164,68 @@ impl Cohorts {
         })
     }
 
-    /// Whether the record `seq` is kept for the whole retention after `time`.
-    pub(super) fn keeps(&self, seq: Seq, time: Timestamp, retention: Retention) -> bool {
-        self.due_of(seq).is_none_or(|due| time + retention.duration() <= due)
+    /// Whether the age of the record `seq`, which has this `timestamp`, may count from `time`. It must then be kept
+    /// long enough under this retention, and under any shorter one that is set later.
+    pub(super) fn keeps(
+        &self,
+        seq: Seq,
+        timestamp: Timestamp,
+        time: Timestamp,
+        retention: Retention,
+    ) -> bool {
+        self.holding(seq).is_none_or(|cohort| {
+            time + retention.duration() <= cohort.due
+                && time <= cohort.latest_birth(timestamp, retention)
+        })
     }
 
-    fn due_of(&self, seq: Seq) -> Option<Timestamp> {
-        self.0.iter().rfind(|cohort| cohort.first <= seq).or(self.0.first()).map(|it| it.due)
+    fn holding(&self, seq: Seq) -> Option<&Cohort> {
+        self.0.iter().rfind(|cohort| cohort.first <= seq).or(self.0.first())
     }
 
     /// One cohort, which begins with the record `first` at `time`.
     pub(super) fn one(first: Seq, time: Timestamp, retention: Retention) -> Self {
-        Self(vec![Cohort { first, due: time + retention.duration() * 17 / 16 }])
+        Self(vec![Cohort { first, due: time + retention.cohort_life() }])
     }
 
-    /// The same cohorts, once the retention has changed from `old` to `new` at this time. A record that was
-    /// due `old` after some moment is due `new` after it, and none is kept for longer than a new record.
-    pub(super) fn rescheduled(&self, old: Retention, new: Retention, at: Timestamp) -> Self {
-        let is_shorter = new.seconds < old.seconds;
-        let latest = if is_shorter { at + new.duration() * 17 / 16 } else { Timestamp(u64::MAX) };
-        let reschedule = |cohort: &Cohort| {
-            let due = (cohort.due + new.duration()).0.saturating_sub(old.as_secs() * 1000);
-            Cohort { due: Timestamp(due).min(latest), ..*cohort }
-        };
-        Self(self.0.iter().map(reschedule).collect())
-    }
-
-    /// The cohorts of these `records`, divided so that each record is due as soon as the `ages`, oldest first, allow.
-    /// A cohort of a longer retention spans too much time for a shorter one.
-    pub(super) fn aged(self, records: Range<Seq>, ages: &[AgeBound], retention: Retention) -> Self {
+    /// The cohorts of these `records`, once the retention has changed from `old` to `new` at this time.
+    ///
+    /// A cohort of a longer retention spans too much time for a shorter one. So it is divided, and each record is due
+    /// as soon as the `ages`, oldest first, allow.
+    pub(super) fn rescheduled(
+        &self,
+        records: Range<Seq>,
+        ages: &[AgeBound],
+        old: Retention,
+        new: Retention,
+        at: Timestamp,
+    ) -> Self {
         let firsts = self.0.iter().map(|cohort| cohort.first).chain(ages.iter().map(|it| it.end));
         let firsts = firsts.chain([records.start]).filter(|first| records.contains(first));
         let cohort_at = |first| {
-            // A retention counts from the acknowledgement, which can be later than the timestamp.
+            let cohort = self.holding(first)?;
             let bound = ages.iter().find(|bound| first < bound.end);
-            let by_age = bound.map(|bound| bound.time + CALL_ENDS_WITHIN + retention.duration());
-            Some(Cohort { first, due: by_age.into_iter().fold(self.due_of(first)?, Ord::min) })
+            let birth = cohort.latest_birth(bound.map_or(at, |it| it.time), old);
+            Some(Cohort { first, due: cohort.due_under(birth.min(at), old, new) })
         };
         let mut aged =
             Vec::from_iter(BTreeSet::from_iter(firsts).into_iter().filter_map(cohort_at));
         aged.dedup_by_key(|cohort| (cohort.due, skips_before(cohort.first)));
-        if ages.is_empty() || aged.len() > MAX_AGED_COHORTS { self } else { Self(aged) }
+        if ages.is_empty() || aged.len() > MAX_AGED_COHORTS {
+            let whole = |cohort: &Cohort| Cohort { due: cohort.due_under(at, old, new), ..*cohort };
+            aged = self.0.iter().map(whole).collect();
+        }
+        Self(aged)
     }
 
     /// The first record of the oldest cohort that may hold a record from after this time.
     pub(super) fn first_after(&self, time: Timestamp, retention: Retention) -> Option<Seq> {
         self.kept_at(time + retention.duration())
+    }
+
+    /// The first record of the oldest cohort that begins after this time.
+    pub(super) fn first_ahead_of(&self, time: Timestamp, retention: Retention) -> Option<Seq> {
+        self.kept_at(time + retention.cohort_life())
     }
 
     /// Merges the oldest cohorts while there are many, and they were due by `now`. The last records that

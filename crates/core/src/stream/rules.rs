@@ -48,18 +48,30 @@ pub fn due_renewals(
     is_write_waiting: bool,
     now: Timestamp,
 ) -> impl Iterator<Item = Change> + use<> {
-    let Range { start: from, end } = match durable {
-        // What a fork inherits is as old as its creation.
-        Change::Write(write) if write.creation.is_some() => head.first..write.span.end(),
-        Change::Write(write) => write.span.first.max(head.first)..write.span.end(),
-        _ => Range::default(),
-    };
-    let retention = head.settings().and_then(|settings| settings.retention);
-    let retain = retention
-        .filter(|&retention| from < end && !head.cohorts.keeps(from, now, retention))
-        .map(|retention| Change::Retain { from, at: now.max(head.touched), retention });
+    let retain =
+        if let Change::Write(write) = durable { due_retain(head, write, now) } else { None };
     let touch = head.ttl().filter(|ttl| is_write_waiting && now > head.touched + ttl.slack());
     retain.into_iter().chain(touch.map(|_| Change::Touch { at: now }))
+}
+
+/// The change that makes the retention of the `write`'s records count from `now`, if their cohort does not.
+fn due_retain(head: &StreamHead, write: &Write, now: Timestamp) -> Option<Change> {
+    let retention = head.settings()?.retention?;
+    // What a fork inherits is as old as its creation.
+    let from = if write.creation.is_some() { head.first } else { write.span.first.max(head.first) };
+    let at = now.max(head.touched);
+    if from >= write.span.end() {
+        return None;
+    }
+    if !head.cohorts.keeps(from, write.span.timestamp, now, retention) {
+        return Some(Change::Retain { from, at, retention });
+    }
+    // A replay has put its records' cohort ahead, for the sake of retries that have yet to be answered. The write would
+    // wait behind those records, so they count from now too, unless a retry of another producer's may still come.
+    let from = head.cohorts.first_ahead_of(at, retention)?;
+    let producer = write.stamp.as_ref().map(|stamp| &stamp.producer);
+    let awaits_retry = head.overflowed || head.producers.has_other_from(producer, from);
+    (!awaits_retry).then_some(Change::Retain { from, at, retention })
 }
 
 /// Decides what `op` does to the stream whose state is `head`.

@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use freshet_core::Seq;
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Configure, Create, Expiry, Info, Op, Retention, Settings};
+use freshet_core::stream::{
+    Answer, Append, Configure, Create, Expiry, Info, Op, ProducerId, Retention, Settings, Stamp,
+};
 use freshet_node::Node;
+use futures::FutureExt;
+use futures::future::join;
 
-use crate::rig::{Rig, append, name};
+use crate::rig::{Rig, append, create, name, stamped};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -56,6 +60,42 @@ async fn records_keep_their_ages_under_a_far_shorter_retention() {
     }
 }
 
+/// Asserts that the stream's one record lasts for 30 s from now, and for at most the 12 s more that a shortening allows.
+async fn assert_lasts_thirty_seconds(rig: &Rig, node: &Node) {
+    rig.host.sleep(SECOND * 28).await;
+    assert_eq!(inspect(node, 0).await.first, Seq(0), "the record has left early");
+    rig.host.sleep(SECOND * 14).await;
+    assert_eq!(inspect(node, 0).await.first, Seq(1), "the record is late");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_retention_counts_from_its_change_however_it_is_corrected() {
+    for retentions in [&[3600, 30][..], &[20, 86_400, 30], &[86_400, 3600, 40, 30]] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        create(node, &name(0)).await;
+        append(node, &name(0), 0, "old").await;
+        rig.host.sleep(SECOND * 100).await;
+        for &seconds in retentions {
+            configure(node, 0, retention(seconds)).await;
+        }
+        assert_lasts_thirty_seconds(&rig, node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shortened_retention_counts_from_when_a_slow_write_became_durable() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create_with_retention(&node, 3600).await;
+    let outage = faults.hold("put log/");
+    let mend = rig.host.sleep(SECOND * 45).map(|()| drop(outage));
+    join(node.call(name(0), stamped(0, "slow")), mend).await.0.unwrap_err();
+    append(&node, &name(0), 0, "slow").await;
+    configure(&node, 0, retention(30)).await;
+    assert_lasts_thirty_seconds(&rig, &node).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn inherited_records_are_as_old_as_their_fork_after_a_change_of_settings_and_an_eviction() {
     let mut rig = Rig::new();
@@ -75,16 +115,39 @@ async fn inherited_records_are_as_old_as_their_fork_after_a_change_of_settings_a
     assert_eq!(inspect(node, 1).await.first, Seq(1));
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 367")]
-async fn a_record_from_just_after_a_failover_does_not_outlast_its_retention() {
+fn append_of(producer: Option<&str>, counter: u64) -> Op {
+    let Op::Append(append) = stamped(counter, "record") else { unreachable!() };
+    let stamp =
+        producer.map(|id| Stamp { producer: ProducerId::new(id).unwrap(), epoch: 0, counter });
+    Op::Append(Append { stamp, ..append })
+}
+
+/// The first record that is left under a retention of 4 s, at 3.5 s and at 5 s after the append that follows a failover.
+async fn first_records_after_a_failover(before: Op, after: Op) -> [Seq; 2] {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
     create_with_retention(&node, 4).await;
-    append(&node, &name(0), 0, "before").await;
+    node.call(name(0), before).await.unwrap();
     drop(node);
     let node = &rig.start(1).await[0];
-    append(node, &name(0), 1, "after").await;
-    rig.host.sleep(SECOND * 5).await;
-    assert_eq!(inspect(node, 0).await.first, Seq(2), "bug 367");
+    node.call(name(0), after).await.unwrap();
+    rig.host.sleep(SECOND * 7 / 2).await;
+    let early = inspect(node, 0).await.first;
+    rig.host.sleep(SECOND * 3 / 2).await;
+    [early, inspect(node, 0).await.first]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_from_just_after_a_failover_does_not_outlast_its_retention() {
+    for producer in [Some("one"), None] {
+        let firsts = first_records_after_a_failover(append_of(producer, 0), append_of(producer, 1));
+        assert_eq!(firsts.await, [Seq(0), Seq(2)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 367")]
+async fn a_record_behind_another_producers_replayed_one_does_not_outlast_its_retention() {
+    let firsts = first_records_after_a_failover(append_of(Some("one"), 0), append_of(None, 0));
+    assert_eq!(firsts.await[1], Seq(2), "bug 367");
 }
