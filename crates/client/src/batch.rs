@@ -370,7 +370,8 @@ fn is_idempotent(op: &Op) -> bool {
         | Op::Delete
         | Op::DeleteUnlessForked
         | Op::Replace(_)
-        | Op::Configure(_) => false,
+        | Op::Configure(_)
+        | Op::ConfigureOnly(..) => false,
     }
 }
 

@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 
 use freshet_core::batch::MAX_NUMBER;
 use freshet_core::cluster::Moment;
-use freshet_core::stream::Retention;
+use freshet_core::stream::{Configure, Expiry, ExpiryKind, Op, Retention};
 use freshet_core::{LogicalTime, Offset, StreamId, Timestamp};
 
 use crate::error::ApiError;
@@ -50,6 +50,15 @@ pub fn retention(seconds: Option<u64>, last: Option<u64>) -> Result<Option<Reten
             "give a retention too, which spares the last records; with one of 1 s, only those are kept",
         )),
         retention => Ok(retention.map(|it| it.keeping_last(last))),
+    }
+}
+
+/// The op for a `change` whose request names the TTL, the fixed expiry, both or neither. To remove one leaves the other.
+pub fn configure(change: Configure, names_ttl: bool, names_expires_at: bool) -> Op {
+    match (change.expiry, names_ttl, names_expires_at) {
+        (Some(Expiry::Never), true, false) => Op::ConfigureOnly(ExpiryKind::Idle, change),
+        (Some(Expiry::Never), false, true) => Op::ConfigureOnly(ExpiryKind::At, change),
+        _ => Op::Configure(change),
     }
 }
 

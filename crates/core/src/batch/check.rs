@@ -93,7 +93,9 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
         Op::Configure(Configure { expiry: None, retention: None, keep_last: None, .. }) => {
             Err(Invalid::NoSetting)
         }
-        Op::Configure(change) => change.expiry.map_or(Ok(()), check_expiry),
+        Op::Configure(change) | Op::ConfigureOnly(_, change) => {
+            change.expiry.map_or(Ok(()), check_expiry)
+        }
         Op::Read(Read { from: Start::Last(_), paging: Some(paging), .. }) => {
             require(paging.until.is_none(), Invalid::LastUntil)
         }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{ContentType, Expiry, ProducerId, Retention, Settings, Stamp};
+use super::{ContentType, Expiry, ExpiryKind, ProducerId, Retention, Settings, Stamp};
 use crate::{Bodies, Offset, Record, Seq, StreamId, StreamTag, Timestamp};
 
 /// One operation of a client on one stream.
@@ -48,6 +48,9 @@ pub enum Op {
     /// Like [`LookUp`](Self::LookUp), but it gives the present time. A [`Replace`](Self::Replace) that is
     /// conditional on that is refused if an erasure of its prefix has begun since.
     LookUpToReplace,
+    /// A [`Configure`](Self::Configure) whose `expiry` replaces only an expiry of this kind. Until the upgrade from
+    /// release 0.2.0 is finalised, it replaces either kind.
+    ConfigureOnly(ExpiryKind, Configure),
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.
@@ -235,7 +238,7 @@ impl Op {
         match self {
             Self::Append(append) => append.stamp.is_some() || append.bodies.is_empty(),
             // A second attempt could undo a change that another client has made since the first.
-            Self::Configure(_) => false,
+            Self::Configure(_) | Self::ConfigureOnly(..) => false,
             // A second attempt would fence a successor, or with a condition be refused for the first's epoch.
             Self::Claim { .. } => false,
             _ => true,

@@ -145,6 +145,10 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (Op::Configure(change), Some(info)) => {
             configure(head, info, change, context).unwrap_or_else(refuse)
         }
+        (Op::ConfigureOnly(kind, mut change), Some(info)) => {
+            change.expiry.take_if(|_| info.settings.expiry.kind() != Some(kind));
+            configure(head, info, change, context).unwrap_or_else(refuse)
+        }
         (Op::Skip(numbers), Some(info)) => skip(info, numbers, context.timestamp(head)),
         (Op::DeleteUnlessForked | Op::Replace(_), Some(info)) if head.has_fork_refs() => {
             Decision::Answer(Ok(Answer::Found(info)))

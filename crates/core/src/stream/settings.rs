@@ -35,6 +35,23 @@ pub enum Expiry {
     At(Timestamp),
 }
 
+impl Expiry {
+    pub(super) fn kind(self) -> Option<ExpiryKind> {
+        match self {
+            Self::Never => None,
+            Self::Idle { .. } => Some(ExpiryKind::Idle),
+            Self::At(_) => Some(ExpiryKind::At),
+        }
+    }
+}
+
+/// The two kinds of [`Expiry`], which clients of the HTTP API see as two settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExpiryKind {
+    Idle,
+    At,
+}
+
 /// A media type with its parameters, as the stream's creator wrote it. Valid as a header's value.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline, with = "String"))]

@@ -193,8 +193,10 @@ impl Access {
         match op {
             Op::Create(create) => self.may_create_with(name, &create.settings),
             Op::Append(append) | Op::Import(append) => self.may_append_with(name, append),
-            Op::Configure(_) if name.as_str() == erasure_log::NAME => Err(erasure_log_is_kept()),
-            Op::Configure(change) => {
+            Op::Configure(_) | Op::ConfigureOnly(..) if name.as_str() == erasure_log::NAME => {
+                Err(erasure_log_is_kept())
+            }
+            Op::Configure(change) | Op::ConfigureOnly(_, change) => {
                 self.may_limit_life(name, change.expiry.unwrap_or_default(), None)
             }
             Op::Replace(append) => {

@@ -56,7 +56,7 @@ impl Right {
             | Op::LookUpToReplace => Self::Append,
             // A claim fences the writers of other subjects too.
             Op::Claim { .. } => Self::Write,
-            Op::Trim { .. } | Op::Skip(_) | Op::Configure(_) => Self::Trim,
+            Op::Trim { .. } | Op::Skip(_) | Op::Configure(_) | Op::ConfigureOnly(..) => Self::Trim,
             Op::Delete | Op::DeleteUnlessForked | Op::Replace(_) => Self::Delete,
         }
     }

@@ -13,7 +13,7 @@ const NONE: &[u8] = b"none";
 pub fn parse(fields: &WriteHeaders) -> Result<Op, ApiError> {
     let expiry = match (fields.ttl, fields.expires_at) {
         (None, None) => None,
-        (Some(NONE), None) | (None, Some(NONE)) => Some(Expiry::Never),
+        (Some(NONE) | None, Some(NONE) | None) => Some(Expiry::Never),
         _ => Some(fields.expiry()?),
     };
     let number = |what, text| (text != NONE).then(|| notation::number(what, text)).transpose();
@@ -25,12 +25,13 @@ pub fn parse(fields: &WriteHeaders) -> Result<Op, ApiError> {
         .keep_last
         .map(|text| notation::keep_last(number("Freshet-Keep-Last", text)?.unwrap_or(0)));
     let stream = fields.stream_id.map(|text| notation::stream_id("Freshet-Stream-Id", text));
-    let op = Op::Configure(Configure {
+    let change = Configure {
         stream: stream.transpose()?,
         expiry,
         retention: retention.transpose()?,
         keep_last: keep_last.transpose()?,
-    });
+    };
+    let op = notation::configure(change, fields.ttl.is_some(), fields.expires_at.is_some());
     check_op(&op)?;
     Ok(op)
 }

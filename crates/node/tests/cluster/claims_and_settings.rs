@@ -358,13 +358,26 @@ async fn a_compaction_after_another_names_deletion_refuses_no_first_record_and_a
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 402")]
-async fn removing_a_fixed_expiry_leaves_a_ttl() {
+async fn removing_one_kind_of_expiry_leaves_the_other() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    batch(node, json!([{"create": {"stream": "s", "ttl": 60}}])).await;
-    let patch = Request::patch("/v1/stream/s").header("stream-expires-at", "none");
-    assert!(send(node, patch.body(String::new()).unwrap()).await.status().is_success());
-    rig.host.sleep(SECOND * 70).await;
-    assert_eq!(get(node, "/v1/stream/s").await.status(), 404, "bug 402");
+    let date = json!("2099-01-01T00:00:00Z");
+    let kinds = [("ttl", "stream-ttl", json!(60)), ("expires_at", "stream-expires-at", date)];
+    for (own, own_header, value) in &kinds {
+        for (field, header, _) in &kinds {
+            let [patched, batched] = ["patched", "batched"].map(|it| format!("{it}/{own}/{field}"));
+            for stream in [&patched, &batched] {
+                batch(node, json!([{"create": {"stream": stream, *own: value}}])).await;
+            }
+            let patch = Request::patch(format!("/v1/stream/{patched}")).header(*header, "none");
+            assert!(send(node, patch.body(String::new()).unwrap()).await.status().is_success());
+            batch(node, json!([{"configure": {"stream": batched, *field: null}}])).await;
+            for stream in [patched, batched] {
+                let head = Request::head(format!("/v1/stream/{stream}")).body(String::new());
+                let found = send(node, head.unwrap()).await;
+                assert_eq!(found.status(), 200);
+                assert_eq!(found.headers().contains_key(*own_header), own != field, "{stream}");
+            }
+        }
+    }
 }

@@ -207,7 +207,11 @@ impl Transcript {
                     settings: number_of_settings(expiry, retention),
                 }
             }
-            Op::Import(_) | Op::Skip(_) | Op::DeleteUnlessForked | Op::Replace(_) => {
+            Op::Import(_)
+            | Op::Skip(_)
+            | Op::DeleteUnlessForked
+            | Op::Replace(_)
+            | Op::ConfigureOnly(..) => {
                 unreachable!("no workload imports a stream")
             }
         }

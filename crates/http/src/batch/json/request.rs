@@ -214,7 +214,7 @@ impl JsonItem<'_> {
             Self::LookUp { stream, create: false } => (Op::LookUp, stream),
             Self::LookUp { stream, create: true } => (Op::LookUpName, stream),
             Self::Claim { stream, if_epoch, .. } => (Op::Claim { if_epoch }, stream),
-            Self::Configure(change) => (Op::Configure(change.configure()?), change.stream),
+            Self::Configure(change) => (change.op()?, change.stream),
             Self::Trim { stream, before, .. } => (Op::Trim { before: before.0.seq }, stream),
             Self::Delete { stream, .. } => (Op::Delete, stream),
         };
@@ -333,18 +333,19 @@ impl JsonPagedRead {
 }
 
 impl JsonConfigure {
-    fn configure(&self) -> Result<Configure, ApiError> {
+    fn op(&self) -> Result<Op, ApiError> {
         let expiry = (self.ttl.is_some() || self.expires_at.is_some())
             .then(|| expiry(self.ttl.flatten(), self.expires_at.as_ref().and_then(Option::as_ref)));
         let retention = self.retention.map(|seconds| notation::retention(seconds, None));
         let keep_last = self.keep_last.map(|count| notation::keep_last(count.unwrap_or(0)));
         let stream = self.id.as_ref().map(|id| notation::stream_id("id", id.as_bytes()));
-        Ok(Configure {
+        let change = Configure {
             stream: stream.transpose()?,
             expiry: expiry.transpose()?,
             retention: retention.transpose()?.map(|it| it.map(Retention::seconds)),
             keep_last: keep_last.transpose()?,
-        })
+        };
+        Ok(notation::configure(change, self.ttl.is_some(), self.expires_at.is_some()))
     }
 }
 

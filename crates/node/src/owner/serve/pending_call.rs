@@ -47,7 +47,9 @@ impl PendingCall {
     /// The shorter retention that the call sets, if it has yet to learn the ages of the stream's records.
     pub fn lacks_ages_for(&self, head: &StreamHead) -> Option<Retention> {
         match &self.call.kind {
-            CallKind::Do(Op::Configure(change)) if self.ages.is_none() => {
+            CallKind::Do(Op::Configure(change) | Op::ConfigureOnly(_, change))
+                if self.ages.is_none() =>
+            {
                 shortened_retention(head, change)
             }
             _ => None,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use freshet_admission::{MemoryPool, Patience};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::ForkReply;
 use freshet_core::stream::{Answer, Op, Read, Refusal, Shortage, Terms};
 use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
@@ -125,6 +126,7 @@ impl CallTable {
             let is_urgent = matches!(kind, CallKind::Subscribe(Read { stream: Some(_), .. }, _));
             let class = TrafficClass { tenant, is_urgent, is_ordered: is_in_group };
             let id = StreamId { node, serial: first_serial + place as u64 };
+            let kind = self.in_clusters_version(kind);
             let call = Call { id, name, epoch: shard.epoch, first_sent: None, terms, class, kind };
             let part = shard.owner.map(|owner| {
                 let index =
@@ -180,6 +182,18 @@ impl CallTable {
             );
         }
         outcomes
+    }
+
+    /// The nearest kind of call that every member understands.
+    fn in_clusters_version(&self, kind: CallKind) -> CallKind {
+        match kind {
+            CallKind::Do(Op::ConfigureOnly(_, change))
+                if self.context.map().version() < ClusterVersion::V2 =>
+            {
+                CallKind::Do(Op::Configure(change))
+            }
+            _ => kind,
+        }
     }
 
     /// Whether a new call can be sent over a link that is ready, without joining its stream's queue.
