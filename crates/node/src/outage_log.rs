@@ -4,31 +4,36 @@
 //! end of a recovery, adds an outage without an end. The next owner reads the rows with the manifest, and ends that
 //! outage when it opens the shard. So no handoff waits for a further request.
 
+use std::time::Duration;
+
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::stream::{ShardOutage, ShardOutages};
-use freshet_core::{HashRange, Timestamp};
+use freshet_core::stream::{OutageRow, ShardOutage, ShardOutages};
+use freshet_core::{HashRange, StreamEpoch, Timestamp};
 use freshet_host::{Host, Instant};
 use freshet_meta::{Commit, TableKey, TableRow};
 
 use crate::context::NodeContext;
 use crate::timing::owner::SHORTEST_OWN_OUTAGE;
 
-pub(crate) fn outage_row(range: HashRange, outage: ShardOutage) -> TableRow {
-    TableRow { key: TableKey::of_outage(range, outage.start), table: outage.to_bytes() }
+/// The row for an outage of the shard that has this range and epoch.
+pub(crate) fn outage_row(range: HashRange, epoch: StreamEpoch, outage: ShardOutage) -> TableRow {
+    let table = OutageRow { outage, epoch }.to_bytes();
+    TableRow { key: TableKey::of_outage(range, outage.start), table }
 }
 
 /// The outages that `rows` have for the shard with this range.
 pub(crate) fn outages_in(
     rows: &[TableRow],
     range: HashRange,
-) -> Result<Vec<ShardOutage>, DecodeError> {
+) -> Result<Vec<OutageRow>, DecodeError> {
     let own = rows.iter().filter(|row| row.key.is_of_outage() && row.key.shard == range.last);
-    own.map(|row| ShardOutage::from_bytes(&row.table)).collect()
+    own.map(|row| OutageRow::from_bytes(&row.table)).collect()
 }
 
 /// What a shard's owner knows of its outages.
 #[derive(Clone)]
 pub(crate) struct OutageLog {
+    epoch: StreamEpoch,
     outages: ShardOutages,
     /// What the database has, or gets with the commit that is under way.
     stored: Vec<ShardOutage>,
@@ -37,24 +42,30 @@ pub(crate) struct OutageLog {
 
 impl OutageLog {
     /// The log of a shard that opens now.
-    pub fn opening(stored: Vec<ShardOutage>, host: &Host) -> Self {
+    pub fn opening(epoch: StreamEpoch, stored: Vec<ShardOutage>, host: &Host) -> Self {
         let mut outages = ShardOutages::default();
         stored.iter().for_each(|outage| outages.add(outage.ended_by(host.wall())));
-        Self { outages, stored, observed_at: host.now() }
+        Self { epoch, outages, stored, observed_at: host.now() }
     }
 
-    /// The outages up to now. The shard is out while the store answers nothing, or while requests queue for the node's
-    /// threads. This is called at short intervals, so a long one shows that the node was paused, which counts too.
-    pub fn observe(&mut self, context: &NodeContext) -> &ShardOutages {
+    /// The outages up to now. The shard is out while the store answers nothing, while a batch of the WAL waits, as the
+    /// oldest has for `wal_lag`, or while requests queue for the node's threads. This is called at short intervals, so a
+    /// long one shows that the node was paused, which counts too.
+    pub fn observe(&mut self, context: &NodeContext, wal_lag: Duration) -> &ShardOutages {
         let (now, wall) = (context.host.now(), context.host.wall());
         let paused = now - std::mem::replace(&mut self.observed_at, now);
-        let stalled = context.bucket.stalled().max(context.bucket.half_stalled());
+        let stalled = context.bucket.stalled().max(context.bucket.half_stalled()).max(wal_lag);
         let length = paused.max(stalled).max(context.admission.scheduler.saturated_for());
         if length >= SHORTEST_OWN_OUTAGE {
-            self.outages.add(ShardOutage { start: wall - length, end: wall });
+            self.note_wait(length, wall);
         }
         self.outages.forget_past(wall);
         &self.outages
+    }
+
+    /// Notes that the shard has kept calls waiting for this `length` of time, until `now`.
+    pub fn note_wait(&mut self, length: Duration, now: Timestamp) {
+        self.outages.add(ShardOutage { start: now - length, end: now });
     }
 
     pub fn is_stored(&self) -> bool {
@@ -71,7 +82,7 @@ impl OutageLog {
 
     /// The stored outages, as rows of the shard with this range.
     pub fn stored_rows(&self, range: HashRange) -> impl Iterator<Item = TableRow> {
-        self.stored.iter().map(move |&outage| outage_row(range, outage))
+        self.stored.iter().map(move |&outage| outage_row(range, self.epoch, outage))
     }
 
     /// Notes that the shard closes for its release.

@@ -220,7 +220,9 @@ async fn rebuild_from(
     // A copy and a restore begin a new era, and are no outage of their own cluster.
     if let Some(time) = last_written(&roots).filter(|_| start == reached) {
         let outage = ShardOutage::since(time);
-        tables.extend(roots.all().iter().map(|root| outage_row(root.range, outage)));
+        tables.extend(
+            roots.all().iter().map(|root| outage_row(root.range, root.shard().epoch, outage)),
+        );
     }
 
     let wait = leases_end - host.now();

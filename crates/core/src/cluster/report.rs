@@ -36,7 +36,8 @@ pub struct NodeReport {
     /// Store requests that keep failing. They are shown to operators, and no decision rests on
     /// them.
     pub failing: Vec<FailingRequest>,
-    /// The cluster's time of day when the node made the report, as the node knew it.
+    /// The cluster's time of day when the node made the report, as the node knew it. It is held back while the
+    /// node has yet to commit an outage, so that a recovery can take it for the time at which the node last served.
     pub time: Timestamp,
     /// How long the database took to answer the quicker of the node's last two heartbeats.
     pub database_round_trip: Duration,
@@ -76,6 +77,11 @@ impl NodeReport {
     /// The requests a second of all the node's shards.
     pub fn ops_per_s(&self) -> u64 {
         self.loads.iter().map(|load| u64::from(load.ops_per_s)).sum()
+    }
+
+    /// For how long the store has kept the node from serving.
+    pub fn out_for(&self) -> Duration {
+        self.stalled.max(self.log_lag)
     }
 
     /// Whether the node's WAL is slower than on a healthy store.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
 use crate::codec::Versioned;
+use crate::{StreamEpoch, Timestamp};
 
 /// The number of a shard's outages beyond which the oldest two are joined.
 const MAX_OUTAGES: usize = 8;
@@ -23,7 +23,15 @@ pub struct ShardOutage {
     pub end: Timestamp,
 }
 
-impl Versioned for ShardOutage {
+/// An outage as the database has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutageRow {
+    pub outage: ShardOutage,
+    /// The shard's epoch when the row was written.
+    pub epoch: StreamEpoch,
+}
+
+impl Versioned for OutageRow {
     const VERSION: u8 = 1;
 }
 
@@ -31,6 +39,10 @@ impl ShardOutage {
     /// An outage that lasts until the shard's next owner ends it.
     pub fn since(start: Timestamp) -> Self {
         Self { start, end: Timestamp(u64::MAX) }
+    }
+
+    pub fn has_end(self) -> bool {
+        self != Self::since(self.start)
     }
 
     /// The same outage, of a shard that is served `now`.

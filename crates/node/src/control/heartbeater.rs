@@ -103,7 +103,7 @@ impl Heartbeater {
             true => (self.relay.peers.unreachable(map), self.relay.peers.suspected()),
             false => (Vec::new(), Vec::new()),
         };
-        NodeReport {
+        let mut report = NodeReport {
             settled: settled && !self.owner.refuser.is_refusing(),
             unreachable,
             doubted,
@@ -123,7 +123,10 @@ impl Heartbeater {
             waived_parts,
             latencies: self.context.latencies.lock().clone(),
             index_percent: *self.index_percent.lock(),
-        }
+        };
+        // If this heartbeat is the last, the recovery must still learn when the shards were last served.
+        report.time = time - self.owner.shards.unstored_outage().saturating_sub(report.out_for());
+        report
     }
 
     /// The WAL's lag. While the node is busy, the store's answers may be waiting for a thread. So a

@@ -62,7 +62,7 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
         let recovery = Recovery { context, map: &map, row, heartbeats: &heartbeats, buckets };
         let (mut tables, fenced) = recovery.end_wal(&shards).await?;
         if let Some(outage) = heartbeats.get(&node).and_then(|it| outage_after(&it.report)) {
-            tables.extend(shards.iter().map(|shard| outage_row(shard.range, outage)));
+            tables.extend(shards.iter().map(|shard| outage_row(shard.range, shard.epoch, outage)));
         }
         (tables, RecoveryOutcome::Fenced(fenced))
     };
@@ -93,7 +93,7 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
 
 /// The outage of the shards of a node whose last report this is. `None` if the report has no time.
 fn outage_after(report: &NodeReport) -> Option<ShardOutage> {
-    (report.time > Timestamp(0)).then(|| ShardOutage::since(report.time - report.stalled))
+    (report.time > Timestamp(0)).then(|| ShardOutage::since(report.time - report.out_for()))
 }
 
 async fn read_heartbeats(context: &NodeContext) -> Heartbeats {

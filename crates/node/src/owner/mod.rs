@@ -142,6 +142,7 @@ impl Owner {
         };
         let outage_watch = OutageWatch {
             context: context.clone(),
+            wal: wal.clone(),
             committer: self.committer.clone(),
             shards: self.shards.clone(),
         };

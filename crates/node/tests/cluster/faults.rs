@@ -40,6 +40,7 @@ struct State {
     /// What the key begins with whose next PUT is refused.
     conflict: Option<&'static str>,
     wal_puts: Option<Vec<(String, Vec<Bytes>, Put)>>,
+    failing_writes: Option<StoreError>,
     failing_reads: Option<(String, StoreError)>,
     write_latency: Option<Duration>,
     read_latency: Option<Duration>,
@@ -123,6 +124,11 @@ impl Faults {
     /// Fails the reads of keys that have this prefix, until [`mend_reads`](Self::mend_reads).
     pub fn fail_reads(&self, prefix: &str, error: StoreError) {
         self.state.send_modify(|state| state.failing_reads = Some((prefix.to_owned(), error)));
+    }
+
+    /// Fails every PUT with this error, or none.
+    pub fn fail_writes(&self, error: Option<StoreError>) {
+        self.state.send_modify(|state| state.failing_writes = error);
     }
 
     pub fn bytes_in_ranges(&self) -> u64 {
@@ -216,6 +222,9 @@ impl Drop for Hold {
 #[async_trait]
 impl Store for Faults {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
+        if let Some(error) = &self.state.borrow().failing_writes {
+            return Err(error.clone());
+        }
         let mode = if self.state.borrow().unconditional { Put::Overwrite } else { mode };
         let latency = self.state.borrow().write_latency;
         if let Some(latency) = latency {

@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::cluster::Plan;
+use freshet_core::cluster::{
+    ClusterVersion, Command, Member, NewOwner, Plan, Shard, SupportedVersions,
+};
+use freshet_core::codec::Versioned;
 use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings, Shortage};
-use freshet_core::{NodeEpoch, StreamName};
-use freshet_meta::{Database, Wanted};
+use freshet_core::{LogPosition, NodeEpoch, StreamName};
+use freshet_meta::{Commit, Database, Wanted, WriteOutcome};
 use freshet_node::Node;
+use freshet_storage::StoreError;
 use futures::FutureExt;
 use futures::future::join;
 
@@ -115,22 +119,118 @@ async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_t
     assert!(exists(&node, &StreamName::new("again/0").unwrap()).await, "bug 442");
 }
 
-/// The second node commits no outage, like one of release 0.2.0.
+/// Adds a member of release 0.2.0, which has no process.
+async fn join_as_earlier_release(rig: &Rig) -> NodeEpoch {
+    let member = Member {
+        url: "earlier".into(),
+        peer_address: "earlier".into(),
+        zone: String::new(),
+        weight: 0,
+        window: 32,
+        log_buckets: Default::default(),
+        sealed: false,
+        versions: SupportedVersions { oldest: ClusterVersion::V1, newest: ClusterVersion::V1 },
+        release: "0.2.0".into(),
+    };
+    let joined =
+        rig.database.join(LogPosition(0), rig.host.random(), Command::Join(member).to_bytes());
+    let Ok(WriteOutcome::Done(LogPosition(epoch))) = joined.await else { panic!() };
+    NodeEpoch(epoch)
+}
+
+/// The earlier release neither ends an outage nor begins one. It takes all shards, and then stops or is killed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 438")]
 async fn the_time_for_which_an_earlier_release_has_served_a_shard_is_no_outage() {
+    for is_killed in [false, true] {
+        let rig = Rig::new();
+        rig.seal(join_as_earlier_release(&rig).await).await;
+        let trial = rig.start(1).await.remove(0);
+        create_streams(&rig, &trial).await;
+        let shards = Vec::from_iter(trial.map().shards().iter().map(Shard::id));
+        trial.drain().await;
+        drop(trial);
+
+        let node = join_as_earlier_release(&rig).await;
+        let assign =
+            Command::Assign(shards.iter().map(|&shard| NewOwner { shard, node }).collect());
+        rig.database.propose(LogPosition(0), assign.to_bytes()).await.unwrap();
+        rig.host.sleep(OUTAGE).await;
+        if !is_killed {
+            let command =
+                Some(Command::Release { node, shards, new_owners: Vec::new() }.to_bytes());
+            let release = Commit { node, number: 1, command, ..Commit::default() };
+            rig.database.commit(LogPosition(0), &release).await.unwrap();
+        }
+        rig.seal(node).await;
+        assert!(!exists(&rig.start(1).await[0], &abandoned()).await, "{is_killed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_stop_before_an_upgrade_is_finalised() {
+    for is_killed in [false, true] {
+        let rig = Rig::new();
+        rig.seal(join_as_earlier_release(&rig).await).await;
+        let node = rig.start(1).await.remove(0);
+        create_streams(&rig, &node).await;
+        assert_eq!(node.map().version(), ClusterVersion::V1);
+        if !is_killed {
+            node.drain().await;
+        }
+        drop(node);
+        rig.host.sleep(OUTAGE).await;
+        assert_one_grace(&rig, &rig.start(1).await[0]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_pause_whose_owner_sends_heartbeats_and_dies_before_its_commit() {
     let rig = Rig::new();
-    let first = rig.start(1).await.remove(0);
-    create_streams(&rig, &first).await;
-    first.drain().await;
-    drop(first);
+    let (node, faults) = rig.start_faulty().await;
+    create_streams(&rig, &node).await;
+    let commit = faults.hold("sql commit outages");
+    tokio::time::advance(OUTAGE).await;
+    commit.caught(1).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    drop(node);
+    assert_one_grace(&rig, &rig.start(1).await[0]).await;
+}
+
+/// Other requests are answered, as they are while the store throttles or only the log buckets are down.
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_time_in_which_the_wal_takes_no_write() {
+    for is_killed in [false, true] {
+        let rig = Rig::new();
+        let (mut node, faults) = rig.start_faulty().await;
+        create_streams(&rig, &node).await;
+        faults.fail_writes(Some(StoreError::Throttled("SlowDown".into())));
+        node.call(name(3), Op::Create(Create::default())).await.unwrap_err();
+        rig.host.sleep(OUTAGE).await;
+        if is_killed {
+            drop(node);
+            node = rig.start(1).await.remove(0);
+        }
+        faults.fail_writes(None);
+        create(&node, &name(4)).await;
+        assert_one_grace(&rig, &node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ttl_of_a_cold_stream_outlasts_a_time_in_which_the_store_throttles_its_loads() {
+    let mut rig = Rig::new();
+    rig.config.idle_after = Duration::from_millis(100);
+    create_streams(&rig, &rig.start(1).await[0]).await;
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    let _outages = faults.hold("sql commit outages");
-    let second = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
-    assert!(exists(&second, &wanted()).await);
-    rig.host.sleep(OUTAGE).await;
-    drop(second);
-    assert!(!exists(&rig.start(1).await[0], &abandoned()).await, "bug 438");
+    faults.fail_reads("runs/", StoreError::Throttled("SlowDown".into()));
+    let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let end = rig.host.now() + OUTAGE;
+    while rig.host.now() < end {
+        read_all(&node, &wanted()).await.unwrap_err();
+    }
+    faults.mend_reads();
+    rig.host.sleep(TTL / 2).await;
+    assert_eq!(read_all(&node, &wanted()).await.unwrap(), ["kept"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,7 +15,7 @@ use freshet_core::cluster::{
     ClusterMap, ClusterVersion, Command, NodeReport, SupportedVersions, TimeSetting,
 };
 use freshet_core::feed::{CommitRequest, FeedPosition, GroupRecord};
-use freshet_core::stream::{Entry, Outcome, ShardOutage, StreamHead};
+use freshet_core::stream::{Entry, OutageRow, Outcome, StreamHead};
 use freshet_meta::{BucketClaim, Pairing};
 use freshet_node::ClusterIdentity;
 use freshet_node::wire::{PacketHeader, PeerRequest, PeerResponse};
@@ -53,7 +53,7 @@ fn formats() -> Vec<Format> {
         Format::versioned::<ProgressReport>("ProgressReport"),
         Format::versioned::<PruneNote>("PruneNote"),
         Format::versioned::<RunLabel>("RunLabel"),
-        Format::versioned::<ShardOutage>("ShardOutage"),
+        Format::versioned::<OutageRow>("OutageRow"),
         Format::versioned::<SourceIdentity>("SourceIdentity"),
         Format::versioned::<SpooledOp>("SpooledOp"),
         Format::versioned::<TimeSetting>("TimeSetting"),

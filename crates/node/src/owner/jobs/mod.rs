@@ -12,6 +12,7 @@ mod checkpoint_pipeline;
 mod checkpointer;
 mod compaction;
 mod compactor;
+mod earlier_owners;
 mod early_replay;
 mod fork_ref_walk;
 mod gc;

@@ -469,7 +469,8 @@ impl Sequencer {
         if let Some(deadline) = stream.head.deadline() {
             let mut usage = usage(stream, kind, &self.relay_outage, context.now);
             if deadline <= context.now {
-                usage.outages = shard.outage_log.lock().observe(&self.context).clone();
+                usage.outages =
+                    shard.outage_log.lock().observe(&self.context, self.wal.lag()).clone();
             }
             // A write uses its stream until it is acknowledged.
             if stream.writes_end > acknowledged && usage.tailed != TailState::Now {

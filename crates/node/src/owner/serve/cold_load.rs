@@ -21,6 +21,7 @@ use super::record_ages::AgeLookup;
 use crate::context::NodeContext;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 use crate::table_hash::StreamKey;
+use crate::timing::owner::SHORTEST_OWN_OUTAGE;
 
 /// The most heads that are being prefetched at once. Prefetches share threads with the adoption that
 /// they are to shorten, so after a long outage one for each waiting call would starve it.
@@ -84,6 +85,7 @@ impl ColdLoader {
         let (hash, tenant) = (*hash, *tenant);
         self.context.host.note(Event::StreamLoaded);
         self.heads_in_flight.fetch_add(1, Relaxed);
+        let began = self.context.host.now();
         let loaded = loop {
             let error = match self.read_head(tenant, &shard.manifest, name, hash).await {
                 Ok(loaded) => break Some(loaded),
@@ -101,6 +103,11 @@ impl ColdLoader {
             }
         };
         self.heads_in_flight.fetch_sub(1, Relaxed);
+        // The calls that have waited may have come in time to renew the TTL.
+        let waited = self.context.host.now() - began;
+        if waited >= SHORTEST_OWN_OUTAGE {
+            shard.outage_log.lock().note_wait(waited, self.context.host.wall());
+        }
         loaded
     }
 

@@ -1,11 +1,12 @@
 //! The current set of owned shards, and what a failed read of their runs means.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::NameHash;
 use freshet_core::cluster::{Command, ShardLoad};
 use freshet_core::stream::Refusal;
-use freshet_host::{Event, watch};
+use freshet_host::{Event, Instant, watch};
 use freshet_meta::Wanted;
 use freshet_storage::ReadError;
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use super::committer::Committer;
 use super::damage::DamageTracker;
 use super::shard_set::{OwnedShard, ShardSet};
 use crate::context::NodeContext;
+use crate::timing::owner::SHORTEST_OWN_OUTAGE;
 use crate::wait::until;
 
 pub(crate) struct OwnedShards {
@@ -21,6 +23,8 @@ pub(crate) struct OwnedShards {
     committer: Arc<Committer>,
     current: watch::Sender<Arc<ShardSet>>,
     pub damage: Mutex<DamageTracker>,
+    /// The database has all of the shards' [outages](crate::outage_log) up to this time.
+    pub outages_stored_until: Mutex<Instant>,
 }
 
 impl OwnedShards {
@@ -30,6 +34,7 @@ impl OwnedShards {
             committer: committer.clone(),
             current: watch::Sender::default(),
             damage: DamageTracker::new(context.config.reclaim_within).into(),
+            outages_stored_until: context.host.now().into(),
         })
     }
 
@@ -55,6 +60,12 @@ impl OwnedShards {
             assert!(is_disjoint, "the owned shards must be in order, and must not overlap");
             install(set);
         });
+    }
+
+    /// How long ago an outage may have begun that the database does not have. It shows a pause at once.
+    pub fn unstored_outage(&self) -> Duration {
+        let length = self.context.host.now() - *self.outages_stored_until.lock();
+        if length < SHORTEST_OWN_OUTAGE { Duration::ZERO } else { length }
     }
 
     /// The load of each shard that has been measured for long enough.
