@@ -13,6 +13,9 @@ during an outage and the grace after it, a TTL is judged as of the outage's star
 | When a shard closes for a release | The release's commit |
 | When an owner is paused, saturated or cut from the store for 2 s | That owner, at the first decision or within 0.5 s |
 
+An owner that wakes can send a heartbeat and die before it has committed its pause. So a heartbeat's time is held back to the start of any outage that the database lacks.
+Its other readers take that time only as a lower bound.
+
 A call that an owner refuses for a full WAL renews the TTL as any other call does.
 
 | Option | Why not |
@@ -34,7 +37,6 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 
 **What is left.**
 
-- An owner that wakes from a pause, sends a heartbeat, and is sealed before it has committed that pause, leaves an outage that begins at the heartbeat. The window is half a second, unless the database takes heartbeats but no commits.
 - A backup [has no outages](bug-442-rebuild-ends-ttls.md), and a node of 0.2.0 [neither writes nor ends any](bug-438-upgrade-revives-expired-streams.md).
 - A client that cannot reach a healthy owner, or that a relay or a tenant's limit refuses, is not known to the owner.
 

@@ -4,8 +4,17 @@
 
 **The cause.** A replayed record counts from 10 s after the replay, since its acknowledgement may still be on its way. A stream is trimmed only from its start, so the next records wait behind it.
 
-**It is open,** and nothing has been tried. To hide each record by its own time would leave a gap among a stream's numbers, which no reader may see.
-To trim the replayed record with the later ones would bring back bug 23, in which a record was gone when its append was acknowledged.
-A fix must let the new owner learn when the last such acknowledgement was sent, which takes a new message from the relays.
+**The fix.** When a later write becomes durable, the replayed records count from then too, unless one of them is another producer's.
+A producer sends its retries before its new appends, and an append without a producer is never retried. Every record still gets its whole retention after it became durable.
+It costs one small entry for each stream after a failover, and a look at the cohorts for each write to a stream with a retention.
 
-**The test,** which is expected to fail, is `a_record_from_just_after_a_failover_does_not_outlast_its_retention`. The review's script `records_written_after_a_failover_outlast_their_retention.py` shows it on real nodes.
+**What is left** is a record that follows another producer's replayed one. No rule can be on time there. Let A be the replayed record, B the later one, and the retention 4 s.
+
+| At 5 s after B | The promise demands |
+|---|---|
+| A's producer has its answer, and never comes back | B is gone. |
+| A's producer lost its answer, and its retry is answered at 6 s | A read then returns A, and so B too, since numbers have no gaps. |
+
+The new owner has seen the same in both cases. A record that has been shown as trimmed cannot come back, and a retry that is refused is repeated for ever. So B is late, which destroys nothing.
+
+**The tests** are `a_record_from_just_after_a_failover_does_not_outlast_its_retention`, and `a_record_behind_another_producers_replayed_one_does_not_outlast_its_retention`, which is expected to fail.

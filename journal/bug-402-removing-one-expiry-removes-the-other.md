@@ -4,7 +4,9 @@
 
 **The cause.** Both become `Expiry::Never` in `Configure`.
 
-**It is open,** and nothing has been tried. `Configure` is sent between nodes and by released clients, so a new case needs a new version of the cluster and of the binary batch.
-An inspection at the relay would race with other changes, and would break a batch's order.
+**The fix.** A request that removes just one of the two becomes `Op::ConfigureOnly`, which names the kind, and the owner leaves an expiry of the other kind alone.
+An inspection at the relay would have raced with other changes. The Rust client and `freshet configure --no-expiry` have one setting for both kinds, and are unchanged.
 
-**The test,** which is expected to fail, is `removing_a_fixed_expiry_leaves_a_ttl`.
+**The cost.** Nodes of 0.2.0 cannot read the new op, so relays send the old one until the upgrade is finalised. A program that removed a fixed expiry with `Stream-TTL: none` must now name that expiry, or both.
+
+**The test** is `removing_one_kind_of_expiry_leaves_the_other`.

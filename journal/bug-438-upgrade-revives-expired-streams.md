@@ -4,12 +4,15 @@
 
 **The cause** is the fix of [bug 311](bug-311-ttl-ends-in-an-outage.md). A release leaves an outage for the next owner to end, which 0.2.0 does not do. So its whole time as the owner counts as an outage.
 
-**It is open,** and nothing has been built. Bug 311's fix stays, since that bug destroyed streams and this one keeps them for one more TTL.
+**The fix.** An outage's row has the shard's epoch. Until the upgrade is finalised, each node [remembers](../crates/node/src/owner/jobs/earlier_owners.rs) the epochs in which its maps have shown a shard with an owner of 0.2.0.
+An outage without an end is void if such an epoch is later than its own. A shard that was free when the node joined counts too, if its last owner left no row. It costs no request.
 
-| Option | What is wrong with it |
+| Option | Why not |
 |---|---|
-| Write outages only once the upgrade is finalised | It needs a new version of the cluster, and leaves bug 311 in place until then. |
-| Write none while a node of 0.2.0 is a member | Both declare the same release and versions so far. It misses a rollback too. |
+| Write outages only once the upgrade is finalised | It leaves bug 311 in place until then, which destroys streams. |
+| Write none while a node of 0.2.0 is a member | It misses a rollback with a stop of all nodes. |
 | Drop an outage if the manifest has a run of a later stream epoch | It misses a shard that nobody wrote to. |
 
-**The test,** which is expected to fail, is `the_time_for_which_an_earlier_release_has_served_a_shard_is_no_outage`.
+If the new owner dies within half a second of the adoption, and its successor joins later, the outage counts after all. That keeps streams for one more TTL.
+
+**The tests** are `the_time_for_which_an_earlier_release_has_served_a_shard_is_no_outage`, and `a_ttl_outlasts_a_stop_before_an_upgrade_is_finalised` for the other side.

@@ -74,7 +74,7 @@ const REQUEST_HEADERS: &[Definition] = &[
 
 /// The headers of a PATCH, each with the name by which an operation refers to it.
 const NEW_SETTINGS: &[(&str, Definition)] = &[
-    ("newTtl", ("Stream-TTL", Text, "The new TTL in seconds, or `none` for no expiry.")),
+    ("newTtl", ("Stream-TTL", Text, "The new TTL in seconds, or `none` to remove it.")),
     ("newExpiresAt", ("Stream-Expires-At", Text, "The new time of expiry, or `none` for none.")),
     ("newRetention", ("Freshet-Retention", Text, "The new retention in seconds, or `none`.")),
     (

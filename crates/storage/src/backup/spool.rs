@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freshet_core::StreamName;
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::stream::{Op, ProducerId};
 use serde::{Deserialize, Serialize};
@@ -40,11 +42,18 @@ pub struct SpooledOp {
 }
 
 impl Versioned for SpooledOp {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
-    /// Version 1 has fewer kinds of op, and no retention that keeps the last records.
+    /// No spool has an op of the kind that version 3 has added.
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        let mut bytes = vec![if cluster < ClusterVersion::V2 { 2 } else { Self::VERSION }];
+        codec::encode(self, &mut bytes);
+        bytes.into()
+    }
+
+    /// The earlier versions have fewer kinds of op, and version 1 no retention that keeps the last records.
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        if version == 1 { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
+        if let 1 | 2 = version { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
     }
 }
 
