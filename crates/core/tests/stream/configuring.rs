@@ -56,10 +56,10 @@ fn records_keep_their_age_when_a_retention_changes_and_count_as_new_when_it_begi
     configure(&mut owner, 100_000, retention(16));
     append_at(&mut owner, 110_000);
     configure(&mut owner, 112_000, retention(160));
-    assert_eq!(first_at(&mut owner, 260_000), 0);
-    assert_eq!(first_at(&mut owner, 261_000), 1);
-    configure(&mut owner, 262_000, retention(32));
-    assert_eq!(first_at(&mut owner, 262_000), 2);
+    assert_eq!(first_at(&mut owner, 269_000), 0);
+    assert_eq!(first_at(&mut owner, 270_000), 1);
+    configure(&mut owner, 271_000, retention(32));
+    assert_eq!(first_at(&mut owner, 271_000), 2);
 }
 
 #[test]
