@@ -1,5 +1,6 @@
 // Requests to a cluster: the token, timeouts, and what a failure means.
 
+import { OwnDeletions } from "./deletions.js";
 import {
   afterDoubt,
   type ErrorCode,
@@ -109,6 +110,7 @@ const REFUSALS_BY_STATUS: Record<number, ErrorCode> = {
 export class Cluster {
   readonly #options: ClientOptions;
   readonly router: Router;
+  readonly deletions = new OwnDeletions();
   readonly #budget = new RetryBudget();
   readonly #recognitions = new Recognitions((url, id) => this.#askForCluster(url, id));
   readonly #waitingCalls = new Set<() => void>();

@@ -14,6 +14,7 @@ import {
   sendBatch,
 } from "./batch.js";
 import type { Cluster } from "./cluster.js";
+import type { DeletedNames } from "./deletions.js";
 import { FreshetError } from "./error.js";
 import { type Lane, Lanes } from "./lanes.js";
 import { Openings } from "./openings.js";
@@ -152,6 +153,7 @@ export class Dispatcher {
       if (!this.#hasTimer) this.#context.openings?.age(performance.now());
       queue = new StreamQueue(stream, this.#context);
       if (queue.lastDeletion === undefined) checkName(stream);
+      if (this.#queues.size === 0) this.#cluster.deletions.listeners.add(this);
       this.#queues.set(stream, queue);
     }
     return queue;
@@ -160,7 +162,8 @@ export class Dispatcher {
   /** Queues a record even if the buffer is full. Once it is settled, it must be given to `release`. */
   enqueue(queue: StreamQueue, record: QueuedRecord): void {
     this.#freeBytes -= record.bytes + RECORD_OVERHEAD_BYTES;
-    queue.push(record);
+    if (queue.afterDeletion) queue.afterDeletion.push(record);
+    else queue.push(record);
     this.#review(queue);
     this.#fillWindowAfter(this.#lingerMs);
   }
@@ -169,10 +172,31 @@ export class Dispatcher {
     this.#freeBytes += record.bytes + RECORD_OVERHEAD_BYTES;
   }
 
+  noteDeletion(deleted: DeletedNames): void {
+    const queues =
+      "stream" in deleted
+        ? [this.#queues.get(deleted.stream)]
+        : [...this.#queues.values()].filter(({ stream }) => stream.startsWith(deleted.prefix));
+    for (const queue of queues) if (queue) queue.afterDeletion ??= [];
+  }
+
+  #drop({ stream, afterDeletion }: StreamQueue): void {
+    this.#queues.delete(stream);
+    if (this.#queues.size === 0) this.#cluster.deletions.listeners.delete(this);
+    if (!afterDeletion) return;
+    const next = this.sharedQueue(stream);
+    for (const record of afterDeletion) {
+      const refusal = record.sequence?.failure ?? record.producer.refusal(stream, record.sequence);
+      if (refusal) record.settle(refusal);
+      else next.push(record);
+    }
+    this.#review(next);
+  }
+
   /** Puts a queue in its owner's lane if it has something to send, and drops it if it is empty. */
   #review(queue: StreamQueue): void {
     if (queue.isEmpty) {
-      if (this.#queues.get(queue.stream) === queue) this.#queues.delete(queue.stream);
+      if (this.#queues.get(queue.stream) === queue) this.#drop(queue);
     } else if (!queue.isInLane && queue.hasSomethingToSend) {
       queue.isInLane = true;
       this.#lanes.add(queue, this.#cluster.router.ownerOf(queue.stream));

@@ -33,6 +33,7 @@ export async function erase(cluster: Cluster, stream: string): Promise<Erased> {
     missed = JSON.stringify(plan.streams);
     erased = await erasePlanned(cluster, plan, "destructive");
   }
+  cluster.deletions.tell({ stream });
   return erased;
 }
 
@@ -60,6 +61,7 @@ export async function erasePrefix(cluster: Cluster, prefix: string): Promise<Era
   } catch (error) {
     throw mayHaveDeleted && error instanceof FreshetError ? afterDoubt(error) : error;
   }
+  cluster.deletions.tell({ prefix });
   return all;
 }
 

@@ -122,6 +122,7 @@ export class Executor {
       const { last, inDoubt } = attempts[place]!;
       if (!(last instanceof FreshetError)) {
         step.outcome = { result: operation.decode(last as never, step.lastDeletion) };
+        if (operation.deletes) this.#cluster.deletions.tell({ stream: operation.stream });
       } else if (inDoubt && !operation.endsDoubt?.(last)) {
         step.outcome = afterDoubt(last);
         doubted.add(operation.stream);

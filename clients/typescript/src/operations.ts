@@ -44,6 +44,7 @@ export interface Operation<Result = unknown, Reply = never> {
   readonly looksUp?: "stream" | "name";
   /** Whether it returns records. A call may hold only a few such. */
   readonly isRead?: boolean;
+  readonly deletes?: boolean;
   item(opening: Opening): Item;
   decode(reply: Reply, lastDeletion: string): Result;
   /** Whether a refusal proves that no attempt has had an effect, or will. */
@@ -122,7 +123,7 @@ export const trim = (stream: string, before: Position) => destructive("trim", st
 
 export function remove(stream: string): Operation<void, unknown> {
   const tolerates = (error: FreshetError) => hasCode(error, "not_found", "gone");
-  return { ...destructive("delete", stream), tolerates };
+  return { ...destructive("delete", stream), deletes: true, tolerates };
 }
 
 export function configure(

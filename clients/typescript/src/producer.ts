@@ -139,7 +139,8 @@ export class Producer<T = unknown> {
   /** Queues a record, or throws. A failure is noted at once, before any later record can be queued. */
   #enqueue(stream: string, value: unknown, options?: AppendOptions): Promise<number> {
     const sequence = options?.sequence;
-    if (this.#failure && !sequence?.standsAlone) this.#checkNotHalted(stream);
+    const refusal = this.refusal(stream, sequence);
+    if (refusal) throw refusal;
     const dispatcher = this.#dispatcher;
     let encoded, queue;
     try {
@@ -164,7 +165,7 @@ export class Producer<T = unknown> {
         }
         leave(cohort);
       };
-      record = { json, headersJson, bytes, sequence, settle };
+      record = { json, headersJson, bytes, sequence, producer: this, settle };
     });
     dispatcher.enqueue(queue, record);
     return stored;
@@ -177,11 +178,13 @@ export class Producer<T = unknown> {
     return cohort;
   }
 
-  #checkNotHalted(stream: string): void {
+  /** @internal */
+  refusal(stream: string, sequence: RecordSequence | undefined): FreshetError | undefined {
+    if (!this.#failure || sequence?.standsAlone) return;
     const cause = this.#halted.size < MAX_HALTED_STREAMS ? this.#halted.get(stream) : this.#failure;
     if (!cause) return;
     const message = `an earlier record has failed (${cause.message}); see what ${stream} holds, and go on with a new producer`;
-    throw new FreshetError({ code: "halted", message }, { cause });
+    return new FreshetError({ code: "halted", message }, { cause });
   }
 
   #noteFailure(

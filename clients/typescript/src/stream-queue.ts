@@ -37,6 +37,10 @@ export interface RecordSequence {
 
 export interface QueuedRecord extends EncodedRecord {
   readonly sequence: RecordSequence | undefined;
+  readonly producer: {
+    /** Why a record may no longer be queued, since one before it has failed. */
+    refusal(stream: string, sequence: RecordSequence | undefined): FreshetError | undefined;
+  };
   /** Takes the record's number, or its failure. */
   settle(result: number | FreshetError): void;
 }
@@ -85,6 +89,8 @@ export class StreamQueue {
   lastDeletion: string | undefined;
   /** Whether the dispatcher has the queue in a lane. */
   isInLane = false;
+  /** Once the client has deleted the stream: the records since, which get a queue when this one is empty. */
+  afterDeletion: QueuedRecord[] | undefined;
   readonly #context: QueueContext;
   /** The records that are not yet part of an append. */
   #records: QueuedRecord[] = NONE;

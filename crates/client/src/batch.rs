@@ -19,6 +19,7 @@ use http::Method;
 use tokio::time::Instant;
 
 use crate::cluster::ClusterHandle;
+use crate::deletions::DeletedNames;
 use crate::node_client::{NodeClient, RequestFailure};
 use crate::retry::CallBackoff;
 use crate::{Error, timing};
@@ -87,6 +88,9 @@ pub async fn send_to_owner(
         }
         most_items = most_items.saturating_mul(2);
         entries.iter().for_each(|entry| doubted.note(entry));
+        for entry in entries.iter().filter(|it| matches!(it.result, Ok(Answer::Deleted))) {
+            cluster.deletions.tell(&DeletedNames::One(entry.item.name.clone()));
+        }
         results.extend(entries.into_iter().map(BatchEntry::finish));
         items = rest;
     }

@@ -8,6 +8,7 @@ use http::Method;
 use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 
+use crate::deletions::OwnDeletions;
 use crate::node_client::RequestFailure;
 use crate::retry::{CallBackoff, RetryBudget};
 use crate::router::OwnerRouter;
@@ -22,6 +23,7 @@ pub struct ClusterHandle {
     patience: Duration,
     /// Large uploads that have timed out go one at a time. Together they may be too much for the link.
     pub upload_turn: Arc<Mutex<()>>,
+    pub deletions: OwnDeletions,
 }
 
 /// When a call may be sent again after a transient failure.
@@ -42,7 +44,8 @@ impl ClusterHandle {
                 connected => break Arc::new(connected?),
             }
         };
-        Ok(Self { router, retry_budget, patience: config.patience, upload_turn: Arc::default() })
+        let (upload_turn, deletions) = Default::default();
+        Ok(Self { router, retry_budget, patience: config.patience, upload_turn, deletions })
     }
 
     /// Starts the backoff of one call, whose patience runs from now.

@@ -11,6 +11,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::Error;
 use crate::cluster::{ClusterHandle, Resend};
+use crate::deletions::DeletedNames;
 
 /// Fetches every page, and returns them as one.
 pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPage, Error> {
@@ -44,6 +45,7 @@ pub async fn erase_stream(cluster: &ClusterHandle, name: &StreamName) -> Result<
         missed.clone_from(&plan.streams);
         erased = erase_planned(cluster, Resend::UnlessInDoubt, plan).await?;
     }
+    cluster.deletions.tell(&DeletedNames::One(name.clone()));
     Ok(erased)
 }
 
@@ -62,7 +64,11 @@ pub async fn erase_page(
         plan = get_plan().await?;
         plan.planned.take_if(|_| plan.streams.is_empty());
     }
-    erase_planned(cluster, Resend::Always, plan).await
+    let erased = erase_planned(cluster, Resend::Always, plan).await?;
+    if erased.next_after.is_none() {
+        cluster.deletions.tell(&DeletedNames::Prefix(prefix.to_owned()));
+    }
+    Ok(erased)
 }
 
 /// Logs and fences the plan's name or prefix, before its streams are found. So a late first record or a

@@ -31,6 +31,7 @@ mod cluster;
 mod config;
 mod connection;
 mod credentials;
+mod deletions;
 mod draining_socket;
 mod erasure;
 mod error;

@@ -394,6 +394,31 @@ export const cases = {
     });
   },
 
+  async "a record that follows its client's own deletion begins a new stream, though older ones are unsettled"(rig) {
+    const { network, direct } = rig;
+    const call = await rig.connect();
+    for (const command of ["batch", "erase", "erasePrefix"]) {
+      const prefix = `${rig.prefix}${command}/`;
+      const stream = `${prefix}s`;
+      const produce = (value) => call("produce", { stream, value: `${value} ${command}`, create: true });
+      let [isStored, isReleased] = [false, false];
+      network.plan(`stored ${command}`, (forward) => forward().finally(() => until(() => (isStored = true) && isReleased)));
+      network.plan(`secret ${command}`, (forward) => first.then(forward));
+      const first = produce("stored");
+      await until(() => isStored);
+      const secret = produce("secret").catch((error) => error.code);
+      await until(() => network.calls(`secret ${command}`).length > 0);
+      const fields = { batch: { items: [{ kind: "delete", stream }] }, erase: { stream }, erasePrefix: { prefix } };
+      await call(command, fields[command]);
+      const later = [produce("new"), produce("newer")];
+      // By the answer to any command, the client has those records.
+      await rig.connect();
+      isReleased = true;
+      assert.deepEqual(await Promise.all([first, secret, ...later]), [0, "not_found", 0, 1]);
+      assert.deepEqual(await values(direct.read(stream)), [`new ${command}`, `newer ${command}`]);
+    }
+  },
+
   async "large calls that have timed out together go again one at a time"({ connect, network, prefix }) {
     const call = await connect({ patienceMs: 20_000 });
     const produce = (name, value) => call("produce", { stream: prefix + name, value, create: true });

@@ -171,7 +171,7 @@ class AsyncFreshet:
         direct: bool = True,
     ) -> None:
         self._cluster = Cluster(url, token, patience, transport, direct)
-        self._executors = ProcessLocal(partial(Executor, self._cluster))
+        self._executors = ProcessLocal(partial(Executor, self._cluster, self._note_deletion))
         self._on_close: ProcessLocal[AsyncExitStack] = ProcessLocal(AsyncExitStack)
         self._producers = ProcessLocal(partial(SharedProducerState, self._cluster))
 
@@ -388,11 +388,18 @@ class AsyncFreshet:
 
     async def erase(self, stream: str) -> Erased:
         """Deletes a stream together with its forks, and theirs, whatever their names."""
-        return await erase(self._cluster, stream)
+        erased = await erase(self._cluster, stream)
+        self._note_deletion(stream)
+        return erased
 
     async def erase_prefix(self, prefix: str) -> Erased:
         """Erases every stream under a prefix of whole segments. Stop their writers first."""
-        return await erase_prefix(self._cluster, prefix)
+        erased = await erase_prefix(self._cluster, prefix)
+        self._note_deletion(prefix, is_prefix=True)
+        return erased
+
+    def _note_deletion(self, name: str, is_prefix: bool = False) -> None:
+        self._producers.get().note_deletion(name, is_prefix)
 
     def _handles(self, options: ProducerOptions) -> ProcessLocal[ProducerHandle]:
         return ProcessLocal(lambda: ProducerHandle(self._producers.get(), options))

@@ -21,7 +21,15 @@ from ._error import FreshetError
 from ._lanes import Lane, Lanes
 from ._openings import Openings
 from ._records import StreamSettings, append_fields, is_json_type, join_records
-from ._stream_queue import Append, ClaimedOpening, Outcome, QueueContext, QueuedRecord, StreamQueue
+from ._stream_queue import (
+    Append,
+    ClaimedOpening,
+    FindRefusal,
+    Outcome,
+    QueueContext,
+    QueuedRecord,
+    StreamQueue,
+)
 
 # The items or the bytes from which a call is worth its cost, and so is not rationed.
 _LARGE_CALL_ITEMS = 256
@@ -125,7 +133,9 @@ class Dispatcher:
         """The queue of a claim, which its holder keeps for as long as it writes."""
         return StreamQueue(stream, self._context, claim)
 
-    def enqueue(self, record: QueuedRecord, claimed: StreamQueue | None) -> None:
+    def enqueue(
+        self, record: QueuedRecord, claimed: StreamQueue | None, find_refusal: FindRefusal
+    ) -> None:
         """Queues a record that has its share of the buffer."""
         if not self._is_lingering:
             self._context.openings.age(monotonic())
@@ -136,10 +146,22 @@ class Dispatcher:
             queue = self._queues[key] = claimed or StreamQueue(record.stream, self._context)
         self.unsettled.add(record)
         self._busy.add(self)
+        if queue.after_deletion is not None:
+            return queue.after_deletion.append((record, find_refusal))
         queue.push(record)
         if record not in self.unsettled:
             self._wake_waiters()
         self._review(queue)
+
+    def note_deletion(self, name: str, is_prefix: bool) -> None:
+        """The client's own deletion has returned, so later records are for a later stream.
+
+        Of anybody else's deletion, a producer cannot tell whether it came before a record or after it.
+        """
+        for key in self._queues if is_prefix else self._queues.keys() & {name}:
+            queue = self._queues[key]
+            if not queue.claim and queue.stream.startswith(name):
+                queue.after_deletion = queue.after_deletion or []
 
     async def wait_for(self, records: set[QueuedRecord]) -> None:
         """Waits until those that are in `records` now are settled."""
@@ -160,9 +182,20 @@ class Dispatcher:
             key = queue if queue.claim else queue.stream
             if self._queues.get(key) is queue:
                 del self._queues[key]
+                if queue.after_deletion:
+                    self._queue_anew(queue.stream, queue.after_deletion)
         elif not queue.is_in_lane and queue.has_something_to_send():
             queue.is_in_lane = True
             self._lanes.add(queue, self._router.owner_of(queue.stream))
+
+    def _queue_anew(self, stream: str, records: list[tuple[QueuedRecord, FindRefusal]]) -> None:
+        queue = self._queues[stream] = StreamQueue(stream, self._context)
+        for record, find_refusal in records:
+            if refusal := find_refusal(record):
+                self._settle(record, refusal)
+            else:
+                queue.push(record)
+        self._review(queue)
 
     def _wake_waiters(self) -> None:
         self._call_finished.set()
@@ -182,7 +215,10 @@ class Dispatcher:
             return
         error = FreshetError("unknown", f"the producer was interrupted: {cause!r}")
         while self._queues:
-            self._queues.popitem()[1].fail_all(error)
+            queue = self._queues.popitem()[1]
+            queue.fail_all(error)
+            for record, _ in queue.after_deletion or []:
+                self._settle(record, error)
         self._is_lingering = False
         self._wake_waiters()
 

@@ -6,7 +6,7 @@ another. All other streams' share the calls of each round.
 
 import asyncio
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -51,8 +51,9 @@ class _Call:
 class Executor:
     """Each process needs its own, for the producer IDs."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, on_deletion: Callable[[str], None]) -> None:
         self._cluster = cluster
+        self._on_deletion = on_deletion
         self._id = secrets.token_hex(10)
         self._epochs = count(1)
         # The streams with appends in flight, with the numbers of the producer IDs that those use. A
@@ -116,6 +117,8 @@ class Executor:
         for step, item in zip(steps, items):
             if not isinstance(item.last, FreshetError):
                 step.result = step.operation.decode(item.last, step.last_deletion)
+                if step.operation.deletes:
+                    self._on_deletion(item.stream)
             elif item.in_doubt and not step.operation.ends_doubt(item.last):
                 step.error = after_doubt(item.last)
                 doubted.add(item.stream)

@@ -44,6 +44,10 @@ class SharedProducerState:
             producer = None
         self.unreported[producer] = _worse(self.unreported.get(producer), error)
 
+    def note_deletion(self, name: str, is_prefix: bool = False) -> None:
+        for dispatcher in self._busy:
+            dispatcher.note_deletion(name, is_prefix)
+
     async def flush(self) -> None:
         """Waits for every producer's records, for the client's closing."""
         for dispatcher in list(self._busy):
@@ -99,13 +103,11 @@ class ProducerHandle:
         if sequence:
             record.sequence = sequence
             sequence.last = record
-        if sequence and sequence.failure:
-            self.dispatcher.refuse(record, sequence.failure)
-        elif self._halted and (refusal := self._refusal(record.stream)):
+        if self._failure and (refusal := self._refusal(record)):
             self.dispatcher.refuse(record, refusal)
         else:
             self._unsettled.add(record)
-            self.dispatcher.enqueue(record, self.claimed)
+            self.dispatcher.enqueue(record, self.claimed, self._refusal)
 
     async def look_up(self, stream: str, sequence: RecordSequence) -> None:
         """Makes a deletion end a sequence even while its first value is awaited."""
@@ -144,7 +146,10 @@ class ProducerHandle:
             # Each raising would add to the traceback.
             raise self._failure.with_traceback(None)
 
-    def _refusal(self, stream: str) -> FreshetError | None:
+    def _refusal(self, record: QueuedRecord) -> FreshetError | None:
+        if record.sequence and record.sequence.failure:
+            return record.sequence.failure
+        stream = record.stream
         has_room = len(self._halted) < _MAX_HALTED_STREAMS
         cause = self._halted.get(stream) if has_room else self._failure
         if cause is None:

@@ -76,6 +76,7 @@ class Operation(Generic[R]):
     looks_up: Literal["stream", "name"] | None = None
     # The codes of the failures that are as good as a success.
     tolerated: tuple[str, ...] = ()
+    deletes = False
 
     def __init__(self, stream: str) -> None:
         check_name(stream)
@@ -140,7 +141,8 @@ class Destructive(Operation[None]):
         super().__init__(stream)
         self._kind = kind
         self._fields = fields
-        self.tolerated = ("not_found", "gone") if kind == "delete" else ()
+        self.deletes = kind == "delete"
+        self.tolerated = ("not_found", "gone") if self.deletes else ()
 
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         text = self._encode(self._kind, **self._fields, last_deletion=last_deletion)

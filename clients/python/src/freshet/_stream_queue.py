@@ -27,6 +27,8 @@ _MAX_LOOK_UPS = 2
 # A record's number, or its failure.
 Outcome = int | FreshetError
 OnSettled = Callable[["QueuedRecord", Outcome], None]
+# Tells why a record may no longer be queued, since one before it has failed.
+FindRefusal = Callable[["QueuedRecord"], FreshetError | None]
 
 
 class RecordSequence:
@@ -100,6 +102,7 @@ class StreamQueue:
         "_next_counter",
         "_opening",
         "_records",
+        "after_deletion",
         "claim",
         "epoch",
         "is_in_lane",
@@ -114,6 +117,9 @@ class StreamQueue:
         self.claim = claim
         # Whether the dispatcher has the queue in a lane.
         self.is_in_lane = False
+        # Once the client has deleted the stream: the records since, which get a queue when this one
+        # is empty, each with its producer's check.
+        self.after_deletion: list[tuple[QueuedRecord, FindRefusal]] | None = None
         self._context = context
         # The records that are not yet part of an append.
         self._records: list[QueuedRecord] = []

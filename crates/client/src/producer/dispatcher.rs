@@ -15,7 +15,7 @@ use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::stream::{Append, Op, ProducerId, Stamp};
 use freshet_core::{LogPosition, StreamName};
 use futures::future::join_all;
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::mpsc::{UnboundedReceiver, WeakUnboundedSender};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -27,6 +27,7 @@ use super::window::CallWindow;
 use crate::Error;
 use crate::batch::{ItemAttempts, send_to_owner};
 use crate::cluster::ClusterHandle;
+use crate::deletions::{DeletedNames, DeletionListener};
 
 /// The items and the bytes at which a call is full. Several small calls keep more of a node's cores
 /// busy than one large one.
@@ -35,6 +36,24 @@ const CALL_BYTES: usize = 1 << 20;
 
 /// A node's URL. `None` stands for all owners that are unknown, and are reached through any node.
 type OwnerUrl = Option<String>;
+
+/// Deletions share the records' channel, so that the dispatcher sees which came first.
+pub enum DispatcherInput {
+    Record(QueuedRecord),
+    Deletion(DeletedNames),
+}
+
+impl DeletionListener for WeakUnboundedSender<DispatcherInput> {
+    fn is_listening(&self) -> bool {
+        self.strong_count() > 0
+    }
+
+    fn hear(&self, deleted: &DeletedNames) {
+        if let Some(inbox) = self.upgrade() {
+            _ = inbox.send(DispatcherInput::Deletion(deleted.clone()));
+        }
+    }
+}
 
 /// The calls that are in flight to one node, and the streams that wait for the next.
 struct Destination {
@@ -111,7 +130,7 @@ impl Dispatcher {
         }
     }
 
-    pub async fn run(mut self, mut inbox: UnboundedReceiver<QueuedRecord>) {
+    pub async fn run(mut self, mut inbox: UnboundedReceiver<DispatcherInput>) {
         let mut linger = pin!(sleep(self.config.linger));
         let mut arrivals = Vec::new();
         let mut open = true;
@@ -127,12 +146,26 @@ impl Dispatcher {
                 count = inbox.recv_many(&mut arrivals, CALL_ITEMS), if open => {
                     open = count > 0;
                     self.openings.age(Instant::now());
-                    arrivals.drain(..).for_each(|record| self.take(record));
+                    arrivals.drain(..).for_each(|input| match input {
+                        DispatcherInput::Record(record) => self.take(record),
+                        DispatcherInput::Deletion(deleted) => self.note_deletion(&deleted),
+                    });
                 }
                 else => return,
             }
             if was_quiet && !self.lingering.is_empty() {
                 linger.as_mut().reset(Instant::now() + self.config.linger);
+            }
+        }
+    }
+
+    fn note_deletion(&mut self, deleted: &DeletedNames) {
+        let note = |queue: &mut StreamQueue| _ = queue.after_deletion.get_or_insert_default();
+        match deleted {
+            DeletedNames::One(name) => self.stream_queues.get_mut(name).into_iter().for_each(note),
+            DeletedNames::Prefix(prefix) => {
+                let queues = self.stream_queues.iter_mut();
+                queues.filter(|it| it.0.as_str().starts_with(prefix)).for_each(|it| note(it.1));
             }
         }
     }
@@ -150,6 +183,9 @@ impl Dispatcher {
             let known = given.or_else(|| self.openings.recall(&name).map(FirstOpening::Remembered));
             StreamQueue::new(self.next_epoch, known.unwrap_or(FirstOpening::LookUp))
         });
+        if let Some(waiting) = &mut stream_queue.after_deletion {
+            return waiting.push(record);
+        }
         let was_due = !stream_queue.is_empty() && stream_queue.has_something_to_send();
         stream_queue.push(record);
         if !was_due && stream_queue.has_something_to_send() {
@@ -279,7 +315,7 @@ impl Dispatcher {
             }
             let stream_queue = entry.get();
             if stream_queue.is_empty() {
-                entry.remove();
+                entry.remove().after_deletion.into_iter().flatten().for_each(|it| self.take(it));
             } else if !was_due && stream_queue.has_something_to_send() {
                 self.lingering.push(entry.key().clone());
             }

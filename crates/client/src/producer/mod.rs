@@ -22,7 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::buffer::{OwnRecords, ProducerBuffer, QueuedRecord, ReceiptSender};
 pub use self::config::ProducerConfig;
-use self::dispatcher::Dispatcher;
+use self::dispatcher::{Dispatcher, DispatcherInput};
 use crate::Error;
 use crate::cluster::ClusterHandle;
 
@@ -39,7 +39,7 @@ struct RunningDispatcher {
     config: ProducerConfig,
     /// A dispatcher stops with its runtime, which must not fail the producers of another.
     runtime: runtime::Id,
-    records: mpsc::UnboundedSender<QueuedRecord>,
+    records: mpsc::UnboundedSender<DispatcherInput>,
     buffer: Arc<ProducerBuffer>,
 }
 
@@ -53,6 +53,7 @@ impl SharedDispatchers {
         let dispatcher = found.map(|place| kept.remove(place)).unwrap_or_else(|| {
             let buffer = Arc::new(ProducerBuffer::new(config.buffer_bytes.max(1)));
             let (records, inbox) = mpsc::unbounded_channel();
+            cluster.deletions.listen(records.downgrade());
             tokio::spawn(Dispatcher::new(cluster.clone(), config.clone()).run(inbox));
             RunningDispatcher { config, runtime, records, buffer }
         });
@@ -76,7 +77,7 @@ impl SharedDispatchers {
 pub struct Producer {
     /// The channel to the dispatcher. It is bounded in effect, since each record first takes a
     /// share of the buffer.
-    records: mpsc::UnboundedSender<QueuedRecord>,
+    records: mpsc::UnboundedSender<DispatcherInput>,
     own: Arc<OwnRecords>,
     json: bool,
 }
@@ -107,7 +108,7 @@ impl Producer {
         let permit = self.own.reserve((record.size() + RECORD_OVERHEAD_BYTES) as u32).await;
         let (reply, receipt) = oneshot::channel();
         let waiter = ReceiptSender { reply: Some(reply), permit, name: name.clone() };
-        _ = self.records.send(QueuedRecord { headers, body, waiter });
+        _ = self.records.send(DispatcherInput::Record(QueuedRecord { headers, body, waiter }));
         Ok(Receipt(receipt))
     }
 

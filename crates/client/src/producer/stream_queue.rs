@@ -26,6 +26,8 @@ const MAX_LOOK_UPS: u8 = 2;
 pub struct StreamQueue {
     pub epoch: u64,
     pub last_deletion: Option<LogicalTime>,
+    /// Once the client has deleted the stream: the records since, which get a queue when this one is empty.
+    pub after_deletion: Option<Vec<QueuedRecord>>,
     opening: OpeningState,
     look_ups: u8,
     /// The records that are not yet part of an append.
@@ -102,6 +104,7 @@ impl StreamQueue {
         Self {
             epoch,
             last_deletion,
+            after_deletion: None,
             opening,
             look_ups: 0,
             records: Vec::with_capacity(1),
