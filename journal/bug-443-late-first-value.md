@@ -6,7 +6,14 @@
 
 **The cause.** Its first append names the look-up from when the call began. By then the shard may have forgotten whose deletions came after that, so it [must refuse](bug-290-late-first-record.md#refusals-of-other-names).
 
-**It is open.** After a purge, nothing tells an erased name from an unused one: that is the purge's purpose. To take a newer look-up would bring bug 320 back, which is worse.
-The five minutes alone could be lifted by a look-up that has a condition, which the client would renew each minute. Nodes have no such call.
+**The fix.** After a purge, nothing tells an erased name from an unused one: that is the purge's purpose. But a look-up stays good for as long as a stream has the name.
+So an `appendAll` that has waited 250 ms creates its stream, under the condition of its look-up. If the stream has a TTL, the creation is repeated three times in each, until the first value comes.
 
-**The test** is `an_append_all_creates_a_new_stream_after_a_purge`, which is expected to fail.
+A newer look-up would bring bug 320 back. A look-up that is renewed under a condition would need a new call, and would still fail across a purge.
+
+**Its cost.** One more call for an `appendAll` with `create` whose first value is slow, and a commit if its stream is new. If that value never comes, an empty stream is left.
+
+**What is left.** A purge that both begins and ends between the look-up and the creation still fails the call, with nothing stored.
+
+**The tests** are "an appendAll creates a new stream after a purge" and the shared case "an appendAll that awaits its first value creates its stream, and keeps that beyond its TTL". Both fail without the fix.
+Another shared case shows that the creation undoes no erasure, and bug 320's script shows no harm.

@@ -102,6 +102,8 @@ export class Dispatchers {
 
 export class Dispatcher {
   readonly isJson: boolean;
+  /** The settings of the streams that it creates, if it creates any. */
+  readonly newStreams: StreamSettings | undefined;
   readonly #cluster: Cluster;
   readonly #context: QueueContext;
   /** The JSON of an append's content type, without and with the settings for a new stream. */
@@ -122,6 +124,7 @@ export class Dispatcher {
   constructor(cluster: Cluster, options: ProducerOptions) {
     this.#cluster = cluster;
     this.isJson = isJsonType(options.contentType);
+    this.newStreams = options.create ? options : undefined;
     this.#fields = { plain: appendFields(options, false), creating: appendFields(options, true) };
     this.#lingerMs = options.lingerMs ?? DEFAULT_LINGER_MS;
     this.#slowCallMs = options.slowCallMs ?? DEFAULT_SLOW_CALL_MS;

@@ -5,6 +5,7 @@
 import { lastDeletionOf } from "./batch.js";
 import type { Freshet } from "./client.js";
 import type { Dispatcher } from "./dispatcher.js";
+import { createEarly } from "./early-creation.js";
 import { asInvalid, FreshetError, hasCode } from "./error.js";
 import { checkOptions } from "./options.js";
 import { encodeRecord, type RecordHeaders, TextPieces } from "./records.js";
@@ -76,17 +77,19 @@ export class Producer<T = unknown> {
     // A deletion while the first value is awaited counts too, so the name is looked up meanwhile. No value
     // waits for that, since a later append or flush would pass it.
     let needsLookUp = this.#claimed === undefined && sequence.lastDeletion === undefined;
+    let waiting: AbortController | undefined;
     const lookUpMeanwhile = () => {
       if (!needsLookUp) return;
       needsLookUp = false;
-      lastDeletionOf(this.client.cluster, stream).then(
-        (found) => (sequence.lastDeletionAtStart = found),
+      waiting = new AbortController();
+      this.#bindToName(stream, sequence, waiting.signal).catch(
         (error) => allSettled ?? this.#noteFailure(stream, sequence, asInvalid(error)),
       );
     };
     const enqueue = (record: unknown) => {
       if (sequence.failure) return;
       needsLookUp = false;
+      if (!allSettled) waiting?.abort();
       const stored = this.#enqueue(stream, record, { headers, sequence });
       allSettled = Promise.allSettled([allSettled, stored]).then(() => {});
     };
@@ -112,6 +115,7 @@ export class Producer<T = unknown> {
       }
       text?.rest().forEach(enqueue);
     } finally {
+      waiting?.abort();
       // Once this is set, a look-up that fails late concerns nobody.
       await (allSettled ??= Promise.resolve());
       if (cohort) leave(cohort);
@@ -134,6 +138,14 @@ export class Producer<T = unknown> {
     }
     await this.#flushed;
     if (this.#failure) throw this.#failure;
+  }
+
+  /** Makes any deletion of the name from now on end the sequence. `signal` tells that its wait is over. */
+  async #bindToName(stream: string, sequence: RecordSequence, signal: AbortSignal): Promise<void> {
+    const { cluster } = this.client;
+    const { newStreams } = this.#dispatcher;
+    const found = (sequence.lastDeletionAtStart = await lastDeletionOf(cluster, stream));
+    if (newStreams) await createEarly(cluster, stream, newStreams, found, signal);
   }
 
   /** Queues a record, or throws. A failure is noted at once, before any later record can be queued. */

@@ -10,6 +10,8 @@ export const SMALL_CALL_EVERY_MS = DEFAULT_LINGER_MS;
 export const LONGEST_TURN_MS = 4 * SMALL_CALL_EVERY_MS;
 /** A producer remembers an idle stream's opening for between one and two of these. */
 export const OPENINGS_GENERATION_MS = 600_000;
+/** How long an `appendAll` waits for its first value, before it spends a commit on creating its stream. */
+export const EARLY_CREATION_DELAY_MS = 250;
 /** How often a client that is in use fetches the map, and tries the owners that it has not reached. */
 export const REFRESH_MAP_EVERY_MS = 5000;
 /** How much longer it waits if its token may not see the map. A later token may. */

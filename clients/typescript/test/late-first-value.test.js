@@ -4,8 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Freshet } from "freshet-client";
 
-import { expectFailure } from "../../../testing/clients/expected-failure.js";
-import { range, startCluster, until } from "../../../testing/clients/rig.js";
+import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
 
 test("an appendAll creates a new stream after a purge", { timeout: 180_000 }, async (t) => {
   const cluster = await startCluster(t);
@@ -29,9 +28,6 @@ test("an appendAll creates a new stream after a purge", { timeout: 180_000 }, as
     yield "first event";
   }
 
-  const stored = client.producer({ create: true }).appendAll("new", afterPurge());
-  await expectFailure("bug 443", "an_append_all_creates_a_new_stream_after_a_purge", async () => {
-    assert.notEqual(await stored.catch((error) => error.code), "not_found", "bug 443");
-    await stored;
-  });
+  await client.producer({ create: true }).appendAll("new", afterPurge());
+  assert.deepEqual(await values(other.read("new")), ["first event"]);
 });

@@ -22,8 +22,8 @@ const commands = {
     void clients.set(client, new Freshet({ url: urls, token, patienceMs, direct })),
   produce: (client, { stream, value, create, ttlSeconds, bufferBytes }) =>
     client.producer({ create, ttlSeconds, bufferBytes }).append(stream, value),
-  appendAll: (client, { stream, values, create, contentType }) =>
-    client.producer({ create, contentType }).appendAll(stream, values ?? givenLater(stream)),
+  appendAll: (client, { stream, values, create, contentType, ttlSeconds }) =>
+    client.producer({ create, contentType, ttlSeconds }).appendAll(stream, values ?? givenLater(stream)),
   give: (_, { stream, values }) => waiting.get(stream)(values),
   append: (client, { stream, records, ifNext, create, trim }) =>
     client.append(stream, records, { ifNext, create, trim }).then(numbers),

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { range, values } from "../rig.js";
+import { range, until, values } from "../rig.js";
 import { faults } from "./network.js";
 
 export const scriptingCases = {
@@ -53,6 +53,27 @@ export const scriptingCases = {
     await produce("question");
     await give(["answer"]);
     assert.deepEqual(await values(direct.read(stream)), ["question", "answer"]);
+  },
+
+  async "an appendAll that awaits its first value creates its stream, and keeps that beyond its TTL"({ connect, direct, stream }) {
+    const call = await connect();
+    const ended = call("appendAll", { stream, create: true, ttlSeconds: 3 });
+    let created;
+    await until(async () => (created = await direct.info(stream).catch(() => {})));
+    await sleep(4500);
+    await Promise.all([call("give", { stream, values: ["late"] }), ended]);
+    const { id, ttlSeconds, next } = await direct.info(stream);
+    assert.deepEqual([id, ttlSeconds, next], [created.id, 3, 1]);
+  },
+
+  async "the creation by an appendAll that awaits its first value undoes no erasure"({ connect, network, direct, stream }) {
+    const call = await connect();
+    let isAnswered = false;
+    network.plan('{"create":', (forward) => direct.erase(stream).then(forward).finally(() => (isAnswered = true)));
+    const ended = assert.rejects(call("appendAll", { stream, create: true }), { code: "not_found" });
+    await until(() => isAnswered);
+    await Promise.all([call("give", { stream, values: ["secret"] }), ended]);
+    await assert.rejects(direct.info(stream), { code: "not_found" });
   },
 
   async "an appendAll leaves out empty pieces of a text, and keeps an empty string of JSON"({ connect, direct, prefix }) {

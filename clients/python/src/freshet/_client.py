@@ -86,6 +86,7 @@ class AsyncProducer:
         sequence = RecordSequence()
         with ExitStack() as at_end:
             if isinstance(values, AsyncIterable):
+                at_end.callback(handle.end_wait, sequence)
                 # No value waits for the look-up, since a later append or flush would pass it.
                 at_end.callback(asyncio.create_task(handle.look_up(stream, sequence)).cancel)
             else:

@@ -1,5 +1,6 @@
 """What a producer keeps for itself: which of its records are unsettled, and which have failed."""
 
+import asyncio
 from collections.abc import Callable
 from functools import lru_cache
 from typing import Any, Unpack
@@ -7,6 +8,7 @@ from typing import Any, Unpack
 from ._batch import last_deletion_of
 from ._cluster import Cluster
 from ._dispatcher import Dispatcher, ProducerOptions
+from ._early_creation import create_early
 from ._error import FreshetError
 from ._records import Headers, check_name, encode_record
 from ._stream_queue import Outcome, QueuedRecord, RecordSequence, StreamQueue
@@ -72,6 +74,8 @@ class ProducerHandle:
         # For the holder of a claim: the queue that takes all of its records.
         self.claimed: StreamQueue | None = None
         self._shared = shared
+        self._options = options
+        self._early_creations: dict[RecordSequence, asyncio.Task[None]] = {}
         self._key = object()
         # The keys under which the shared state has this producer's failures.
         self._unreported: set[object] = set()
@@ -110,15 +114,23 @@ class ProducerHandle:
             self.dispatcher.enqueue(record, self.claimed, self._refusal)
 
     async def look_up(self, stream: str, sequence: RecordSequence) -> None:
-        """Makes a deletion end a sequence even while its first value is awaited."""
+        """Makes a deletion end a sequence even while its first value is awaited, until `end_wait`."""
+        if self.claimed:
+            return
+        cluster = self._shared.cluster
         try:
-            if not self.claimed:
-                sequence.last_deletion_at_start = await last_deletion_of(
-                    self._shared.cluster, stream
-                )
+            found = sequence.last_deletion_at_start = await last_deletion_of(cluster, stream)
         except FreshetError as error:
             if sequence.last is None:
                 self._note_failure(stream, sequence, error)
+            return
+        if self._options.get("create"):
+            work = create_early(cluster, stream, self._options, found, lambda: not sequence.last)
+            self._early_creations[sequence] = asyncio.create_task(work)
+
+    def end_wait(self, sequence: RecordSequence) -> None:
+        if creation := self._early_creations.pop(sequence, None):
+            creation.cancel()
 
     async def finish(self, sequence: RecordSequence) -> None:
         """Waits for the last record of a sequence. It can be stored only if all the others are."""

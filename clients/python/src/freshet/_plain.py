@@ -10,6 +10,7 @@ import inspect
 import multiprocessing.util
 from collections.abc import Callable, Collection, Generator, Iterable, Sequence
 from concurrent.futures import Future
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Any, Self, Unpack
 
@@ -64,13 +65,15 @@ class Producer:
         handle = self._handles.get()
         thread.check_may_wait()
         sequence = RecordSequence()
-        if not isinstance(values, Collection):
-            thread.run(handle.look_up(stream, sequence))
-        for value in values:
-            if sequence.failure:
-                break
-            if not handle.is_empty_piece(value):
-                _enqueue(thread, handle, handle.encode(stream, value, headers), sequence)
+        with ExitStack() as at_end:
+            if not isinstance(values, Collection):
+                at_end.callback(_end_wait, thread, handle, sequence)
+                thread.run(handle.look_up(stream, sequence))
+            for value in values:
+                if sequence.failure:
+                    break
+                if not handle.is_empty_piece(value):
+                    _enqueue(thread, handle, handle.encode(stream, value, headers), sequence)
         thread.run(handle.finish(sequence))
         handle.report_sequence(sequence)
 
@@ -79,6 +82,12 @@ class Producer:
         self._thread.run(handle.settle())
         self._thread.callbacks.catch_up(_timing.CALLBACK_PATIENCE)
         handle.report_all()
+
+
+def _end_wait(thread: LoopThread, handle: ProducerHandle, sequence: RecordSequence) -> None:
+    # A client that has been closed has ended the wait itself.
+    with suppress(RuntimeError):
+        thread.call_soon(handle.end_wait, sequence)
 
 
 def _enqueue(

@@ -10,6 +10,8 @@ SMALL_CALL_EVERY = DEFAULT_LINGER
 LONGEST_TURN = 4 * SMALL_CALL_EVERY
 # A producer remembers an idle stream's opening for between one and two of these.
 OPENINGS_GENERATION = 600.0
+# How long an `append_all` waits for its first value, before it spends a commit on creating its stream.
+EARLY_CREATION_DELAY = 0.25
 # How often a client that is in use fetches the map, and tries the owners that it has not reached.
 REFRESH_MAP_EVERY = 5.0
 # How much longer it waits if its token may not see the map. A later token may.
