@@ -9,13 +9,16 @@
 **Fix.** A character is sent with the record that completes it. A response that begins within a character reads up to three records back, so reconnecting loses nothing.
 Holding whole records back instead could stall a reader for ever, on text whose records all end within a character.
 
-The charset is named only to `python-requests`, since four conformance tests demand the bare content type.
+Four conformance tests demand the bare content type. They use `fetch`, which decodes only UTF-8, and says what it is with `Sec-Fetch-Mode`. Every other reader is told the charset.
+At first only the `User-Agent` of `requests` was, which missed any program that names itself.
 
-**What is left.** npm's reader begins with a plain read. If that ends within a character, the reader has the character's first bytes, and the first event has all of them. It shows one U+FFFD before the right character.
-Only base64 could carry just the missing bytes. But the node cannot tell that reader from one that has its offset from an event and expects text.
+npm's reader begins with a plain read. If that ends within a character, the reader has the character's first bytes, and only base64 can carry the rest.
+Its offset does not tell it from a reader that has that offset from an event, and expects text. So such a read gives a marked `Stream-Cursor`, and events for that cursor are in base64, and pass the mark on.
+Only a reader that knows the protocol sends a cursor back, and such a reader knows base64 too. A node of 0.2.0 ignores the mark.
 
-**Cost.** A look at the last three bytes of each event of text.
+**Cost.** A look at the last bytes of each event and plain read of text. A marked reader's events are a third larger.
 
-**Test.** `a_character_that_records_share_arrives_once_wherever_its_reader_reconnects` and `a_reader_that_would_take_events_for_latin_1_is_told_their_charset`. `a_reader_that_changes_to_events_within_a_character_gets_each_byte_once` is expected to fail. The review's script shows that case, and so still a harm of 1.
+**Tests.** `a_character_that_records_share_arrives_once_wherever_its_reader_reconnects`, `a_reader_that_would_take_events_for_latin_1_is_told_their_charset` and `a_reader_that_changes_to_events_within_a_character_gets_each_byte_once`.
+The review's script `sse_text.py`, with npm's own reader, shows no harm.
 
-**An independent trial** of the first fix. Randomly cut texts, resumed at random events and across a fork, arrived exactly. The script still shows one harm: npm's reader garbles a character where it changes to events.
+**An independent trial** of the first fix. Randomly cut texts, resumed at random events and across a fork, arrived exactly.

@@ -4,6 +4,7 @@ use freshet_core::batch::check_op;
 use freshet_core::stream::{Op, Paging, Start};
 use freshet_core::{Offset, Seq};
 
+use super::cursor::EchoedCursor;
 use super::format::ReadFormat;
 use crate::error::ApiError;
 use crate::notation;
@@ -19,7 +20,7 @@ pub struct ReadQuery {
     /// A long-poll has only a limit.
     pub paging: Option<Paging>,
     /// The `Stream-Cursor` that the client was given last.
-    pub cursor: Option<u64>,
+    pub cursor: EchoedCursor,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +33,7 @@ impl ReadQuery {
     pub fn parse(query: &str) -> Result<Self, ApiError> {
         let mut from = None;
         let mut live = None;
-        let mut cursor = None;
+        let mut cursor = EchoedCursor::default();
         let mut paging = None::<Paging>;
         let mut format = ReadFormat::Plain;
         for pair in query.split('&') {
@@ -44,8 +45,7 @@ impl ReadQuery {
                     set_paging(paging.get_or_insert_default(), key, value)?
                 }
                 "cursor" => {
-                    // Cursors are opaque to clients, and another server's may look different.
-                    cursor = value.parse().ok();
+                    cursor = EchoedCursor::parse(value);
                     false
                 }
                 "format" if value == "records" => {

@@ -165,6 +165,14 @@ impl ReadRequest {
                 .offset(FRESHET_PAGE_OFFSET, chunk.info.offset(chunk.start)),
             None => response,
         };
+        let is_cut = live.is_none()
+            && format.content_type(&chunk).is_text()
+            && sse::UnfinishedCharacter::may_end(&chunk);
+        let response = if is_cut {
+            response.static_header(STREAM_CURSOR, cursor::FIRST_BYTEWISE)
+        } else {
+            response
+        };
         let response = if varies { vary(response) } else { response };
         let caching = if tag.is_none() || chunk.spans.is_empty() { "no-store" } else { "no-cache" };
         let response = match tag {

@@ -20,6 +20,12 @@ impl UnfinishedCharacter {
         chunk.bodies().flatten().next().is_some_and(|&byte| is_continuation(byte))
     }
 
+    pub fn may_end(chunk: &Chunk) -> bool {
+        let last = chunk.spans.last().and_then(|span| span.bodies.records().last());
+        let last = last.and_then(|record| last_character(record.body).utf8_chunks().last());
+        !chunk.is_final() && last.is_some_and(|it| !it.invalid().is_empty())
+    }
+
     /// Reads what the records before `chunk` have left unfinished, and puts `tail` behind `chunk` again.
     pub async fn before(chunk: &Chunk, tail: &mut Tail) -> Result<Self, Refusal> {
         let mut unfinished = Self::default();
@@ -29,7 +35,7 @@ impl UnfinishedCharacter {
             from = match tail.next().await {
                 Ok(earlier) => {
                     for (body, _) in earlier.bodies().zip(earlier.start.0..chunk.start.0) {
-                        let end = &body[body.len().saturating_sub(MAX_BYTES + 1)..];
+                        let end = last_character(body);
                         unfinished.whole_characters(Bytes::copy_from_slice(end), false);
                     }
                     earlier.end()
@@ -56,6 +62,11 @@ impl UnfinishedCharacter {
         }
         text
     }
+}
+
+/// As much of a text's end as holds its last character.
+fn last_character(text: &[u8]) -> &[u8] {
+    &text[text.len().saturating_sub(MAX_BYTES + 1)..]
 }
 
 fn is_continuation(byte: u8) -> bool {

@@ -13,6 +13,7 @@ use freshet_core::stream::{Chunk, Refusal};
 use super::characters::UnfinishedCharacter;
 use super::event_id::write_event_id;
 use super::events::{EventPair, divide};
+use crate::streams::cursor::BYTEWISE_MARK;
 use crate::streams::format::ReadFormat;
 use crate::transport::{EvictableMemory, RequestContext};
 
@@ -20,6 +21,23 @@ use crate::transport::{EvictableMemory, RequestContext};
 const FRAME_PAYLOAD_BYTES: usize = 96 << 10;
 /// Enough for an id, a control event, and the framing of a data event of one line.
 const FRAMING_BYTES: usize = 208;
+
+/// What all events of one response have in common.
+#[derive(Clone, Copy)]
+pub struct EventStyle {
+    pub format: ReadFormat,
+    pub cursor: u64,
+    /// See [`BYTEWISE_MARK`].
+    pub is_bytewise: bool,
+}
+
+impl EventStyle {
+    /// Whether the payload is sent as it is, and not in base64.
+    pub fn is_textual(self, chunk: &Chunk) -> bool {
+        let content_type = self.format.content_type(chunk);
+        content_type.is_json() || content_type.is_text() && !self.is_bytewise
+    }
+}
 
 /// An iterator over the frames of a chunk's data events and control events. A response must not end
 /// cleanly between two of these frames.
@@ -33,7 +51,7 @@ pub struct EventFrames {
     has_begun_current: bool,
     later: std::vec::IntoIter<EventPair>,
     is_textual: bool,
-    cursor: u64,
+    style: EventStyle,
     /// Accounts for the payloads if they are too large for the first frame.
     _memory: Option<Arc<EvictableMemory>>,
 }
@@ -42,22 +60,21 @@ impl EventFrames {
     /// Encodes the first frame. Fails if the tenant has no memory for the response.
     pub fn new(
         chunk: &Chunk,
-        format: ReadFormat,
+        style: EventStyle,
         unfinished: Option<&mut UnfinishedCharacter>,
-        cursor: u64,
         context: &RequestContext,
     ) -> Result<Self, Refusal> {
-        let size = format.size(chunk);
+        let size = style.format.size(chunk);
         let is_large = size > FRAME_PAYLOAD_BYTES;
         let _memory = is_large.then(|| context.keep_for_response(size)).transpose()?;
-        let (current, later) = divide(chunk, format, unfinished);
+        let (current, later) = divide(chunk, style.format, unfinished);
         let mut frames = Self {
             first: None,
             current: Some(current),
             has_begun_current: false,
             later: later.into_iter(),
-            is_textual: is_textual(chunk, format),
-            cursor,
+            is_textual: style.is_textual(chunk),
+            style,
             _memory,
         };
         frames.first = frames.encode_frame();
@@ -93,7 +110,7 @@ impl EventFrames {
                 }
                 frame.extend_from_slice(b"\n\n");
             }
-            write_control(pair, self.cursor, &mut frame);
+            write_control(pair, self.style, &mut frame);
             (self.current, self.has_begun_current) = (self.later.next(), false);
         }
         // Only the length is charged to the client, so the buffer must have no spare capacity.
@@ -110,26 +127,23 @@ impl Iterator for EventFrames {
     }
 }
 
-fn write_control(pair: &EventPair, cursor: u64, out: &mut Vec<u8>) {
+fn write_control(pair: &EventPair, style: EventStyle, out: &mut Vec<u8>) {
     out.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
     out.extend_from_slice(&pair.next.to_ascii());
     if pair.is_final {
         out.extend_from_slice(b"\",\"streamClosed\":true");
     } else {
         out.extend_from_slice(b"\",\"streamCursor\":\"");
-        out.extend_from_slice(itoa::Buffer::new().format(cursor).as_bytes());
+        out.extend_from_slice(itoa::Buffer::new().format(style.cursor).as_bytes());
+        if style.is_bytewise {
+            out.extend_from_slice(BYTEWISE_MARK.as_bytes());
+        }
         out.push(b'"');
     }
     if pair.is_up_to_date {
         out.extend_from_slice(b",\"upToDate\":true");
     }
     out.extend_from_slice(b"}\n\n");
-}
-
-/// Whether the payload is sent as it is, and not in base64.
-pub fn is_textual(chunk: &Chunk, format: ReadFormat) -> bool {
-    let content_type = format.content_type(chunk);
-    content_type.is_json() || content_type.is_text()
 }
 
 /// Begins the field for the line that `text` begins with.

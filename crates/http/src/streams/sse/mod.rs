@@ -18,11 +18,11 @@ use http::StatusCode;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use tokio::time::Instant;
 
-use self::characters::UnfinishedCharacter;
+pub use self::characters::UnfinishedCharacter;
 pub use self::event_id::last_event_id;
-use self::frames::{EventFrames, is_textual};
+use self::frames::{EventFrames, EventStyle};
 pub use self::quirks::ReaderQuirks;
-use super::cursor;
+use super::cursor::{self, EchoedCursor};
 use super::format::ReadFormat;
 use crate::auth::Access;
 use crate::error::ApiError;
@@ -37,7 +37,7 @@ pub async fn respond(
     tail: Tail,
     format: ReadFormat,
     quirks: ReaderQuirks,
-    echoed_cursor: Option<u64>,
+    echoed_cursor: EchoedCursor,
     access: &Access,
     node: &Node,
     context: &Arc<RequestContext>,
@@ -49,8 +49,7 @@ pub async fn respond(
         tail,
         access: access.clone(),
         context: context.clone(),
-        format,
-        cursor,
+        style: EventStyle { format, cursor, is_bytewise: echoed_cursor.is_bytewise },
         unfinished: None,
         ended: false,
     });
@@ -63,7 +62,7 @@ pub async fn respond(
         let first = first.map_err(|refusal| ApiError::Refused(refusal, reader.tail.tag()))?;
         let has_ttl = matches!(first.info.settings.expiry, Expiry::Idle { .. });
         let refusal = match reader.frames(&first) {
-            Ok(opening) => break (opening, is_textual(&first, format), has_ttl),
+            Ok(opening) => break (opening, reader.style.is_textual(&first), has_ttl),
             Err(refusal) => refusal,
         };
         reader.tail.continue_at(first.start);
@@ -140,8 +139,7 @@ struct SseReader {
     tail: Tail,
     access: Access,
     context: Arc<RequestContext>,
-    format: ReadFormat,
-    cursor: u64,
+    style: EventStyle,
     /// Only a reader of plain text has this, from its first record on.
     unfinished: Option<UnfinishedCharacter>,
     /// Whether the response is over, because the stream has ended.
@@ -166,12 +164,13 @@ impl SseReader {
 
     async fn next_chunk(&mut self) -> Result<Chunk, Refusal> {
         let mut chunk = self.tail.next().await?;
-        if self.format.shorten(&mut chunk) {
+        if self.style.format.shorten(&mut chunk) {
             self.tail.continue_at(chunk.end());
         }
         if self.unfinished.is_none()
             && !chunk.spans.is_empty()
-            && self.format.content_type(&chunk).is_text()
+            && !self.style.is_bytewise
+            && self.style.format.content_type(&chunk).is_text()
         {
             self.unfinished = Some(if UnfinishedCharacter::may_precede(&chunk) {
                 // Boxed, so that a waiting reader carries no room for this rare read.
@@ -185,6 +184,6 @@ impl SseReader {
 
     fn frames(&mut self, chunk: &Chunk) -> Result<EventFrames, Refusal> {
         self.ended = chunk.is_final();
-        EventFrames::new(chunk, self.format, self.unfinished.as_mut(), self.cursor, &self.context)
+        EventFrames::new(chunk, self.style, self.unfinished.as_mut(), &self.context)
     }
 }
