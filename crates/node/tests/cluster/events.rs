@@ -87,6 +87,8 @@ async fn a_reader_that_would_take_events_for_latin_1_is_told_their_charset() {
     put(node, &format!("/v1/stream/{}", name(0)), json!(["é"])).await;
     let response = listen(node, ("user-agent", "python-requests/2.32.5")).await;
     assert_eq!(response.headers()["content-type"], "text/event-stream; charset=utf-8");
+    let response = listen(node, ("user-agent", "an application's own name")).await;
+    assert_eq!(response.headers()["content-type"], "text/event-stream; charset=utf-8");
 }
 
 #[tokio::test(start_paused = true)]
@@ -106,18 +108,30 @@ async fn a_reader_that_never_reconnects_gets_a_record_after_ten_quiet_minutes() 
 
 /// The protocol's reader from npm begins with a plain read, and joins its bytes with those of the events.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 335")]
 async fn a_reader_that_changes_to_events_within_a_character_gets_each_byte_once() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    let text = "é".as_bytes();
+    let text = "éé".as_bytes();
     create_text(node).await;
     append_text(node, &text[..1], false).await;
-    let read = get(node, &format!("/v1/stream/{}", name(0))).await;
-    let offset = read.headers()["stream-next-offset"].to_str().unwrap();
-    let path = format!("/v1/stream/{}?live=sse&offset={offset}", name(0));
-    let mut had = read.collect().await.unwrap().to_bytes().to_vec();
-    append_text(node, &text[1..], true).await;
-    had.extend(data_of(&text_of(get(node, &path).await).await).flat_map(str::bytes));
-    assert_eq!(had, text, "bug 335");
+    let path = format!("/v1/stream/{}", name(0));
+    let read = get(node, &path).await;
+    let header = |name| read.headers().get(name).map_or("", |it| it.to_str().unwrap()).to_owned();
+    let (mut offset, mut cursor) = (header("stream-next-offset"), header("stream-cursor"));
+    assert_eq!(read.collect().await.unwrap().to_bytes(), text[..1]);
+    append_text(node, &text[1..3], false).await;
+    // The second response is that of a reader whose connection broke after the first event.
+    for (expected, is_first) in [(&["qcM=", "qQ=="][..], true), (&["qQ=="], false)] {
+        let response = get(node, &format!("{path}?live=sse&offset={offset}&cursor={cursor}")).await;
+        assert_eq!(response.headers().get("stream-sse-data-encoding").unwrap(), "base64");
+        if is_first {
+            append_text(node, &text[3..], true).await;
+        }
+        let events = text_of(response).await;
+        assert_eq!(Vec::from_iter(data_of(&events)), expected);
+        let control = events.split("event: control\ndata:").nth(1).unwrap().lines().next();
+        let control: Value = serde_json::from_str(control.unwrap()).unwrap();
+        let field = |name| control[name].as_str().unwrap_or_default().to_owned();
+        (offset, cursor) = (field("streamNextOffset"), field("streamCursor"));
+    }
 }
