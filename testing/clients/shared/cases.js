@@ -402,7 +402,12 @@ export const cases = {
       const stream = `${prefix}s`;
       const produce = (value) => call("produce", { stream, value: `${value} ${command}`, create: true });
       let [isStored, isReleased] = [false, false];
-      network.plan(`stored ${command}`, (forward) => forward().finally(() => until(() => (isStored = true) && isReleased)));
+      network.plan(`stored ${command}`, async (forward) => {
+        const answer = await forward();
+        isStored = true;
+        await until(() => isReleased);
+        return answer;
+      });
       network.plan(`secret ${command}`, (forward) => first.then(forward));
       const first = produce("stored");
       await until(() => isStored);

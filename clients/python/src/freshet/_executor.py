@@ -51,7 +51,9 @@ class _Call:
 class Executor:
     """Each process needs its own, for the producer IDs."""
 
-    def __init__(self, cluster: Cluster, on_deletion: Callable[[str], None]) -> None:
+    def __init__(
+        self, cluster: Cluster, on_deletion: Callable[[str], None] = lambda _: None
+    ) -> None:
         self._cluster = cluster
         self._on_deletion = on_deletion
         self._id = secrets.token_hex(10)
