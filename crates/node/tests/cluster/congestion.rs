@@ -99,6 +99,7 @@ impl Cluster {
             {
                 Ok(_) => Some(host.now() - sent),
                 Err(Refusal::Overloaded(_)) => None,
+                Err(Refusal::Unknown) => panic!("an append outlasted its call, as in bug 445"),
                 Err(refusal) => panic!("{refusal:?}"),
             }
         };
