@@ -4,8 +4,12 @@ CI found it: in `testing/browser/chat.test.js`, the Send button once stayed disa
 
 A node that has just started answers 503 until it has read the tenants' settings. The example's server parsed
 that text as JSON, and failed. A page whose first request for the nodes fails never enables its button.
-Requests sent straight after the start got this failure in two clusters of four. The browser's failure did not
-recur in eleven runs, so that this was its cause is an inference.
 
 The example now repeats an admin request that gets a 503, for up to 30 s, which costs nothing otherwise.
-No test forces the 503.
+
+**The proof.** With the browser started before the server, the old example failed in two runs of six as it had in CI:
+the page got 503 for `pin` and `nodes` at 2.1 s, and Send stayed disabled. The mended example passed six runs of six.
+A stop that hangs would look alike, but cannot have been the cause. CI's last click began within 2.4 s of the start, whereas
+the page took at least 1.8 s to load, and a question with its stop 1 s more. Nor did any of 48 stops hang.
+
+**The test** is "the page can ask a question though the nodes were not ready for its first request". It forces the 503, and without the fix fails as CI did.

@@ -45,6 +45,23 @@ test("an answer arrives whole through a reload and through the kill of its node"
   assertNoMishaps();
 });
 
+test("the page can ask a question though the nodes were not ready for its first request", async (t) => {
+  // Each of the server's first requests to an admin port gets what a node answers just after its start.
+  const youngNodes = `const { fetch } = globalThis;
+    let refusals = 3;
+    globalThis.fetch = async (url, init) =>
+      /owner|pin/.test(url) && refusals-- > 0 ? new Response("unavailable", { status: 503 }) : fetch(url, init);`;
+  const args = [`--import=data:text/javascript,${encodeURIComponent(youngNodes)}`, `${ROOT}/examples/chat/server.mjs`];
+  const server = start(t, "node", [...args, program("freshet")], { env: { ...process.env, PORT: 0 } });
+  const [url] = `${await once(server.stdout, "data")}`.match(/http\S+/);
+  const { page, assertNoMishaps } = await openPage(t);
+  await page.goto(url);
+  await page.getByLabel("Question").fill("Ready?");
+  await page.getByText("Send").click();
+  await page.locator(".answer").waitFor();
+  assertNoMishaps();
+});
+
 test("a chat pages back and stops its model from another tab, through the kill of its node", async (t) => {
   const env = { ...process.env, PORT: 0 };
   const server = start(t, "node", [`${ROOT}/examples/chat/server.mjs`, program("freshet")], { env });
