@@ -1,9 +1,10 @@
 """The client's connections: the answers that they may get from a proxy, and callers who leave."""
 
 import asyncio
+import json
 import re
 import unittest
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from time import monotonic
 
 import httpx
@@ -110,3 +111,20 @@ class Connections(unittest.IsolatedAsyncioTestCase):
         asyncio.get_running_loop().set_debug(False)
         for turns in range(60):
             self.assertEqual(await connections_left_open(begin_call, turns), 0, turns)
+
+    async def test_a_feed_that_gets_further_between_two_failures_has_its_patience_anew(self):
+        lines = []
+
+        def answer(_):
+            state = {"id": "1.1", "next": 0, "next_offset": "", "closed": False, "deleted": False}
+            lines.append(json.dumps({"change": {"stream": str(len(lines)), **state}}) + "\n")
+            return httpx.Response(200, text="".join(lines))
+
+        options = {"patience": 0.3, "direct": False, "transport": httpx.MockTransport(answer)}
+        async with (
+            AsyncFreshet("http://127.0.0.1", **options) as client,
+            aclosing(client.feed("")) as changes,
+        ):
+            for number, pause in enumerate([0, 0, 0.6]):
+                await asyncio.sleep(pause)
+                self.assertEqual((await anext(changes)).stream, str(number))

@@ -74,8 +74,7 @@ export class RepeatFilter {
   news<T>(change: Change<T>): Change<T> | undefined {
     const { stream, id, next, closed, deleted } = change;
     const deletion = `${id}\n${stream}`;
-    const whenDeleted = this.#get(deletion);
-    const seen = whenDeleted ?? this.#get(stream);
+    const seen = this.#get(deletion) ?? this.#get(stream);
     const last = change.records.at(-1);
     let lastMs = last?.seq === next - 1 ? last.timestampMs : Infinity;
     if (seen?.id === id) {
@@ -83,9 +82,8 @@ export class RepeatFilter {
       if (change.records.some((it) => it.seq < seen.next && it.timestampMs > seen.lastMs)) {
         throw rolledBack(stream);
       }
-      if (whenDeleted) return undefined;
       if (next === seen.next) lastMs = seen.lastMs;
-      if (!(deleted || next > seen.next || (closed && !seen.closed))) return undefined;
+      if (!this.hasNews(change)) return undefined;
       change.records = change.records.filter((record) => record.seq >= seen.next);
     }
     if (this.#recent.size >= FILTER_ENTRIES) {
@@ -95,6 +93,12 @@ export class RepeatFilter {
     this.#recent.set(stream, { id, next, closed, lastMs });
     if (deleted) this.#recent.set(deletion, seen?.id === id ? seen : { id, next, closed, lastMs });
     return change;
+  }
+
+  hasNews({ stream, id, next, closed, deleted }: Omit<Change, "records" | "nextOffset">): boolean {
+    if (this.#get(`${id}\n${stream}`)) return false;
+    const seen = this.#get(stream);
+    return seen?.id !== id || deleted || next > seen.next || (closed && !seen.closed);
   }
 
   /** Whether the change goes beyond all that was given of a stream before its deletion. */
@@ -134,7 +138,8 @@ export async function* feedEvents<T>(
     const body = JSON.stringify({ prefix, from, records, live, limit });
     return { method: "POST", path: "/v1/feed", body, signal };
   };
-  const isProgress = ({ position }: FeedLine) => position !== undefined && position !== from;
+  const isProgress = ({ change, position }: FeedLine) =>
+    change ? filter.hasNews(change) : position !== undefined && position !== from;
   for await (const line of resumingLines(cluster, request, isProgress)) {
     if (line.error) throw new FreshetError(line.error);
     if (line.change) {

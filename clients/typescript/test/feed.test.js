@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Freshet } from "freshet-client";
 
 import { range, startCluster, until } from "../../../testing/clients/rig.js";
@@ -339,4 +340,23 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
       slowChangeRenewsTheLease,
     ),
   ]);
+});
+
+test("a feed that gets further between two failures has its patience anew", async () => {
+  let lines = "";
+  const fetch = async () => {
+    const change = { stream: `${lines.length}`, id: "1.1", next: 0, closed: false, deleted: false };
+    return new Response((lines += `${JSON.stringify({ change })}\n`));
+  };
+  const changes = new Freshet({
+    url: "http://127.0.0.1",
+    fetch,
+    patienceMs: 300,
+    direct: false,
+  }).feed("");
+  for (const pauseMs of [0, 0, 600]) {
+    await sleep(pauseMs);
+    assert.equal((await changes.next()).done, false);
+  }
+  await changes.return();
 });

@@ -84,8 +84,7 @@ class RepeatFilter:
             # Timestamps never fall within a stream, so a newer record under an old number is no repeat.
             if any(it.seq < seen.next and it.timestamp_ms > seen.last_ms for it in change.records):
                 raise _rolled_back(change)
-            is_news = change.deleted or change.next > seen.next or change.closed > seen.closed
-            if when_deleted or not is_news:
+            if not self.has_news(change):
                 return None
             last_ms = seen.last_ms if change.next == seen.next else last_ms
             change.records[:] = [record for record in change.records if record.seq >= seen.next]
@@ -97,6 +96,14 @@ class RepeatFilter:
             last_given = seen if seen and seen.id == change.id else self._recent[change.stream]
             self._recent[_deletion_key(change)] = last_given
         return change
+
+    def has_news(self, change: Change) -> bool:
+        if self._get(_deletion_key(change)):
+            return False
+        seen = self._get(change.stream)
+        if not seen or seen.id != change.id:
+            return True
+        return change.deleted or change.next > seen.next or change.closed > seen.closed
 
     def outgrows_deletion(self, change: Change) -> bool:
         """Whether the change goes beyond all that was given of a stream before its deletion."""
@@ -152,6 +159,8 @@ async def feed_events(
         return Request("POST", "/v1/feed", json.dumps(body))
 
     def is_progress(line: dict[str, Any]) -> bool:
+        if "change" in line:
+            return repeats.has_news(_to_change(line["change"], []))
         return "position" in line and line["position"] != body["from"]
 
     async with aclosing(resuming_lines(cluster, request, is_progress)) as lines:
@@ -181,7 +190,9 @@ async def feed_events(
 
 
 def _decode_change(fields: dict[str, Any]) -> Change:
-    stream = fields["stream"]
-    records = decode_records(stream, fields) if "first" in fields else []
+    return _to_change(fields, decode_records(fields["stream"], fields) if "first" in fields else [])
+
+
+def _to_change(fields: dict[str, Any], records: list[Record]) -> Change:
     state = fields["id"], fields["next"], fields["closed"], fields["deleted"]
-    return Change(stream, *state, records, fields["next_offset"])
+    return Change(fields["stream"], *state, records, fields["next_offset"])
