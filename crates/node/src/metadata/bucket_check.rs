@@ -76,12 +76,14 @@ impl BucketCheck {
     /// Like [`check`](Self::check), and also tests conditional writes in the buckets of the WAL of `node`. A
     /// recovery does this before it fences, so that no fence overwrites a batch, and again once fences are in.
     pub async fn check_fencing(&self, node: NodeEpoch, wal: &WalBuckets) {
-        let check_conditions = async {
-            if wal.ignore_conditions(node).await {
-                self.stop_for_conditions().await
-            }
-        };
-        join(check_conditions, self.check()).await;
+        join(self.check_wal_conditions(node, wal), self.check()).await;
+    }
+
+    /// Stops the node unless the buckets of the WAL of `node` honour conditional writes.
+    pub async fn check_wal_conditions(&self, node: NodeEpoch, wal: &WalBuckets) {
+        if wal.ignore_conditions(node).await {
+            self.stop_for_conditions().await
+        }
     }
 
     /// Stops the node unless the store honours conditional writes, which fencing needs. That can

@@ -36,6 +36,8 @@ pub(crate) struct MapWatcher {
 struct MapQueries {
     last_begun: u64,
     last_answered: u64,
+    /// When that query began.
+    last_answered_began: Instant,
     /// The incarnation of the database that gave the last answer.
     answered_by: Incarnation,
     /// A position that the command log is known to have reached, though the map may not have.
@@ -114,6 +116,16 @@ impl MapWatcher {
         since.map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
+    /// The latest time at which the map is known to have been up to date.
+    pub fn current_at(&self) -> Instant {
+        self.queries.borrow().last_answered_began
+    }
+
+    pub async fn until_current_at(&self, time: Instant) {
+        self.refresh_soon();
+        until(&self.queries, |queries| (queries.last_answered_began >= time).then_some(())).await
+    }
+
     /// The map as of a query that begins after this call, which makes it a linearizable read,
     /// and the incarnation of the database that answered. `None` means that the database is slow.
     pub async fn current(&self) -> Option<(Arc<ClusterMap>, Incarnation)> {
@@ -180,19 +192,20 @@ impl MapWatcher {
         let query = async || {
             let map = self.map();
             let known_end = map.position.max(self.queries.borrow().known_end);
-            let mut number = 0;
+            let (mut number, began) = (0, self.host.now());
             self.queries.send_modify(|queries| {
                 queries.last_begun += 1;
                 number = queries.last_begun;
                 queries.unanswered_since.get_or_insert(self.host.now());
             });
             let answer = self.database.catch_up(map.position).await?;
-            Ok((number, answer.incarnation, self.apply(&map, known_end, answer)))
+            Ok((number, began, answer.incarnation, self.apply(&map, known_end, answer)))
         };
-        let (number, incarnation, applied) = retry_until_answered(&self.host, query).await;
+        let (number, began, incarnation, applied) = retry_until_answered(&self.host, query).await;
         self.fatal.unwrap_or_stop(applied).await;
         self.queries.send_modify(|queries| {
             queries.last_answered = number;
+            queries.last_answered_began = began;
             queries.answered_by = incarnation;
             queries.unanswered_since = None;
         });

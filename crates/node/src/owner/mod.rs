@@ -28,7 +28,6 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::cluster::LogBuckets;
 use freshet_host::ThreadPool::{Background, Compute, Helpers, Requests};
-use freshet_storage::wal::has_seal_notice;
 use futures::FutureExt;
 use futures::future::select_all;
 
@@ -40,10 +39,10 @@ use self::jobs::{
 pub(crate) use self::lanes::lane_bits;
 use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
-use self::wal::{Acknowledger, WalBuffer};
+use self::wal::{Acknowledger, SealWatch, WalBuffer};
 use crate::context::NodeContext;
 use crate::third_bucket;
-use crate::timing::control::{BUCKET_CHECK_INTERVAL, PROBATION};
+use crate::timing::control::PROBATION;
 use crate::timing::owner::BEHIND_AFTER_LAG;
 
 /// The number of concurrent cold loads above which they queue for the store.
@@ -146,11 +145,12 @@ impl Owner {
             committer: self.committer.clone(),
             shards: self.shards.clone(),
         };
+        let seal_watch = SealWatch::new(context, wal);
         // The writer's end shows as the acknowledger's, which first sends the answers that are due.
         let (acknowledger, durable) = Acknowledger::new(context, wal);
         let _writer = host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), durable));
         let tasks = [
-            host.spawn(Helpers, acknowledger.run(on_durable)),
+            host.spawn(Helpers, acknowledger.run(seal_watch.clone(), on_durable)),
             host.spawn(Requests, wal.rings.clone().make_keys_forever()),
             host.spawn(Requests, ring_upkeep.run()),
             host.spawn(Requests, outage_watch.run()),
@@ -172,7 +172,7 @@ impl Owner {
             host.spawn(Background, wal.rings.clone().clear_trimmed_forever()),
             host.spawn(Background, purger.run()),
             host.spawn(Background, ref_repairer.run()),
-            host.spawn(Background, wait_until_replaced(context.clone(), self.wal.clone())),
+            host.spawn(Background, seal_watch.until_replaced()),
             host.spawn(
                 Background,
                 third_bucket::wait_until_needed(context.clone(), wal.buckets.clone()),
@@ -225,23 +225,4 @@ impl Owner {
 /// Notices a store that begins to overwrite, or a log bucket that is emptied, while the WAL is written.
 async fn run_bucket_checks(context: Arc<NodeContext>, epoch: NodeEpoch, wal: Arc<WalBuffer>) {
     context.bucket_check.check_forever(epoch, &wal.buckets, || wal.written()).await
-}
-
-/// Returns, and so ends the epoch, once the bucket shows what a silent database cannot tell: that the
-/// epoch is sealed, or that a rebuild has taken the bucket. Either must read the WAL to its end to fence
-/// it, and might never catch up with a busy writer. An idle one would keep its tails waiting.
-async fn wait_until_replaced(context: Arc<NodeContext>, wal: Arc<WalBuffer>) {
-    loop {
-        let before = wal.durable();
-        context.host.sleep(BUCKET_CHECK_INTERVAL).await;
-        if context.database_silence() < BUCKET_CHECK_INTERVAL {
-            continue;
-        }
-        if has_seal_notice(&context.bucket, wal.keys.node).await {
-            return tracing::warn!("the bucket has a notice that this node is sealed");
-        }
-        if wal.durable() > before && context.claims.is_taken_by_rebuild().await {
-            return tracing::warn!("the database is being rebuilt; taking no more appends");
-        }
-    }
 }

@@ -93,6 +93,8 @@ pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a node that is writing its WAL looks for its log buckets' cookies and, while the database
 /// is silent, for a sign that it has been replaced.
 pub const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long acknowledgements wait for that sign after a pause or a cut. It is several round trips.
+pub const SEAL_NOTICE_PATIENCE: Duration = Duration::from_millis(750);
 /// How often a node that is writing its WAL tests conditional writes. Each test is a PUT, so this
 /// adds one to every 500 of a busy WAL.
 pub const CONDITION_CHECK_INTERVAL: Duration = Duration::from_secs(10);

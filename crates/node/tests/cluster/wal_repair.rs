@@ -65,7 +65,6 @@ async fn no_repair_of_a_wal_lets_its_sealed_writer_acknowledge() {
 
 /// Its fences no longer stop it: the store ignores conditions, or an operator has overwritten them.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 358")]
 async fn a_replaced_writer_that_has_been_cut_off_acknowledges_nothing_before_it_has_checked() {
     for is_overwritten in [false, true] {
         let mut rig = Rig::new();
@@ -89,6 +88,6 @@ async fn a_replaced_writer_that_has_been_cut_off_acknowledges_nothing_before_it_
             drop(notice);
         };
         let (answer, ()) = tokio::join!(writer.call(name(0), stamped(0, "stale")), answer_slowly);
-        assert!(answer.is_err(), "bug 358: {answer:?}");
+        assert!(answer.is_err(), "{answer:?}");
     }
 }

@@ -3,31 +3,32 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use freshet_host::map_in_parallel;
+use freshet_host::{Instant, map_in_parallel};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::answers::HeldAnswers;
 use super::batch::{WalBatch, WalPart};
 use super::buffer::WalBuffer;
+use super::seal_watch::SealWatch;
 use crate::context::NodeContext;
 
 /// The entries and answers for whose acknowledgement it is worth waking another thread.
 const ACKNOWLEDGED_PER_THREAD: usize = 512;
 
 /// Where the writer puts its durable batches, in order. The WAL's limits count them, and so bound the queue.
-pub(crate) struct DurableQueue(UnboundedSender<WalBatch>);
+pub(crate) struct DurableQueue(UnboundedSender<(Instant, WalBatch)>);
 
 impl DurableQueue {
-    pub(super) fn push(&self, batch: WalBatch) {
+    pub(super) fn push(&self, durable_at: Instant, batch: WalBatch) {
         // The acknowledger ends only with the epoch.
-        drop(self.0.send(batch));
+        drop(self.0.send((durable_at, batch)));
     }
 }
 
 pub(crate) struct Acknowledger {
     context: Arc<NodeContext>,
     wal: Arc<WalBuffer>,
-    batches: UnboundedReceiver<WalBatch>,
+    batches: UnboundedReceiver<(Instant, WalBatch)>,
 }
 
 impl Acknowledger {
@@ -37,13 +38,19 @@ impl Acknowledger {
     }
 
     /// Sends the answers of each batch and passes it on to the checkpoints. It returns once the writer has
-    /// ended, and all that it has made durable is acknowledged.
+    /// ended, and all that it has made durable is acknowledged, or once the epoch turns out to be sealed.
     ///
     /// `on_durable` is called for each part of a batch, just before the part's answers are sent. Batches have
     /// their turns in order, and the parts of one batch at once, on several threads.
-    pub async fn run(mut self, on_durable: impl Fn(&WalPart) + Clone + Send + Sync + 'static) {
+    pub async fn run(
+        mut self,
+        seal_watch: Arc<SealWatch>,
+        on_durable: impl Fn(&WalPart) + Clone + Send + Sync + 'static,
+    ) {
         let NodeContext { host, config, .. } = &*self.context;
-        while let Some(mut batch) = self.batches.recv().await {
+        while let Some((durable_at, mut batch)) = self.batches.recv().await
+            && seal_watch.allows_answers(durable_at).await
+        {
             let answers = std::mem::take(&mut batch.answers);
             let work =
                 batch.entries.count() + answers.iter().map(HeldAnswers::count).sum::<usize>();

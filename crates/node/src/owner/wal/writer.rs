@@ -372,7 +372,7 @@ impl WalWriter<'_> {
         self.wal.set_durable(durable);
         while let Some((_, batch)) = self.landed.pop_front_if(|(_, it)| it.number < durable) {
             self.wal.turns_in_vain.store(0, Relaxed);
-            self.durable.push(batch);
+            self.durable.push(host.now(), batch);
         }
     }
 
