@@ -91,3 +91,35 @@ async fn a_replaced_writer_that_has_been_cut_off_acknowledges_nothing_before_it_
         assert!(answer.is_err(), "{answer:?}");
     }
 }
+
+/// The cluster retries by itself, so it can have fenced again, and be serving, before a careless copy has ended.
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_outlasts_the_replay_lets_no_sealed_writer_acknowledge() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (writer, faults) = rig.start_faulty().await;
+    let sealed = writer.epoch().unwrap();
+    create(&writer, &name(0)).await;
+    append(&writer, &name(0), 0, "a").await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let _cut_off = (faults.hold("sql"), rig.intercept(&writer, "hidden"));
+    let notice = faults.hold("get seals/");
+    let versions = wal_versions(&rig).await;
+    for object in holders_of_change(&*rig.store, 1).await {
+        object.harm(&*rig.store, Harm::Lost).await;
+    }
+    let owner = rig.try_start().await.unwrap();
+    rig.until("the stop", async || owner.map().has_stopped(sealed)).await;
+    put_back(&rig, versions.clone(), Put::IfAbsent).await;
+    rig.until("the replay", async || !owner.map().has_stopped(sealed)).await;
+    append(&owner, &name(0), 1, "new").await;
+    put_back(&rig, versions, Put::Overwrite).await;
+
+    let answer_slowly = async {
+        rig.host.sleep(Duration::from_millis(500)).await;
+        drop(notice);
+    };
+    let (answer, ()) = tokio::join!(writer.call(name(0), stamped(1, "stale")), answer_slowly);
+    assert!(answer.is_err(), "{answer:?}");
+    assert_eq!(history(&owner, &name(0)).await, ["a", "new"]);
+}
