@@ -101,10 +101,26 @@ async fn an_owner_that_dies_with_uncommitted_checkpoints_loses_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_failover_after_an_outage_of_the_database_takes_under_ten_seconds() {
+    assert_prompt_failover_after_an_outage(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_after_an_outage_that_a_peer_has_outlasted_needs_no_listing() {
+    assert_prompt_failover_after_an_outage(true).await;
+}
+
+async fn assert_prompt_failover_after_an_outage(has_peer: bool) {
     let mut rig = Rig::new();
     rig.config.memory_bytes = 64 << 20;
     let (node, faults) = rig.start_faulty().await;
     create(&node, &name(0)).await;
+    let weight = std::mem::take(&mut rig.config.weight);
+    let _peer = match has_peer {
+        true => Some(rig.try_start_with(faults.clone(), faults.clone()).await.unwrap()),
+        false => None,
+    };
+    rig.config.weight = weight;
+    rig.host.sleep(Duration::from_secs(has_peer.into())).await;
     let _outage = faults.hold("sql");
     let mut records = Vec::new();
     for counter in 0..400 {
@@ -118,7 +134,7 @@ async fn a_failover_after_an_outage_of_the_database_takes_under_ten_seconds() {
     let slow = Faults::new(rig.store.clone(), rig.database.clone());
     slow.delay_reads(Duration::from_millis(150));
     rig.host.sleep(Duration::from_secs(300)).await;
-    let listings = slow.hold("list log/");
+    let listings = has_peer.then(|| slow.hold("list log/"));
     let new_owner = rig.try_start_with(slow.clone(), slow).await.unwrap();
     let since = rig.host.now();
     rig.until("the failover", async || new_owner.gauges().shards > 0).await;
