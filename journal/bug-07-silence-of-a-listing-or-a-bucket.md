@@ -1,11 +1,14 @@
 # Bug 7: a seal goes on without a slow listing or a slow log bucket
 
-**Open.** The review of `72a49042` showed both cases, with its scripts `slow_log_bucket_is_not_waited_for.py` and `slow_listing_hides_a_forgotten_ring.py`.
+The review of `72a49042` showed both cases, with its scripts `slow_log_bucket_is_not_waited_for.py` and `slow_listing_hides_a_forgotten_ring.py`.
 
 **How it shows.** After forgotten writes, a short stream is served with 200, and its numbers are used again. The audit reports it only if it hears of a later object, and it too does without a third bucket that is slow.
 
 **The cause.** A seal waits 1 s for the third log bucket, and [replaces a slow listing](listing-a-sealed-ring.md) by reads that find a ring only by its first key. Without those timers, one fault would hold up a failover for good.
 
-**A way to fix it** is to tell a witness outside the store of each batch before it is acknowledged. The review's trial of that ended the first case. The second needs a witness while the database is silent.
+**The fix** is [a witness outside the store](witness-outside-the-store.md), which also has the cost. The timers stay. A recovery for which no witness can have been running waits for its listing.
 
-**The tests** are expected to fail: `no_stream_is_served_without_the_records_that_only_a_slow_bucket_still_has` and `a_ring_that_no_witness_has_told_of_is_found_though_its_first_key_is_lost_too`.
+**The tests** are `a_witness_stops_the_shards_while_only_a_slow_bucket_has_their_records` and `a_ring_that_no_witness_has_told_of_is_found_though_its_first_key_is_lost_too`.
+
+**What is left** is a batch that has no witness, and whose only remaining copy is in a silent bucket: `no_stream_is_served_without_the_records_that_only_a_slow_bucket_still_has` is still expected to fail.
+Until that bucket answers, all looks as it does after the plain loss of a zone, which must be served within 10 s. A longer wait would only move the limit.

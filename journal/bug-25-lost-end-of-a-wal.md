@@ -10,7 +10,11 @@ status 200 and none of the records, and `verify` passed.
 **The fix** is the [rings](wal-rings.md). Two objects hold each batch, so one that is lost, forgotten or corrupted loses nothing: `a_failover_loses_no_record_to_any_one_lost_forgotten_or_corrupted_object`, and its twins for a rebuild and a backup.
 If both are lost, their keys are missing, and that is reported without any witness. Both expected failures now pass, as `the_loss_of_the_last_object_together_with_all_of_its_witnesses_is_noticed` and `the_loss_of_the_last_objects_is_noticed_while_the_database_answers`.
 
-**What is left** is a store that forgets all of a writer's last writes, and so holds what it would if it had never got them. `a_store_that_forgets_all_of_a_writers_last_writes_is_noticed` is expected to fail.
+A store that forgets all of a writer's last writes holds what it would if it had never got them. [A witness outside the store](witness-outside-the-store.md) shows that.
+`a_store_that_forgets_all_of_a_writers_last_writes_is_noticed` failed without it, and `crates/node/tests/cluster/wal_witnesses.rs` has the tests of peers and of paused writers.
+
+**What is left** is a batch with no surviving witness, for which that entry shows that no fix is possible. `a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_forgotten` is expected to fail:
+its writer reaches neither the database, nor a peer, nor the notice of its seal. One more request to the store would not help, since the pause can follow any last answer.
 
 ## Before the rings
 

@@ -88,7 +88,10 @@ pub trait Database: Send + Sync + 'static {
     async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot>;
 
     /// Replaces the node's heartbeat, unless its epoch is finished. The write need not be durable.
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()>;
+    ///
+    /// Returns whether the epoch was unsealed when readers could see the write. If so, whoever reads the
+    /// heartbeats after the seal sees it.
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool>;
 
     /// The database's lineage, if it can tell. A lineage can gain a random number, once the nodes' role may
     /// store one. If the `recorded` one is this database's from before that, it is returned instead.

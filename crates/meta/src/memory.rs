@@ -271,12 +271,12 @@ impl Database for MemoryDatabase {
         Ok(MetadataSnapshot { incarnation, pairing, end, fingerprint, epochs, tables })
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
         let now = (self.clock)();
-        if let Some(epoch) = self.state.lock().epochs.get_mut(&node) {
-            (epoch.heartbeat_at, epoch.report) = (now, report);
-        }
-        Ok(())
+        let mut state = self.state.lock();
+        let Some(epoch) = state.epochs.get_mut(&node) else { return Ok(false) };
+        (epoch.heartbeat_at, epoch.report) = (now, report);
+        Ok(!epoch.row.is_sealed())
     }
 
     async fn lineage(&self, _: Option<DatabaseLineage>) -> Answered<Option<DatabaseLineage>> {

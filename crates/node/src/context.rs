@@ -26,6 +26,7 @@ use crate::pause_detector::PauseDetector;
 use crate::quarantine::Quarantine;
 use crate::receive_memory::ReceiveMemory;
 use crate::table_hash::TableHasher;
+use crate::testimony::Testimonies;
 
 pub(crate) struct NodeContext {
     pub config: NodeConfig,
@@ -47,6 +48,7 @@ pub(crate) struct NodeContext {
     pub cut_off_reports: Mutex<BTreeSet<NodeEpoch>>,
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
+    pub testimonies: Testimonies,
     pub rollback_check: Arc<RollbackCheck>,
     pub claims: Arc<BucketClaims>,
     pub bucket_check: BucketCheck,
@@ -117,6 +119,7 @@ impl NodeContext {
             )),
             hasher: TableHasher::new(&host),
             pause_detector: PauseDetector::new(host.clone()),
+            testimonies: Testimonies::new(&host),
             ref_checks: ForkRefCheckQueue::default(),
             cut_off_reports: Mutex::default(),
             quarantine: Quarantine::new(

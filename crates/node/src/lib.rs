@@ -40,6 +40,7 @@ mod stripes;
 mod supervisor;
 mod sweep_schedule;
 mod table_hash;
+mod testimony;
 mod third_bucket;
 mod timeline;
 mod timing;

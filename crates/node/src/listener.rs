@@ -18,7 +18,7 @@ use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::silence::SilenceTimer;
 use crate::peer::wire::{Call, OwnerTime, PeerRequest, PeerResponse};
-use crate::peer::{Caller, probe, witness};
+use crate::peer::{Caller, probe, wal_witness, witness};
 use crate::timing::control::WITNESS_TIMEOUT;
 use crate::timing::relay::{LINK_IDLE_TIMEOUT, LINK_STALL_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
 
@@ -87,6 +87,9 @@ async fn serve_connection(
         (greeted, Purpose::Witness, _) => {
             let answer = witness::answer(&context, greeted.connection);
             context.host.timeout(WITNESS_TIMEOUT, answer).await.ok_or(io::ErrorKind::TimedOut)?
+        }
+        (greeted, Purpose::WalWitness, _) => {
+            wal_witness::answer(&context, greeted.connection).await
         }
         (connection, Purpose::Link, process) => {
             let serving = serve_link(owner, links, connection, process);

@@ -129,7 +129,9 @@ impl Supervisor {
             tracing::warn!(%epoch, "this node's epoch is over; joining again");
             context.metadata.seal_with_retries(epoch).await;
             // The node's peers have most likely recovered the epoch, but it may have no peers.
-            _recovery = context.host.spawn(ThreadPool::Compute, recover(context.clone(), epoch));
+            _recovery = context
+                .host
+                .spawn(ThreadPool::Compute, recover(self.relay.peers.dialer.clone(), epoch));
             context.host.note(Event::Rejoined);
             let has_peers = context.map().live().any(|(node, _)| node != epoch);
             probation = if has_peers { PROBATION } else { Duration::ZERO };
@@ -280,6 +282,6 @@ impl Supervisor {
     async fn end_epoch(&self, epoch: NodeEpoch) {
         self.status.send_modify(|status| status.epoch = None);
         self.context.metadata.seal_with_retries(epoch).await;
-        recover(self.context.clone(), epoch).await;
+        recover(self.relay.peers.dialer.clone(), epoch).await;
     }
 }

@@ -20,6 +20,7 @@ pub struct Design {
     pub most_faults: u8,
     /// Whether the PUTs of blanks may arrive again, after their keys have gone.
     pub repeats_blanks: bool,
+    pub witness: Witness,
     pub flaw: Option<Flaw>,
 }
 
@@ -32,6 +33,16 @@ pub enum Carry {
     Never,
 }
 
+/// How the database or a peer takes the writer's word of how far the WAL goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witness {
+    Answering,
+    /// The writer may give up on it for any batch.
+    Fitful,
+    /// Each batch is acknowledged as soon as it is stored.
+    Silent,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     TornUpload,
@@ -42,6 +53,8 @@ pub enum Fault {
     IgnoredCondition,
     /// The last bucket loses its keys and its cookie.
     EmptiedBucket,
+    /// The witness crashes, or a late heartbeat replaces a newer one.
+    ForgottenStatement,
 }
 
 /// A mistake in what surrounds the state machines.
@@ -55,10 +68,15 @@ pub enum Flaw {
     TakesMissingKeyForFence,
     IgnoresCookie,
     SweepsFences,
+    /// The witness is told of a batch beside its PUTs.
+    StatesCutBatches,
+    /// The witness is told of a batch beside the PUT of its second copy.
+    StatesFirstCopies,
+    WitnessIgnoresSeal,
 }
 
 impl Design {
-    /// The design as it is built, in the smallest rings, with one sealer and no fault.
+    /// The design as it is built, in the smallest rings, with one sealer, no witness to rely on, and no fault.
     pub fn sound(buckets: usize, window: u16, batches: usize) -> Self {
         let lookahead = u32::from(window) + 1;
         let (ring_size, has_two_objects) = (lookahead + 2, buckets == 1);
@@ -73,6 +91,7 @@ impl Design {
             faults: &[],
             most_faults: 1,
             repeats_blanks: false,
+            witness: Witness::Silent,
             flaw: None,
         }
     }

@@ -7,7 +7,7 @@
 //! any blank, torn upload or earlier lap. That covers every retry and late duplicate, and tags that come back.
 //! The writer does not stop at a fence, and anybody may pause for good.
 //!
-//! Left out are heartbeats, progress reports and the audit, which only add witnesses. A reader learns of an
+//! One witness stands for the database and the peers. Left out are progress reports and the audit. A reader learns of an
 //! answer at the moment at which the store gives it, and the making of a key is one step.
 
 mod design;
@@ -18,5 +18,5 @@ pub mod takeover;
 mod world;
 mod writer;
 
-pub use design::{Carry, Design, Fault, Flaw};
+pub use design::{Carry, Design, Fault, Flaw, Witness};
 pub use promises::*;

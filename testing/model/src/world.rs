@@ -11,7 +11,7 @@ use stateright::{Model, Property};
 use crate::reader::Reader;
 use crate::store::{Held, Place, Store};
 use crate::writer::Writer;
-use crate::{Carry, Design, Fault, Flaw, promises};
+use crate::{Carry, Design, Fault, Flaw, Witness, promises};
 
 /// A step shares with the state before it whatever it does not change.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -19,6 +19,7 @@ pub struct World {
     pub(crate) store: Store,
     pub(crate) writer: Arc<Writer>,
     pub(crate) database: Arc<Database>,
+    pub(crate) witness: Witnessing,
     /// Those that have begun. `None` for one that has concluded.
     pub(crate) readers: Vec<Option<Arc<Reader>>>,
     pub(crate) verdicts: BTreeSet<Verdict>,
@@ -36,6 +37,17 @@ pub(crate) struct Database {
     pub end: Option<BatchNo>,
 }
 
+/// Three prefixes of the WAL.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Witnessing {
+    /// What the witness would tell a sealer.
+    stated: BatchNo,
+    /// What it has taken before the seal, and the writer has therefore acknowledged.
+    pub vouched: BatchNo,
+    /// What the writer has acknowledged after waiting in vain.
+    given_up: BatchNo,
+}
+
 /// A reader's conclusion on which somebody acts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Verdict {
@@ -49,6 +61,9 @@ pub enum Step {
     MakeLateKeys,
     Put { slot: usize, bucket: usize, fault: Option<Fault> },
     Hear { slot: usize },
+    TellWitness,
+    GiveUpOnWitness,
+    ForgetStatement,
     Trim,
     BeginReader,
     Answer { reader: usize, request: (BatchNo, usize) },
@@ -61,6 +76,32 @@ pub enum Step {
 }
 
 impl World {
+    pub(crate) fn acknowledged(&self, design: &Design) -> BatchNo {
+        match design.witness {
+            Witness::Silent => self.writer.protocol.durable(),
+            Witness::Answering | Witness::Fitful => self.witness.vouched.max(self.witness.given_up),
+        }
+    }
+
+    fn witness_steps(&self, design: &Design, steps: &mut Vec<Step>) {
+        steps.extend((design.witness != Witness::Silent).then_some(Step::TellWitness));
+        steps.extend((design.witness == Witness::Fitful).then_some(Step::GiveUpOnWitness));
+        let may_forget = self.may_suffer(design, Fault::ForgottenStatement);
+        steps.extend(may_forget.then_some(Step::ForgetStatement));
+    }
+
+    fn tell_witness(&mut self, design: &Design) {
+        let protocol = &self.writer.protocol;
+        self.witness.stated = match design.flaw {
+            Some(Flaw::StatesCutBatches) => protocol.next_slot(),
+            Some(Flaw::StatesFirstCopies) => protocol.landed(),
+            _ => protocol.durable(),
+        };
+        if !self.database.is_sealed || design.has(Flaw::WitnessIgnoresSeal) {
+            self.witness.vouched = protocol.durable();
+        }
+    }
+
     fn may_suffer(&self, design: &Design, fault: Fault) -> bool {
         self.faults < design.most_faults && design.faults.contains(&fault)
     }
@@ -123,6 +164,9 @@ impl World {
                 Arc::make_mut(writer).note_taken(slot, bucket);
             }
             Step::Hear { slot } => Arc::make_mut(writer).hear(slot),
+            Step::TellWitness => self.tell_witness(design),
+            Step::GiveUpOnWitness => self.witness.given_up = writer.protocol.durable(),
+            Step::ForgetStatement => self.witness.stated = BatchNo(0),
             Step::Trim => self.trim(design),
             Step::BeginReader => self.begin_reader(design),
             Step::Answer { reader, request } => {
@@ -145,7 +189,11 @@ impl World {
         }
         self.faults += u8::from(matches!(
             step,
-            Step::Put { fault: Some(_), .. } | Step::Lose(_) | Step::Forget(_) | Step::EmptyBucket
+            Step::Put { fault: Some(_), .. }
+                | Step::Lose(_)
+                | Step::Forget(_)
+                | Step::EmptyBucket
+                | Step::ForgetStatement
         ));
     }
 
@@ -170,12 +218,16 @@ impl World {
         let (shape, database) = (design.shape, Arc::make_mut(&mut self.database));
         let is_sealer = purpose == ReadPurpose::Seal;
         database.is_sealed |= is_sealer && !design.has(Flaw::ReadsTrimBeforeSeal);
-        let rings =
+        let mut rings =
             database.rings.clone().with_committed(database.trim, shape.window, shape.buckets);
+        // A statement names at least the rings that its last batch's object does.
+        let stated = self.witness.stated;
+        if let Some(last) = self.writer.puts[..stated.0 as usize].last() {
+            rings.merge(&last.cut.rings);
+        }
         let window = shape.window - u16::from(design.has(Flaw::FencesOneSlotTooFew));
-        let sealer =
-            Sealer::new(purpose, window, shape.buckets, rings, database.trim, database.trim, 0);
-        let owed = if is_sealer { BatchNo(0) } else { self.writer.protocol.durable() };
+        let sealer = Sealer::new(purpose, window, shape.buckets, rings, database.trim, stated, 0);
+        let owed = if is_sealer { BatchNo(0) } else { self.acknowledged(design) };
         self.readers.push(Some(Reader::new(sealer, owed).into()));
     }
 
@@ -207,6 +259,7 @@ impl Model for Design {
             store,
             writer,
             database,
+            witness: Witnessing::default(),
             readers: Vec::new(),
             verdicts: BTreeSet::new(),
             faults: 0,
@@ -215,6 +268,7 @@ impl Model for Design {
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         world.writer_steps(self, steps);
+        world.witness_steps(self, steps);
         world.reader_steps(self, steps);
         world.store_steps(self, steps);
     }

@@ -12,8 +12,13 @@ const ANY_WRITE: &[Fault] = &[Fault::LostKey, Fault::ForgottenWrite, Fault::Igno
 
 /// Asserts that no promise is broken but those among `expected`, and that all of those are met with.
 fn explore(design: Design, expected: &[&'static str]) {
-    let mut promises =
-        BTreeSet::from([NOTHING_BEYOND_THE_END, BACKUP_IS_WHOLE, NO_GAP, NOBODY_IS_STUCK]);
+    let mut promises = BTreeSet::from([
+        NOTHING_BEYOND_THE_END,
+        NOTHING_WITNESSED_BEYOND_THE_END,
+        BACKUP_IS_WHOLE,
+        NO_GAP,
+        NOBODY_IS_STUCK,
+    ]);
     promises.retain(|promise| !expected.contains(promise));
     let broken = HasDiscoveries::AnyOf(promises.clone());
     let checker = design.checker().finish_when(broken).spawn_dfs().join();
@@ -120,6 +125,111 @@ mod promises {
     }
 }
 
+mod witness {
+    use super::*;
+
+    fn witnessed(design: Design) -> Design {
+        Design { witness: Witness::Answering, ..design }
+    }
+
+    fn small() -> Design {
+        witnessed(Design::sound(1, 2, 3))
+    }
+
+    fn forgetful() -> Design {
+        Design { faults: &[Fault::ForgottenWrite], most_faults: 2, ..small() }
+    }
+
+    #[test]
+    fn has_every_loss_reported_whatever_the_store_undoes_and_whichever_keys_are_silent() {
+        for (design, most_faults) in [(small(), 3), (witnessed(Design::sound(3, 1, 1)), 2)] {
+            let faults = ANY_WRITE;
+            loses_nothing_in_silence(Design {
+                faults,
+                most_faults,
+                repeats_blanks: true,
+                ..design
+            });
+        }
+    }
+
+    #[test]
+    fn makes_a_lost_key_harmless_however_late_blanks_arrive() {
+        holds(witnessed(Design {
+            faults: &[Fault::LostKey],
+            repeats_blanks: true,
+            ..one_bucket()
+        }));
+    }
+
+    #[test]
+    fn has_a_silent_copy_waited_for_when_the_other_is_forgotten() {
+        holds(witnessed(Design { faults: &[Fault::ForgottenWrite], ..one_bucket() }));
+    }
+
+    #[test]
+    fn covers_a_key_that_a_repeated_blank_reopens_in_an_emptied_bucket() {
+        let faults = &[Fault::EmptiedBucket];
+        let design = Design { faults, repeats_blanks: true, ..Design::sound(3, 1, 1) };
+        breaks(NOTHING_BEYOND_THE_END, design);
+        holds(witnessed(design));
+    }
+
+    #[test]
+    fn covers_a_late_key_that_is_lost_while_another_bucket_is_down() {
+        let design =
+            Design { faults: &[Fault::LostKey], has_late_bucket: true, ..Design::sound(3, 1, 1) };
+        breaks(NOTHING_BEYOND_THE_END, design);
+        loses_nothing_in_silence(witnessed(design));
+    }
+
+    #[test]
+    fn invents_no_gap_and_loses_nothing_to_one_fault_though_it_fails_too() {
+        let faults = &[Fault::LostKey, Fault::ForgottenWrite, Fault::ForgottenStatement];
+        holds(Design { witness: Witness::Fitful, faults, is_patient: true, ..small() });
+    }
+
+    #[test]
+    fn invents_no_gap_across_laps_or_for_a_second_sealer() {
+        explore(witnessed(two_laps()), &[SECOND_LAP, SECOND_RING]);
+        holds(Design { readers: &[ReadPurpose::Seal; 2], ..small() });
+    }
+
+    #[test]
+    fn covers_just_the_batches_for_which_it_has_answered() {
+        let design = Design { witness: Witness::Fitful, ..forgetful() };
+        explore(design, &[NO_GAP, NOTHING_BEYOND_THE_END]);
+    }
+
+    #[test]
+    fn covers_nothing_that_it_forgets_together_with_the_store() {
+        let faults = &[Fault::ForgottenWrite, Fault::ForgottenStatement];
+        breaks(
+            NOTHING_BEYOND_THE_END,
+            Design { faults, most_faults: 3, is_patient: true, ..small() },
+        );
+    }
+
+    #[test]
+    fn must_not_be_told_beside_the_puts_or_a_plain_kill_looks_like_damage() {
+        breaks(NO_GAP, with(Flaw::StatesCutBatches, small()));
+    }
+
+    #[test]
+    fn must_not_be_told_of_a_first_copy_or_one_lost_object_stops_the_shards() {
+        breaks(
+            NO_GAP,
+            with(Flaw::StatesFirstCopies, Design { faults: &[Fault::LostKey], ..small() }),
+        );
+    }
+
+    #[test]
+    fn must_refuse_a_writer_that_is_sealed() {
+        breaks(NOTHING_BEYOND_THE_END, with(Flaw::WitnessIgnoresSeal, forgetful()));
+    }
+}
+
+/// What the store alone does not withstand, while no witness answers.
 mod limits {
     use super::*;
 

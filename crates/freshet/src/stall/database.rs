@@ -135,7 +135,7 @@ impl Database for WatchedDatabase {
         self.watch("metadata_snapshot", self.database.metadata_snapshot(wanted)).await
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
         self.watch("write_heartbeat", self.database.write_heartbeat(node, report)).await
     }
 

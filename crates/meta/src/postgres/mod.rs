@@ -277,10 +277,15 @@ impl Database for Postgres {
         Ok(snapshot)
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
-        let sql = call("beat", &[&node, &report]);
-        let write = async |padding| self.control.write(&format!("{sql}, '{padding}'")).await;
-        self.padding.run(write).await.map(drop)
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
+        let beat = call("beat", &[&node, &report]);
+        // The epoch is read after the commit, since a lock on it would wait for the node's other commits.
+        let unsealed = format!("from freshet.epochs where node = {} and not sealed", node.sql());
+        let write = async |padding| {
+            let sql = format!("begin; {beat}, '{padding}'; commit; select count(*) {unsealed}");
+            self.control.write(&sql).await
+        };
+        Ok(self.padding.run(write).await? == "1")
     }
 
     async fn lineage(

@@ -142,14 +142,14 @@ impl PostgresSession {
         self.call(async |client| client.query_typed(sql, arguments).await).await
     }
 
-    /// Runs statements as one transaction, and returns the one short value that they select.
+    /// Runs statements as one transaction, unless they commit, and returns the last short value that they select.
     ///
     /// This is a single protocol message: the server starts only when it has all of it, and commits
     /// without hearing from us again. With bound parameters it would hold its locks from `Execute`
     /// until `Sync`, and a node can be paused between the two.
     pub async fn write(&self, sql: &str) -> Answered<String> {
         let messages = self.call(async |client| client.simple_query(sql).await).await?;
-        let value = messages.iter().find_map(|message| match message {
+        let value = messages.iter().rev().find_map(|message| match message {
             SimpleQueryMessage::Row(row) => row.try_get(0).ok()?,
             _ => None,
         });

@@ -270,10 +270,14 @@ impl Database for Sqlite {
         self.bulk.run(TransactionKind::Read, work).await?
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
         let heartbeat = "update epochs set beat_at_us = ?, report = ? where node = ?";
-        let work = move |sql: &_| change(sql, heartbeat, (now_us(), &report[..], count(node.0)));
-        self.writer.run(TransactionKind::Unsynced, work).await.map(drop)
+        let unsealed = "select 1 from epochs where node = ? and not sealed";
+        let work = move |sql: &_| {
+            change(sql, heartbeat, (now_us(), &report[..], count(node.0)))?;
+            sql.prepare_cached(unsealed)?.exists([count(node.0)])
+        };
+        self.writer.run(TransactionKind::Unsynced, work).await
     }
 
     async fn lineage(&self, _: Option<DatabaseLineage>) -> Answered<Option<DatabaseLineage>> {

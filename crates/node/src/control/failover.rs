@@ -17,10 +17,12 @@ use freshet_host::{Instant, Task, ThreadPool};
 use super::expected_nodes::ExpectedNodes;
 use super::recovery::recover;
 use crate::context::NodeContext;
+use crate::peer::handshake::Dialer;
 use crate::timing::control::RECOVERY_COUNTS_FOR;
 
 pub(super) struct Failover {
     context: Arc<NodeContext>,
+    dialer: Arc<Dialer>,
     own: NodeEpoch,
     expected_nodes: Arc<ExpectedNodes>,
     /// The sealed nodes whose recovery has not been committed yet.
@@ -43,13 +45,10 @@ struct SealedNode {
 }
 
 impl Failover {
-    pub fn new(
-        context: Arc<NodeContext>,
-        own: NodeEpoch,
-        expected_nodes: Arc<ExpectedNodes>,
-    ) -> Self {
+    pub fn new(dialer: Arc<Dialer>, own: NodeEpoch, expected_nodes: Arc<ExpectedNodes>) -> Self {
         Self {
-            context,
+            context: dialer.context.clone(),
+            dialer,
             own,
             expected_nodes,
             sealed: BTreeMap::new(),
@@ -126,7 +125,7 @@ impl Failover {
                     || is_turn_to_recover(map, self.own, node, now - sealed.unchanged_since))
             {
                 room -= 1;
-                let task = host.spawn(ThreadPool::Compute, recover(self.context.clone(), node));
+                let task = host.spawn(ThreadPool::Compute, recover(self.dialer.clone(), node));
                 sealed.running = Some((now, task));
             }
         }

@@ -1,4 +1,6 @@
 //! Writes this node's heartbeat to the database: that it is alive, and a report of how it is doing.
+//!
+//! The report makes the database a witness of the WAL. So a batch that waits for one has a heartbeat sent at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +11,7 @@ use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Instant, ThreadPool};
 use parking_lot::Mutex;
 
+use super::peer_witnesses;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::relay::Relay;
@@ -67,22 +70,30 @@ impl Heartbeater {
         let mut is_settled = false;
         let mut shard_free_since = None;
         let _loads = context.host.spawn(ThreadPool::Requests, self.clone().measure_loads_forever());
+        let tell_peers = peer_witnesses::tell_forever(peers.dialer.clone(), self.owner.clone());
+        let _peer_witnesses = context.host.spawn(ThreadPool::Control, tell_peers);
         loop {
             let map = context.map();
             let interval = context.host.sleep(heartbeat_interval(&map));
             // A node whose request threads have hung sends no heartbeat, so that it is sealed.
-            if !context.pause_detector.is_hung() {
-                let now = context.host.now();
-                let is_shard_free = !is_settled && map.free_shards().next().is_some();
-                shard_free_since = is_shard_free.then(|| shard_free_since.unwrap_or(now));
-                let is_needed = shard_free_since
-                    .is_some_and(|since| now - since >= FREE_SHARD_ENDS_PROBATION_AFTER);
-                is_settled |= (is_needed || now - begun >= probation)
-                    && self.has_joined()
-                    && peers.has_tried_neighbours(&map);
-                self.send(&map, &self.report(&map, is_settled, now)).await;
+            if context.pause_detector.is_hung() {
+                interval.await;
+                continue;
             }
-            interval.await;
+            let now = context.host.now();
+            let is_shard_free = !is_settled && map.free_shards().next().is_some();
+            shard_free_since = is_shard_free.then(|| shard_free_since.unwrap_or(now));
+            let is_needed = shard_free_since
+                .is_some_and(|since| now - since >= FREE_SHARD_ENDS_PROBATION_AFTER);
+            is_settled |= (is_needed || now - begun >= probation)
+                && self.has_joined()
+                && peers.has_tried_neighbours(&map);
+            self.send(&map, &self.report(&map, is_settled, now)).await;
+            tokio::select! {
+                biased;
+                () = interval => {}
+                () = self.owner.wal.witnesses.until_database_is_needed() => {}
+            }
         }
     }
 
@@ -95,7 +106,7 @@ impl Heartbeater {
         let mut failing = self.context.log_stores.failing_requests();
         failing.extend(self.owner.wal.buckets.losses());
         let Moment { time, last_step } = self.context.clock.moment();
-        let durable = self.owner.wal.durable();
+        let durable = self.owner.wal.stored();
         let [earlier_round_trip, round_trip] = *self.round_trips.lock();
         let (busy_percent, waived_parts) = *self.strain.lock();
         // No node is worth sealing for the sake of a node that serves no client yet.
@@ -141,7 +152,9 @@ impl Heartbeater {
     /// Sends one heartbeat. If that fails, returns only once the database answers again.
     async fn send(&self, map: &ClusterMap, report: &NodeReport) {
         let context = &self.context;
-        if let Ok(round_trip) = context.metadata.write_heartbeat(self.owner.epoch, report).await {
+        let answer = context.metadata.write_heartbeat(self.owner.epoch, report).await;
+        if let Ok((is_unsealed, round_trip)) = answer {
+            self.owner.wal.witnesses.note_heartbeat(report.durable, is_unsealed);
             let mut round_trips = self.round_trips.lock();
             *round_trips = [round_trips[1], round_trip];
             let now = context.host.now();

@@ -18,6 +18,7 @@ mod expected_nodes;
 mod failover;
 mod failure_detector;
 mod heartbeater;
+mod peer_witnesses;
 mod recovery;
 mod reliever;
 mod store_probe;
@@ -44,6 +45,7 @@ use self::store_probe::StoreProbe;
 use self::sweeper::BucketSweeper;
 use crate::context::NodeContext;
 use crate::owner::Owner;
+use crate::peer::handshake::Dialer;
 use crate::relay::Relay;
 use crate::timing::control::{CUT_OFF_RELAY_CHECK_INTERVAL, HEARTBEATS_UNKNOWN_AFTER};
 
@@ -51,6 +53,7 @@ use crate::timing::control::{CUT_OFF_RELAY_CHECK_INTERVAL, HEARTBEATS_UNKNOWN_AF
 pub(crate) struct Controller {
     context: Arc<NodeContext>,
     owner: Arc<Owner>,
+    dialer: Arc<Dialer>,
     /// The supervisor starts this part itself, since heartbeats must begin as soon as the node joins.
     pub heartbeater: Arc<Heartbeater>,
     store_probe: Arc<StoreProbe>,
@@ -61,6 +64,7 @@ pub(crate) struct Controller {
 
 impl Controller {
     pub fn new(context: Arc<NodeContext>, relay: Arc<Relay>, owner: Arc<Owner>) -> Arc<Self> {
+        let dialer = relay.peers.dialer.clone();
         let heartbeater = Arc::new(Heartbeater::new(context.clone(), relay.clone(), owner.clone()));
         let store_probe = Arc::new(StoreProbe::new(context.clone(), owner.clone()));
         let failure_detector = Arc::new(FailureDetector::new(
@@ -74,6 +78,7 @@ impl Controller {
             started_at: context.host.now(),
             context,
             owner,
+            dialer,
             heartbeater,
             store_probe,
             failure_detector,
@@ -101,7 +106,7 @@ impl Controller {
         };
         let auditor = WalAuditor { context: context(), own };
         let sweeper = BucketSweeper { context: context(), owner: self.owner.clone() };
-        let failover = Failover::new(context(), own, self.expected_nodes.clone());
+        let failover = Failover::new(self.dialer.clone(), own, self.expected_nodes.clone());
         let failure_detector = self.failure_detector.clone().run_forever(failover);
 
         let _coordinator = host.spawn(ThreadPool::Compute, coordinator.run_forever());

@@ -6,6 +6,7 @@
 //! sealed, its WAL is kept, and the recovery is tried again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::cluster::{
     ClusterMap, Command, FencedLog, Heartbeats, Job, NodeReport, RecoveryOutcome, Shard, WalGap,
@@ -22,16 +23,22 @@ use freshet_storage::wal::{
 };
 use futures::future::{join, join3};
 
+use super::peer_witnesses;
 use crate::context::NodeContext;
 use crate::known_log::known_to_database;
 use crate::metadata::retry_until_answered;
 use crate::new_owners;
 use crate::outage_log::outage_row;
+use crate::peer::handshake::Dialer;
+use crate::testimony::Testimony;
+use crate::timing::owner::WAL_KEYS_AHEAD;
 
-/// Returns once the recovery of `node` has been committed, by this node or by another.
-pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
+/// Returns once the recovery of `node` has been committed, by this node or by another. The seal must have been
+/// committed before the call, or the node could tell a witness of more batches after that has been asked.
+pub(crate) async fn recover(dialer: Arc<Dialer>, node: NodeEpoch) {
+    let context = &dialer.context;
     while let Some(attempt) = context.quarantine.declare_recovery(node).await {
-        let Err(gap) = try_to_recover(&context, node).await else { return attempt.forget() };
+        let Err(gap) = try_to_recover(&dialer, node).await else { return attempt.forget() };
         // If another node has committed the recovery meanwhile, the WAL was deleted and not lost.
         let (_, map) = context.claims.trusted_snapshot(&Wanted::Epochs).await;
         if !map.members.contains_key(&node) {
@@ -42,7 +49,8 @@ pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
     }
 }
 
-async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(), WalGap> {
+async fn try_to_recover(dialer: &Dialer, node: NodeEpoch) -> Result<(), WalGap> {
+    let context = &dialer.context;
     // The WAL's trim point and the node's set of shards are final only once the seal is committed.
     let wanted = Wanted::Objects(node, Vec::new());
     let ((snapshot, map), mut heartbeats) =
@@ -59,7 +67,8 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
     } else {
         post_seal_notice(&context.bucket, node);
         let buckets = context.log_stores.buckets(&map.members[&node].log_buckets);
-        let recovery = Recovery { context, map: &map, row, heartbeats: &heartbeats, buckets };
+        let recovery =
+            Recovery { context, dialer, map: &map, row, heartbeats: &heartbeats, buckets };
         let (mut tables, fenced) = recovery.end_wal(&shards).await?;
         if let Some(outage) = heartbeats.get(&node).and_then(|it| outage_after(&it.report)) {
             tables.extend(shards.iter().map(|shard| outage_row(shard.range, shard.epoch, outage)));
@@ -96,6 +105,14 @@ fn outage_after(report: &NodeReport) -> Option<ShardOutage> {
     (report.time > Timestamp(0)).then(|| ShardOutage::since(report.time - report.out_for()))
 }
 
+/// Whether a writer that has sent no heartbeat for this `silence` may have used up the keys that the last one named,
+/// while no witness was running. Only a listing is sure to find such rings.
+///
+/// This node has then only just started, for which it needed listings too. So no running cluster waits for one.
+fn may_have_untold_rings(silence: Duration, testimonies: &[Testimony]) -> bool {
+    silence > WAL_KEYS_AHEAD && testimonies.iter().all(|it| it.uptime < silence)
+}
+
 async fn read_heartbeats(context: &NodeContext) -> Heartbeats {
     retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await
 }
@@ -103,6 +120,7 @@ async fn read_heartbeats(context: &NodeContext) -> Heartbeats {
 /// One attempt to end a sealed node's WAL.
 struct Recovery<'a> {
     context: &'a Arc<NodeContext>,
+    dialer: &'a Dialer,
     /// An operator's acceptance of a loss must be read from this map, which is older than all reads of the WAL.
     /// Otherwise the attempt could miss objects that were restored just before the operator gave them up.
     map: &'a ClusterMap,
@@ -138,7 +156,10 @@ impl Recovery<'_> {
         // The second look reads all, so that an operator is told of the first gap.
         if closed.reader.outcome().is_err() && map.jobs().gap(job).is_none() {
             drop(closed);
-            closed = self.close(self.open(&known, known.trim).await).await;
+            let mut reader = self.open(&known, known.trim).await;
+            // The first look may have found the gap by its listing.
+            reader.insist_on_listing();
+            closed = self.close(reader).await;
         }
         let ClosedWal { reader, copied } = closed;
         let (end, rings, gap) = (reader.next(), reader.rings().clone(), reader.outcome().err());
@@ -171,8 +192,12 @@ impl Recovery<'_> {
 
         let (of_database, mut reader) = (known.clone(), self.open(&known, start(&known)).await);
         let report = ProgressReport::latest(&context.bucket, row.node);
-        let (mut report, ()) = join(report, self.check_store()).await;
+        let testimonies = peer_witnesses::ask_all(self.dialer, map, heartbeats, row.node);
+        let (mut report, testimonies, ()) = join3(report, testimonies, self.check_store()).await;
         known = known.witnessed(report.durable, &report.rings);
+        for Testimony { statement, .. } in &testimonies {
+            known = known.witnessed(statement.stored, &statement.rings);
+        }
         if needs_survey {
             let survey = WalSurvey::of(&self.buckets, &known, StorePriority::Recovery).await;
             known = known.witnessed(survey.stated, &survey.rings);
@@ -184,6 +209,9 @@ impl Recovery<'_> {
         if known != of_database {
             drop(reader);
             reader = self.open(&known, start(&known)).await;
+        }
+        if heartbeats.get(&row.node).is_some_and(|it| may_have_untold_rings(it.age, &testimonies)) {
+            reader.insist_on_listing();
         }
         (known, reused.tables.iter().map(|table| table.row(table.hashes.start)).collect(), reader)
     }

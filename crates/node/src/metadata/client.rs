@@ -240,22 +240,22 @@ impl MetadataClient {
         call_once(&self.host, MAP_SNAPSHOT_TIMEOUT, self.database.save_snapshot(snapshot)).await
     }
 
-    /// Returns how long the heartbeat took once it had its turn.
+    /// Returns whether the heartbeat came before any seal of `node`, and how long it took once it had its turn.
     pub async fn write_heartbeat(
         &self,
         node: NodeEpoch,
         report: &NodeReport,
-    ) -> Answered<Duration> {
+    ) -> Answered<(bool, Duration)> {
         let sent = self.host.now();
         self.heartbeat_unanswered_since.lock().get_or_insert(sent);
         let write = self.database.write_heartbeat(node, self.encode(report));
-        let ((), round_trip) = self.heartbeat_queue.call(&self.host, write).await?;
+        let (is_unsealed, round_trip) = self.heartbeat_queue.call(&self.host, write).await?;
         *self.heartbeat_unanswered_since.lock() = None;
         let now = self.host.now();
         if now - sent > SLOW_HEARTBEAT {
             *self.last_slow_heartbeat.lock() = Some((now, round_trip));
         }
-        Ok(round_trip)
+        Ok((is_unsealed, round_trip))
     }
 
     /// By how much any node's heartbeats may be late through no fault of its own. A database that has

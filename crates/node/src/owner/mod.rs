@@ -147,8 +147,8 @@ impl Owner {
         };
         let seal_watch = SealWatch::new(context, wal);
         // The writer's end shows as the acknowledger's, which first sends the answers that are due.
-        let (acknowledger, durable) = Acknowledger::new(context, wal);
-        let _writer = host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), durable));
+        let (acknowledger, stored) = Acknowledger::new(context, wal);
+        let _writer = host.spawn(Requests, wal::run_writer(context.clone(), wal.clone(), stored));
         let tasks = [
             host.spawn(Helpers, acknowledger.run(seal_watch.clone(), on_durable)),
             host.spawn(Requests, wal.rings.clone().make_keys_forever()),

@@ -30,6 +30,7 @@ pub(crate) enum Purpose {
     TailLink,
     Probe,
     Witness,
+    WalWitness,
 }
 
 impl Purpose {
@@ -39,6 +40,7 @@ impl Purpose {
             Self::Link => *b"freshetI",
             Self::TailLink => Self::Link.magic().to_le_bytes(),
             Self::Witness => *b"fwitnes1",
+            Self::WalWitness => *b"fwalwit1",
             Self::Probe => *b"fprobe_4",
         })
     }
@@ -72,6 +74,10 @@ pub(crate) struct Dialer {
 impl Dialer {
     pub fn new(context: Arc<NodeContext>, network: Arc<dyn Network>) -> Self {
         Self { process: context.host.random(), epoch: AtomicU64::new(0), context, network }
+    }
+
+    pub fn own_epoch(&self) -> NodeEpoch {
+        NodeEpoch(self.epoch.load(Relaxed))
     }
 
     /// Connects to `node`. Returns `None` if it is not in the map, or something else answers at its
@@ -124,9 +130,10 @@ pub(crate) async fn accept(
     own: NodeEpoch,
 ) -> io::Result<(GreetedConnection, Purpose, u64)> {
     let [magic] = read_words(&mut connection).await?;
-    let purpose = [Purpose::Link, Purpose::TailLink, Purpose::Probe, Purpose::Witness]
-        .into_iter()
-        .find(|it| it.magic() == magic);
+    let purpose =
+        [Purpose::Link, Purpose::TailLink, Purpose::Probe, Purpose::Witness, Purpose::WalWitness]
+            .into_iter()
+            .find(|it| it.magic() == magic);
     let purpose =
         purpose.ok_or_else(|| io::Error::other("the caller does not speak the peer protocol"))?;
     let magic = magic.to_be_bytes();

@@ -17,6 +17,7 @@ pub(crate) mod probe;
 pub(crate) mod receiver;
 pub(crate) mod send_buffer;
 pub(crate) mod silence;
+pub(crate) mod wal_witness;
 pub mod wire;
 pub(crate) mod witness;
 

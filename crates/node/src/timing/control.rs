@@ -183,6 +183,13 @@ pub const fn longest_detector_sleep(heartbeat_interval: Duration) -> Duration {
 /// longer may be stuck for good, as on a WAL that this release cannot read.
 pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
 
+/// How long a peer has to accept a connection, and to take or give a statement on a WAL.
+pub const PEER_WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a recovery waits for a peer whose heartbeats are late too. Its first reads take about as long.
+pub const LATE_PEER_TESTIMONY_PATIENCE: Duration = Duration::from_millis(150);
+/// The pause before a writer dials a witness again.
+pub const PEER_WITNESS_REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+
 // Relief.
 
 /// How often a node measures how busy it is, and compares that with its peers.

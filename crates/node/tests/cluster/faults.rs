@@ -364,7 +364,7 @@ impl Database for Faults {
         self.pass(&call, self.database.metadata_snapshot(wanted)).await
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
         self.pass("sql heartbeat", self.database.write_heartbeat(node, report)).await
     }
 

@@ -105,9 +105,13 @@ async fn nothing_is_lost_when_a_node_dies_with_a_bucket_that_had_one_of_two_copi
 
 /// Kills a node whose last append only "a" and "b" took, and has "a" lose that append's object.
 async fn leave_one_copy(rig: &Rig, harm: Harm) -> StreamName {
+    leave_one_copy_with(rig, harm, false).await
+}
+
+async fn leave_one_copy_with(rig: &Rig, harm: Harm, has_witness: bool) -> StreamName {
     let (node, faults) = rig.start_faulty().await;
     let name = stream_at(&node).await;
-    let _silence = faults.hold("sql heartbeat");
+    let _silence = (!has_witness).then(|| faults.hold("sql heartbeat"));
     rig.log_stores.take_down("c");
     append(&node, &name, 1, "second").await;
     append(&node, &name, 2, "third").await;
@@ -679,6 +683,23 @@ async fn a_restart_takes_up_an_emptied_bucket_though_that_takes_seconds_to_answe
     assert_restart_takes_up_an_emptied_bucket(Duration::from_secs(4)).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_witness_stops_the_shards_while_only_a_slow_bucket_has_their_records() {
+    let rig = rig_with(&ZONES);
+    let name = leave_one_copy_with(&rig, Harm::Forgotten, true).await;
+    rig.log_stores.bring_up("b", Duration::from_secs(2));
+    let node = rig.try_start().await.unwrap();
+    let read = read_all(&node, &name).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+    rig.log_stores.bring_up("b", FAST);
+    let is_served = async || {
+        let read = read_all(&node, &name).await;
+        read.map(|records| assert_eq!(records, ["first", "second", "third"])).is_ok()
+    };
+    rig.until("the replay", is_served).await;
+}
+
+/// The writer has had no witness.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 7")]
 async fn no_stream_is_served_without_the_records_that_only_a_slow_bucket_still_has() {

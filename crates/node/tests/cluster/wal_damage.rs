@@ -677,7 +677,6 @@ async fn the_loss_of_the_last_objects_is_noticed_while_the_database_answers() {
 
 /// The store then holds what it would if it had never got them.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 25")]
 async fn a_store_that_forgets_all_of_a_writers_last_writes_is_noticed() {
     assert_loss_of_last_objects_is_noticed(Harm::Forgotten).await;
 }
@@ -1218,6 +1217,7 @@ async fn a_long_run_of_forgotten_writes_stops_the_shards_though_no_listing_is_an
 /// Reads a stream after the store has forgotten all but the last objects of a ring that no witness has told of.
 async fn read_without_a_listing_of_an_untold_ring(
     loses_first_key: bool,
+    listings_take: Duration,
 ) -> Result<Vec<String>, Refusal> {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_millis(500);
@@ -1237,20 +1237,33 @@ async fn read_without_a_listing_of_an_untold_ring(
         object.harm(&*rig.store, if is_lost { Harm::Lost } else { Harm::Forgotten }).await;
     }
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    let _listings = faults.hold("list log/");
-    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
-    read_all(&new_owner, &name(0)).await
+    let mut listings = faults.hold("list log/");
+    let new_owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let answer_slowly = async {
+        loop {
+            listings.caught(1).await;
+            rig.host.sleep(listings_take).await;
+            listings = faults.hold("list log/");
+        }
+    };
+    let stream = name(0);
+    tokio::select! {
+        biased;
+        read = read_all(&new_owner, &stream) => read,
+        never = answer_slowly => never,
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_ring_that_no_witness_has_told_of_is_found_though_no_listing_is_answered() {
-    let read = read_without_a_listing_of_an_untold_ring(false).await;
+    let read = read_without_a_listing_of_an_untold_ring(false, A_LONG_TIME).await;
     assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 7")]
 async fn a_ring_that_no_witness_has_told_of_is_found_though_its_first_key_is_lost_too() {
-    let read = read_without_a_listing_of_an_untold_ring(true).await;
-    assert!(read.is_err(), "bug 7: {read:?}");
+    let read = read_without_a_listing_of_an_untold_ring(true, A_LONG_TIME).await;
+    assert!(read.is_err(), "{read:?}");
+    let read = read_without_a_listing_of_an_untold_ring(true, Duration::from_secs(2)).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
 }

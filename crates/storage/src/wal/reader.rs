@@ -85,6 +85,8 @@ pub struct WalReader {
     listing: Option<Shared<Task<Arc<[WalListing]>>>>,
     /// From then on, all keys are read while the listing is unanswered.
     listing_due: Instant,
+    /// Whether those reads can only show that the WAL goes on, and not that it ends.
+    needs_listing: bool,
     has_fenced: bool,
     /// Whether a fence has been found or stored.
     has_fence: bool,
@@ -171,6 +173,7 @@ impl WalReader {
             concluded: None,
             listing: has_listing.then(|| begin_listing(buckets, log).shared()),
             listing_due: buckets.host().now() + timing::WAL_LISTING_PATIENCE,
+            needs_listing: false,
             has_fenced: false,
             has_fence: false,
             has_only_replaced: true,
@@ -180,6 +183,11 @@ impl WalReader {
         };
         reader.begin_visits();
         reader
+    }
+
+    /// Has a seal wait for its listing, however slow. Reads find a ring that nobody has named only by its first key.
+    pub fn insist_on_listing(&mut self) {
+        self.needs_listing = true;
     }
 
     /// Leaves the other entries out of the [ranges](Self::next_range).
@@ -357,9 +365,14 @@ impl WalReader {
             let listings = listing.await;
             join_all(listings.iter().map(|it| it.survey_newest(rings, read.clone(), end))).await
         };
+        let needs_listing = self.needs_listing;
         let by_reads = async {
             overdue.await;
-            survey_all_rings(buckets, log, rings, trim).await
+            let surveys = survey_all_rings(buckets, log, rings, trim).await;
+            if needs_listing && surveys.iter().all(|it| it.stated <= end) {
+                std::future::pending().await
+            }
+            surveys
         };
         let surveys = tokio::select! {
             biased;

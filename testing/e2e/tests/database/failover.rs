@@ -127,7 +127,7 @@ async fn a_handshake_that_takes_longer_than_any_attempt_is_finished() -> Result<
         }
     });
     let db = open(&url).await?;
-    retry(|| db.write_heartbeat(pair.node, bytes("well"))).await
+    retry(|| db.write_heartbeat(pair.node, bytes("well"))).await.map(drop)
 }
 
 #[tokio::test]
@@ -153,7 +153,7 @@ async fn a_handshake_that_leaves_its_attempt_too_little_time_is_not_wasted() -> 
         }
     });
     let db = open(&url).await?;
-    retry(|| db.write_heartbeat(pair.node, bytes("well"))).await
+    retry(|| db.write_heartbeat(pair.node, bytes("well"))).await.map(drop)
 }
 
 /// A way to the server on which a test can close each connection, and stop new ones.

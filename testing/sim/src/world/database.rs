@@ -136,7 +136,7 @@ impl Database for Sql {
         self.call(async move |memory| memory.metadata_snapshot(&wanted).await).await
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
         self.call(async move |memory| memory.write_heartbeat(node, report).await).await
     }
 

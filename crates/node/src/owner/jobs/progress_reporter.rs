@@ -37,6 +37,9 @@ impl ProgressReporter {
     pub async fn run(mut self) {
         loop {
             self.context.host.sleep(PROGRESS_REPORT_INTERVAL).await;
+            if self.is_database_silent() {
+                self.wal.witnesses.note_late_database();
+            }
             if self.is_due() {
                 self.report().await;
             }
@@ -54,7 +57,7 @@ impl ProgressReporter {
         }
         let reported_end = self.last.checkpoints.last().map(|it| it.batches.end);
         self.wal.rings.lacks_witness()
-            || self.wal.durable() > self.last.durable
+            || self.wal.stored() > self.last.durable
             || self.checkpointer.uncommitted_end() > reported_end
     }
 
@@ -65,7 +68,7 @@ impl ProgressReporter {
         if !checkpoints.is_empty() {
             self.clean_at = serial + REPORT_KEYS;
         }
-        let (durable, tells_of_first_keys) = (self.wal.durable(), self.wal.rings.lacks_witness());
+        let (durable, tells_of_first_keys) = (self.wal.stored(), self.wal.rings.lacks_witness());
         self.last =
             ProgressReport { serial, durable, checkpoints, rings: self.wal.rings.current() };
         self.last.save(&self.context.bucket, self.wal.keys.node).await;

@@ -10,13 +10,14 @@ use freshet_core::cluster::LogBuckets;
 use freshet_core::{BatchNo, NameHash, NodeEpoch, Timestamp};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
-use freshet_storage::wal::WalBuckets;
+use freshet_storage::wal::{WalBuckets, WriterProtocol};
 use parking_lot::Mutex;
 
 use super::backlog::{CheckpointBacklog, CheckpointInput, DurableBatches, WalRoom};
 use super::batch::{WalBatch, WalPart};
 use super::rings::WalRings;
 use super::unsent::{OpenBatch, UnsentBatches};
+use super::witnesses::WalWitnesses;
 use crate::context::NodeContext;
 use crate::peer::cut_schedule::CutSchedule;
 use crate::wait::until;
@@ -31,6 +32,7 @@ pub(crate) struct WalBuffer {
     pub keys: WalKeys,
     pub buckets: WalBuckets,
     pub rings: Arc<WalRings>,
+    pub witnesses: WalWitnesses,
     pub(super) unsent: UnsentBatches,
     /// The durable prefix: the number of the first batch that is not durable.
     durable: AtomicU64,
@@ -68,6 +70,7 @@ impl WalBuffer {
             keys,
             rings: WalRings::new(context, keys, &buckets),
             buckets,
+            witnesses: WalWitnesses::new(&context.host),
             unsent: UnsentBatches::new(&context.host, &context.config),
             durable: AtomicU64::new(0),
             acknowledged: AtomicU64::new(0),
@@ -85,7 +88,12 @@ impl WalBuffer {
         self.unsent.open_batch(hash)
     }
 
-    /// The number of the first batch that is not durable.
+    /// The number of the first batch that lacks a copy in the store. This is what witnesses are told.
+    pub fn stored(&self) -> BatchNo {
+        self.rings.read(WriterProtocol::durable)
+    }
+
+    /// The number of the first batch that is not durable. It trails [`stored`](Self::stored) by the wait for a witness.
     pub fn durable(&self) -> BatchNo {
         BatchNo(self.durable.load(Ordering::Acquire))
     }

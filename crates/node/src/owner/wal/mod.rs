@@ -1,9 +1,9 @@
 //! The owner's write-ahead log (WAL), with group commit.
 //!
 //! Entries and their answers collect in the open batch, which has a part for each [lane](super::lanes)
-//! ([`unsent`]). The [`writer`] cuts that batch and writes it to the bucket. Once it is durable, the
-//! [`acknowledger`] sends the answers. Both share the work that grows with the batch among the node's threads.
-//! The batch then waits in the [`backlog`] until a checkpoint has put its entries into the shards' runs.
+//! ([`unsent`]). The [`writer`] cuts that batch and writes it to the bucket. Once it is stored, and one of the
+//! [`witnesses`] knows that, the [`acknowledger`] sends the answers. Both share the work that grows with the batch
+//! among the node's threads. The batch then waits in the [`backlog`] until a checkpoint has put its entries into the shards' runs.
 
 mod acknowledger;
 mod answers;
@@ -20,6 +20,7 @@ mod rings;
 mod seal_watch;
 mod stem_index;
 mod unsent;
+mod witnesses;
 mod writer;
 
 pub(super) use acknowledger::Acknowledger;

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use freshet_core::BatchNo;
 use freshet_core::timing::silent_after;
 use freshet_host::Instant;
 use freshet_storage::wal::has_seal_notice;
@@ -37,7 +38,7 @@ impl SealWatch {
     pub async fn until_replaced(self: Arc<Self>) {
         let Self { context, wal, .. } = &*self;
         loop {
-            let before = wal.durable();
+            let before = wal.stored();
             context.host.sleep(BUCKET_CHECK_INTERVAL).await;
             if context.database_silence() < BUCKET_CHECK_INTERVAL {
                 continue;
@@ -45,19 +46,22 @@ impl SealWatch {
             if self.finds_notice().await {
                 return;
             }
-            if wal.durable() > before && context.claims.is_taken_by_rebuild().await {
+            if wal.stored() > before && context.claims.is_taken_by_rebuild().await {
                 return tracing::warn!("the database is being rebuilt; taking no more appends");
             }
         }
     }
 
-    /// Whether a batch may be acknowledged that became durable at `durable_at`. If the writer had then been
-    /// without news for long enough to be replaced, it first asks the store. The database's answer does as well.
-    pub(super) async fn allows_answers(&self, durable_at: Instant) -> bool {
+    /// Whether a stored batch may be acknowledged. If the writer has been without news for long enough to be
+    /// replaced, it first asks the store. The database's answer does as well.
+    pub(super) async fn allows(&self, batch: BatchNo) -> bool {
+        if self.wal.witnesses.is_known_to_database(batch) {
+            return true;
+        }
         let (NodeContext { host, map_watcher, .. }, node) = (&*self.context, self.wal.keys.node);
         let last_news = map_watcher.current_at().max(*self.looked_at.lock());
         let (is_live, nodes) = map_watcher.peek(|map| (map.is_live(node), map.members.len()));
-        if is_live && durable_at < last_news + silent_after(nodes) {
+        if is_live && host.now() < last_news + silent_after(nodes) {
             return true;
         }
         tokio::select! {

@@ -1,5 +1,5 @@
 //! The task that cuts batches, writes them to the bucket, and passes them on once they are
-//! durable. [`WriterProtocol`] says what is safe. This decides when it is worth a request.
+//! stored. [`WriterProtocol`] says what is safe. This decides when it is worth a request.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
-use super::acknowledger::DurableQueue;
+use super::acknowledger::StoredQueue;
 use super::answers::HeldAnswers;
 use super::batch::WalBatch;
 use super::buffer::WalBuffer;
@@ -40,13 +40,13 @@ const CROWDED_FOR_CUTS: u32 = 16;
 pub(crate) async fn run_writer(
     context: Arc<NodeContext>,
     wal: Arc<WalBuffer>,
-    durable: DurableQueue,
+    stored: StoredQueue,
 ) {
     let now = context.host.now();
     let writer = WalWriter {
         context: &context,
         wal: &wal,
-        durable,
+        stored,
         window: WalWindow::new(
             wal.keys.node,
             context.map().version(),
@@ -75,7 +75,7 @@ pub(crate) async fn run_writer(
 struct WalWriter<'a> {
     context: &'a Arc<NodeContext>,
     wal: &'a WalBuffer,
-    durable: DurableQueue,
+    stored: StoredQueue,
     window: WalWindow,
     /// The batches that are cut and have not landed, oldest first, each with the time of its cut.
     in_flight: VecDeque<(Instant, WalBatch)>,
@@ -195,7 +195,7 @@ impl WalWriter<'_> {
         // A busy writer's empty second objects are the first to go when keys are slow to come.
         if self.busy_cuts > 0
             && ration * 32 > self.rate.interval()
-            && self.wal.durable().0 > self.wal.keys.window.into()
+            && self.wal.stored().0 > self.wal.keys.window.into()
         {
             self.crowded_until = now + self.rate.interval() * CROWDED_FOR_CUTS;
         }
@@ -267,7 +267,7 @@ impl WalWriter<'_> {
             return None;
         }
         let scheduled = self.schedule.next_cut;
-        let is_filling = self.wal.durable() < rings.fill_until();
+        let is_filling = self.wal.stored() < rings.fill_until();
         let hedge_at = scheduled.max(self.last_cut + conditions.hedge_after);
         let needs = [
             self.wal.unsent.has_full_batch().then_some(conditions.now),
@@ -366,13 +366,9 @@ impl WalWriter<'_> {
             }
             self.landed.push_back((cut_at, batch));
         }
-        if durable == self.wal.durable() {
-            return;
-        }
-        self.wal.set_durable(durable);
         while let Some((_, batch)) = self.landed.pop_front_if(|(_, it)| it.number < durable) {
             self.wal.turns_in_vain.store(0, Relaxed);
-            self.durable.push(host.now(), batch);
+            self.stored.push(batch);
         }
     }
 
@@ -393,7 +389,7 @@ async fn put_object(
     let superfluous = async {
         loop {
             context.host.sleep(WAL_HEDGE_AFTER).await;
-            if wal.durable() > object.cut.slot && !wal.buckets.wants_superfluous_objects() {
+            if wal.stored() > object.cut.slot && !wal.buckets.wants_superfluous_objects() {
                 return;
             }
         }

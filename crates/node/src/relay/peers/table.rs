@@ -27,7 +27,7 @@ const NEAREST_NEIGHBOURS: usize = 2;
 const MOST_LINKED_WRITERS: usize = 32;
 
 pub(crate) struct PeerTable {
-    pub(super) dialer: Arc<Dialer>,
+    pub dialer: Arc<Dialer>,
     pub prober: Prober,
     pub(super) observer: Weak<dyn LinkObserver>,
     peers: RwLock<BTreeMap<NodeEpoch, PeerEntry>>,
@@ -54,7 +54,7 @@ impl PeerTable {
 
     /// This node's latest epoch.
     pub fn own_epoch(&self) -> NodeEpoch {
-        NodeEpoch(self.dialer.epoch.load(Relaxed))
+        self.dialer.own_epoch()
     }
 
     /// Records that this node has joined as `epoch`. The map may have shown that epoch first, in

@@ -1,0 +1,159 @@
+//! The store forgets all of a writer's last writes, so that only the database or a peer can tell of them.
+
+use std::time::Duration;
+
+use freshet_core::StreamName;
+use freshet_core::stream::Refusal;
+use freshet_meta::Database;
+use freshet_node::Node;
+use std::sync::Arc;
+
+use crate::faults::Faults;
+use crate::rig::{Rig, append, create, name_at, read_all, stamped};
+use crate::wal::{Harm, WalMark};
+
+/// A node with an empty stream, and the nodes that had joined before it.
+struct Scene {
+    rig: Rig,
+    peers: Vec<Node>,
+    writer: Node,
+    faults: Arc<Faults>,
+    stream: StreamName,
+    /// Where the WAL ended once the stream was created.
+    mark: WalMark,
+}
+
+async fn start(peers: usize) -> Scene {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let peers = if peers == 0 { Vec::new() } else { rig.start(peers).await };
+    let (writer, faults) = rig.start_faulty().await;
+    let stream = name_at(&writer);
+    create(&writer, &stream).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let mark = WalMark::now(&*rig.store, writer.epoch().unwrap()).await;
+    Scene { rig, peers, writer, faults, stream, mark }
+}
+
+async fn assert_reported(node: &Node, stream: &StreamName) {
+    let read = read_all(node, stream).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn either_witness_shows_a_forgotten_write_beside_the_lost_key_of_the_other_copy() {
+    for has_database in [true, false] {
+        let Scene { rig, peers, writer, faults, stream, mark } = start(1).await;
+        let _cut_off = (!has_database).then(|| faults.hold("sql"));
+        append(&writer, &stream, 0, "paid").await;
+        drop(writer);
+        let [own, carrier] = &mark.later_objects(&*rig.store).await[..] else { panic!("not two") };
+        own.harm(&*rig.store, Harm::Forgotten).await;
+        carrier.harm(&*rig.store, Harm::Lost).await;
+        assert_reported(&peers[0], &stream).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_tells_of_what_a_writer_without_the_database_has_acknowledged() {
+    let Scene { rig, peers, writer, faults, stream, mark } = start(1).await;
+    let _cut_off = (faults.hold("sql"), faults.hold("put progress/"));
+    append(&writer, &stream, 0, "paid").await;
+    drop(writer);
+    mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+    assert_reported(&peers[0], &stream).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_asks_a_peer_that_cannot_recover_the_writer_itself() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (_peer, peers_faults) = rig.start_faulty().await;
+    let (writer, faults) = rig.start_faulty().await;
+    let stream = name_at(&writer);
+    create(&writer, &stream).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let mark = WalMark::now(&*rig.store, writer.epoch().unwrap()).await;
+    let _no_recovery = peers_faults.hold("sql snapshot");
+    let _cut_off = (faults.hold("sql"), faults.hold("put progress/"));
+    append(&writer, &stream, 0, "paid").await;
+    drop(writer);
+    mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+    assert_reported(&rig.try_start().await.unwrap(), &stream).await;
+    assert_eq!(peers_faults.calls("sql finish"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_tells_of_what_a_crash_of_the_database_has_forgotten() {
+    let Scene { rig, peers, writer, faults, stream, mark } = start(1).await;
+    let flushed = rig.database.read_heartbeats().await.unwrap().remove(1);
+    append(&writer, &stream, 0, "paid").await;
+    let _cut_off = (faults.hold("sql"), faults.hold("put progress/"));
+    rig.database.write_heartbeat(flushed.node, flushed.report).await.unwrap();
+    rig.host.sleep(Duration::from_millis(700)).await;
+    drop(writer);
+    mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+    assert_reported(&peers[0], &stream).await;
+}
+
+/// The writer is paused with both of its objects stored. The store forgets them, and the recovery fences their keys.
+#[tokio::test(start_paused = true)]
+async fn either_witness_keeps_a_writer_that_wakes_up_from_acknowledging_what_was_forgotten() {
+    for has_database in [true, false] {
+        let Scene { rig, mut peers, writer, faults, stream, mark } =
+            start((!has_database).into()).await;
+        let _no_news = (
+            faults.hold(if has_database { "sql catch up" } else { "sql" }),
+            faults.hold("get seals/"),
+            rig.intercept(&writer, "hidden"),
+        );
+        let pause = faults.hold_answers("put log/");
+        let fail_over = async {
+            rig.host.sleep(Duration::from_millis(50)).await;
+            let hedges = faults.hold("put log/");
+            mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+            rig.seal(writer.epoch().unwrap()).await;
+            if has_database {
+                peers.push(rig.try_start().await.unwrap());
+            }
+            assert_eq!(read_all(&peers[0], &stream).await, Ok(Vec::new()));
+            drop(pause);
+            hedges
+        };
+        let (answer, _hedges) =
+            tokio::join!(writer.call(stream.clone(), stamped(0, "paid")), fail_over);
+        let read = read_all(&peers[0], &stream).await.unwrap();
+        assert!(answer.is_err() || read == ["paid"], "{answer:?}, {read:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kill_at_any_moment_of_an_append_looks_like_no_damage_to_any_witness() {
+    for (has_database, millis) in
+        [true, false].into_iter().flat_map(|it| [10, 45, 80, 120].map(|ms| (it, ms)))
+    {
+        let Scene { rig, peers, writer, faults, stream, .. } = start(1).await;
+        faults.delay_writes(Duration::from_millis(40));
+        let _cut_off = (!has_database).then(|| faults.hold("sql"));
+        let call = writer.call(stream.clone(), stamped(0, "paid"));
+        let answer = rig.host.timeout(Duration::from_millis(millis), call).await;
+        drop(writer);
+        let read = read_all(&peers[0], &stream).await.unwrap();
+        assert!(answer.is_none() || read == ["paid"], "{answer:?}, {read:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_append_of_an_outage_waits_for_the_database() {
+    for (peers, longest_wait) in [(0, 200), (1, 50)] {
+        let Scene { rig, peers: _running, writer, faults, stream, .. } = start(peers).await;
+        let _outage = faults.hold("sql");
+        for counter in 0..10 {
+            let began = rig.host.now();
+            append(&writer, &stream, counter, "paid").await;
+            let allowed = if counter == 0 { longest_wait + 45 } else { 45 };
+            let took = rig.host.now() - began;
+            assert!(took < Duration::from_millis(allowed), "{counter}: {took:?}");
+        }
+    }
+}

@@ -1,0 +1,40 @@
+# A witness outside the store
+
+**The problem.** A store that forgets a writer's last objects holds what it would if it had never got them. Heartbeats told of a WAL's length only ten times a second,
+so a recovery could serve a short stream and use its numbers again: bugs [7](bug-07-silence-of-a-listing-or-a-bucket.md), [25](bug-25-lost-end-of-a-wal.md) and [309](bug-309-forgotten-write-beside-a-lost-key.md).
+
+**The rule.** A batch is shown or acknowledged only once the database or a peer knows its number. [The commit protocol](../docs/commit-protocol.md#witnesses) has the steps. No stored format changes.
+
+## What the model decided
+
+| Design | The model's verdict |
+|---|---|
+| Tell the witness once both copies are stored | Any three lost keys, forgotten writes or ignored conditions are reported or harmless, with late blanks and silent keys. So are any two in three buckets. |
+| Tell it beside the PUTs, to save its round trip | A plain kill looks like damage. |
+| Tell it after the first copy, beside the second | A kill and one lost object stop the shards. |
+| A witness that takes statements after the seal | A paused writer wakes, is answered, and acknowledges a batch that its recovery has missed. |
+
+The last row is why a heartbeat now answers whether its epoch is unsealed. PostgreSQL reads that after the heartbeat's commit, in the same message. A lock on the epoch's row would have
+made heartbeats wait for flushed commits, and a query of the command log would have been a second round trip, at intervals of up to 100 ms in a large cluster.
+
+## Peers
+
+A recovery cannot tell a writer that was killed from one that was first cut from the database. So it always asks, and the peers must be few: the two oldest of each zone.
+Nodes only get older, so its choice includes every survivor of the writer's. Peers are also told of an idle WAL once the database falls silent, since a crash forgets unflushed heartbeats.
+
+A node that is alone has no peer. Its recovery waits for the listing, if the last heartbeat is older than the 2 s for which keys are chosen ahead. That applies only when every node that answers
+has started since, and a start needs listings anyway.
+
+## The cost
+
+- Each append waits one round trip to the database more, and up to two if a heartbeat or their read is under way.
+- A busy writer sends a heartbeat for each batch: 50 a second by default, in place of 10.
+- The first append of an outage of the database waits 50 ms and a peer's answer, or 200 ms on a node that is alone. Later ones wait for a peer's round trip.
+- A recovery opens up to two connections for each zone, beside its first reads. A silent peer holds it up for 150 ms, or 500 ms while that peer still heartbeats.
+- A batch that is stored as its writer is sealed is no longer acknowledged by that writer. Its relay looks for it in the WAL.
+
+## What stays impossible
+
+A batch has no witness if the database and all chosen peers were silent for 200 ms, or if those that answered have since crashed or cannot be reached. Take two histories in which the writer reaches only the store.
+In one it dies before it gets an append. In the other it acknowledges the append, as it must, and dies, and the store forgets whatever it was sent for it. All that survives is the same in both.
+The first must be served within 10 s, so the second cannot be reported.
