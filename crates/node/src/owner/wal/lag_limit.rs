@@ -17,7 +17,8 @@ use crate::timing::owner::{
 /// The rate at which the WAL drains is measured over this many times the target lag.
 const MEASURED_OVER: u32 = 4;
 /// The lowest limit. Unless some appends were accepted, nothing would show that the store recovers.
-const MIN_LIMIT_BYTES: usize = 64 << 10;
+/// Every writer sends this much twice, however narrow the store is.
+const MIN_LIMIT_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct LagLimit {
