@@ -19,6 +19,26 @@ Release builds of `72a49042` and `a8c9ce87` ran alternately, three times each, o
 
 A failover was slower in each pair, by 0.03 to 0.13 s. The other ranges overlap. [Bug 307](bug-307-batches-with-one-copy.md) has the cost on a narrow store. JSON batches were not timed.
 
+## With the WAL's witness
+
+The same commands, with [the witness](witness-outside-the-store.md) and the fixes of bugs 341, 342, 358, 426 and 468. Rows 1 to 3 are of `a6f81af4`, and row 4 of `6de23fcc`.
+
+| | `72a49042` | With the witness |
+|---|---|---|
+| 1. Delivery p50, ms | 122.0, 122.9, 122.6 | 125.8, 125.9, 126.0 |
+| Delivery p99, ms | 178.0, 176.6, 175.4 | 178.3, 178.9, 180.4 |
+| CPU for an append, µs | 169, 152, 177 | 162, 185, 186 |
+| Requests, $ a month | 2,026, 2,037, 2,011 | 2,018, 2,029, 2,008 |
+| 2. Batched delivery p99, ms | 185, 173, 187 | 175, 187, 179 |
+| 3. Large records, MB/s written | 210, 249, 228 | 277, 232, 257 |
+| 4. The longest outage after a kill, s | 0.91, 0.97, 1.05 | 1.14, 1.05, 1.00 |
+| The whole machine's CPU in that run, with its database, s | 23.9, 27.3, 27.2 | 27.8, 31.3, 30.8 |
+
+An append takes 3 to 4 ms longer, with a database on the same machine. The database's load was not timed with many writers.
+
+At `a6f81af4`, row 4 gave 2.06, 2.45 and 0.90 s. A recovery there panicked when it dialled a witness, since the compute threads could open no socket.
+The model, the simulation and the tests on a paused clock had all passed: only real processes have those threads.
+
 ## The simulation's margins
 
 Any change to a node sends the simulation's seeds another way, and three of its tests have little margin. None of them was changed.
