@@ -159,12 +159,18 @@ class Async(IsolatedAsyncioTestCase):
         self.assertEqual(([it.code for it in errors], len(asked)), (["unavailable"] * 6, 1))
 
     async def test_a_read_that_is_cancelled_again_and_again_closes_its_response(self):
+        await self.check_that_a_cancelled_read_closes(body_takes=0.05)
+
+    async def test_a_cancelled_read_closes_a_response_whose_body_never_ends(self):
+        await self.check_that_a_cancelled_read_closes(body_takes=float("inf"))
+
+    async def check_that_a_cancelled_read_closes(self, body_takes):
         reading, closed = asyncio.Event(), asyncio.Event()
 
         class SlowBody(httpx.AsyncByteStream):
             async def __aiter__(self):
                 reading.set()
-                yield await asyncio.sleep(0.05, b"[]")
+                yield await asyncio.sleep(body_takes, b"[]")
 
             async def aclose(self):
                 await asyncio.sleep(0.05)
