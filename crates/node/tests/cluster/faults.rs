@@ -42,6 +42,7 @@ struct State {
     wal_puts: Option<Vec<(String, Vec<Bytes>, Put)>>,
     failing_writes: Option<StoreError>,
     failing_reads: Option<(String, StoreError)>,
+    failed_reads: usize,
     write_latency: Option<Duration>,
     read_latency: Option<Duration>,
     /// The size of all ranges that GETs have asked for.
@@ -124,6 +125,11 @@ impl Faults {
     /// Fails the reads of keys that have this prefix, until [`mend_reads`](Self::mend_reads).
     pub fn fail_reads(&self, prefix: &str, error: StoreError) {
         self.state.send_modify(|state| state.failing_reads = Some((prefix.to_owned(), error)));
+    }
+
+    /// How many reads [`fail_reads`](Self::fail_reads) has failed. They are not among the [`calls`](Self::calls).
+    pub fn failed_reads(&self) -> usize {
+        self.state.borrow().failed_reads
     }
 
     /// Fails every PUT with this error, or none.
@@ -247,10 +253,15 @@ impl Store for Faults {
     }
 
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
-        if let Some((prefix, error)) = &self.state.borrow().failing_reads
-            && key.starts_with(prefix)
+        let failing_reads = self.state.borrow().failing_reads.clone();
+        if let Some((prefix, error)) = failing_reads
+            && key.starts_with(&prefix)
         {
-            return Err(error.clone());
+            self.state.send_if_modified(|state| {
+                state.failed_reads += 1;
+                false
+            });
+            return Err(error);
         }
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         self.state.send_if_modified(|state| {

@@ -223,8 +223,11 @@ async fn a_free_slot_whose_reads_fail_does_not_hold_up_a_failover() {
         let faults = Faults::new(rig.store.clone(), rig.database.clone());
         let key = &blank_keys(&*rig.store).await[free_slot];
         faults.fail_reads(key, StoreError::Failed("500".to_owned()));
+        let began = rig.host.now();
         let new_owner = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
+        assert!(rig.host.now() - began < Duration::from_secs(10));
+        assert_ne!(faults.failed_reads(), 0, "{key} was never read");
     }
 }
 
