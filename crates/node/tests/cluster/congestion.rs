@@ -59,6 +59,10 @@ struct Outcome {
 }
 
 impl Outcome {
+    fn median(&self) -> Duration {
+        self.latencies[self.latencies.len() / 2]
+    }
+
     fn p99(&self) -> Duration {
         self.latencies[self.latencies.len() * 99 / 100]
     }
@@ -172,10 +176,8 @@ async fn patient_appends_wait_though_the_store_is_too_narrow_for_even_one_of_the
 async fn pacing_ends_with_the_shortage_although_the_load_goes_on() {
     let cluster = Cluster::start(Floor::TwoObjects).await;
     let host = &cluster.rig.host;
-    let median_latency = async |client| {
-        let outcome = cluster.load_from(client, Limits::default(), 4).await;
-        outcome.latencies[outcome.latencies.len() / 2]
-    };
+    let median_latency =
+        async |client| cluster.load_from(client, Limits::default(), 4).await.median();
     let afterwards = async {
         host.sleep(Duration::from_secs(3)).await;
         *cluster.store.limits.lock() = Limits::default();
@@ -218,20 +220,35 @@ async fn a_burst_on_a_quiet_node_is_not_multiplied_until_it_jams_a_narrow_store(
     assert!(slowest < Duration::from_secs(5), "{slowest:?}");
 }
 
+async fn throttled(cluster: &Cluster) -> Outcome {
+    let limits = Limits { log_puts_per_s: Some(50), ..Limits::default() };
+    cluster.load(limits, 5).await;
+    cluster.load(limits, 20).await
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_store_that_throttles_gets_little_more_than_it_allows() {
     for floor in Floor::BOTH {
         let cluster = Cluster::start(floor).await;
-        let limits = Limits { log_puts_per_s: Some(50), ..Limits::default() };
-        cluster.load(limits, 5).await;
-        let short = cluster.load(limits, 20).await;
+        let short = throttled(&cluster).await;
         cluster.recovers().await;
         assert!(short.log_puts < 20 * 50 * 6 / 5, "{} attempts", short.log_puts);
-        let median = short.latencies[short.latencies.len() / 2];
+        let median = short.median();
         // A second object waits for its turn, which takes about as long as a second request does.
         let limit = Duration::from_millis(if floor == Floor::OneObject { 150 } else { 283 }) * 2;
         assert!(median < limit, "{median:?}");
     }
+}
+
+/// One run's median scatters by 11 ms around 300, so the limit is on the mean of three.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_throttles_keeps_the_median_within_twice_the_floor_of_two_objects() {
+    let mut mean = Duration::ZERO;
+    for _ in 0..3 {
+        mean += throttled(&Cluster::start(Floor::TwoObjects).await).await.median() / 3;
+    }
+    println!("the medians' mean is {mean:?}");
+    assert!(mean < Floor::TwoObjects.p99() * 2);
 }
 
 fn requests(per_s: u32) -> Limits {
@@ -279,8 +296,8 @@ async fn a_store_that_stalls_again_and_again_gets_every_append() {
     let (stalled, ()) =
         futures::join!(cluster.load_from(Requester::default(), Limits::default(), 20), stalls);
     assert!(stalled.p99() < Duration::from_secs(5) && stalled.refused == 0, "{:?}", stalled.p99());
-    // Three writers' batches and blanks on a store that never stalls.
-    assert!(stalled.log_puts < 3 * 2 * 50 * 20, "{} PUTs", stalled.log_puts);
+    // What three writers' batches and blanks would take in the lulls alone, at their usual pace.
+    assert!(stalled.log_puts < 3 * 2 * 50 * 8, "{} PUTs", stalled.log_puts);
     cluster.recovers().await;
 }
 

@@ -52,6 +52,7 @@ mod paging;
 mod pairing;
 mod partitions;
 mod producers;
+mod put_rate;
 mod quarantine;
 mod random_throttling;
 mod rebuild;
