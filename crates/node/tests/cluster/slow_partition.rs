@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use freshet_core::Bodies;
@@ -21,6 +22,7 @@ const STREAMS: usize = 200;
 const APPENDS_PER_S: u32 = 200;
 /// Large enough for a WAL to be stuck now and then. With tiny records it only slows down.
 const RECORD_BYTES: usize = 8000;
+const SEEDS_AT_ONCE: usize = 8;
 const HANG: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(120);
 const SECONDS: Range<Duration> = Duration::ZERO..Duration::from_secs(15);
 
@@ -95,19 +97,32 @@ async fn nothing_is_lost_and_appends_recover_after_a_sixteenth_of_the_keys_took_
     outlast_a_partition_that_takes(SECONDS).await;
 }
 
+/// The `seeds` with which a node is sealed. They run side by side, since each takes ten seconds.
+fn sealing_seeds(wait: &Range<Duration>, seeds: &[u64]) -> Vec<u64> {
+    let if_sealing = |seed| {
+        (run_with_seed(seed, outlast_a_partition_that_takes(wait.clone())) > 0).then_some(seed)
+    };
+    thread::scope(|scope| {
+        let runs = Vec::from_iter(seeds.iter().map(|&seed| {
+            let thread = thread::Builder::new().name(format!("seed {seed}"));
+            thread.spawn_scoped(scope, move || if_sealing(seed)).unwrap()
+        }));
+        runs.into_iter().filter_map(|run| run.join().expect("a seed failed otherwise")).collect()
+    })
+}
+
 /// Without the probes of a stuck WAL's keys, seven runs in eight seal a node.
 #[test]
 fn most_runs_seal_no_node_while_a_sixteenth_of_the_keys_hang() {
-    let seals = |&seed: &u64| run_with_seed(seed, outlast_a_partition_that_takes(HANG)) > 0;
-    let sealing = (1..=8).filter(seals).count();
+    let sealing = sealing_seeds(&HANG, &Vec::from_iter(1..=8)).len();
     assert!(sealing <= 2, "{sealing} of 8 runs sealed a healthy node");
 }
 
 /// Only a few seeds in 100 fail. The `known` ones come first, but any change of the node can reshuffle them.
 fn assert_no_seed_seals(wait: Range<Duration>, known: &[u64]) {
-    for seed in known.iter().copied().chain((known[0] + 1..).take(600)) {
-        let sealed = run_with_seed(seed, outlast_a_partition_that_takes(wait.clone()));
-        assert_eq!(sealed, 0, "bug 294: healthy nodes were sealed");
+    let seeds = Vec::from_iter(known.iter().copied().chain((known[0] + 1..).take(600)));
+    for seeds in seeds.chunks(SEEDS_AT_ONCE) {
+        assert_eq!(sealing_seeds(&wait, seeds), [0_u64; 0], "bug 294: healthy nodes were sealed");
     }
 }
 
