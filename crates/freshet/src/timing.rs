@@ -39,6 +39,8 @@ pub const POLL_CLUSTER_EVERY: Duration = Duration::from_millis(100);
 pub const COMMAND_STORE_PATIENCE: Duration = Duration::from_secs(60);
 /// How often such a command looks whether its database answers.
 pub const PROBE_DATABASE_EVERY: Duration = Duration::from_secs(5);
+/// How soon after a signal another is taken for its copy. `timeout` signals its child, and then its whole group.
+pub const SIGNALS_ARE_ONE_WITHIN: Duration = Duration::from_millis(500);
 /// How often `freshet append` looks for a signal while it waits for input.
 pub const LOOK_FOR_SIGNAL_EVERY: Duration = Duration::from_millis(200);
 /// How often a progress bar is redrawn, so that its spinner turns while nothing else moves.

@@ -10,6 +10,7 @@ mod orders;
 mod pipes;
 mod restore;
 mod shell;
+mod signals;
 mod skips;
 mod steps;
 mod streams;

@@ -38,7 +38,17 @@ impl Shell {
     }
 
     pub fn spawn_into(&self, line: &str, stdout: impl Into<Stdio>) -> Child {
-        Command::new(programs::freshet().unwrap())
+        self.start(Command::new(programs::freshet().unwrap()), line, stdout)
+    }
+
+    pub fn spawn_ignoring_sigint(&self, line: &str) -> Child {
+        let mut shell = Command::new("/bin/sh");
+        shell.args(["-c", r#"trap '' INT; exec "$0" "$@""#]).arg(programs::freshet().unwrap());
+        self.start(shell, line, Stdio::piped())
+    }
+
+    fn start(&self, mut command: Command, line: &str, stdout: impl Into<Stdio>) -> Child {
+        command
             .args(line.split(' '))
             .env_clear()
             .envs(self.variables.clone())
