@@ -19,8 +19,15 @@ pub fn start(
     request: FeedRequest,
     with_warnings: bool,
 ) -> BoxStream<'static, Result<FeedEvent, Error>> {
-    let reader =
-        FeedReader { cluster: cluster.clone(), request, response: None, node: None, backoff: None };
+    let reader = FeedReader {
+        cluster: cluster.clone(),
+        request,
+        response: None,
+        node: None,
+        backoff: None,
+        changes: 0,
+        most_changes: 0,
+    };
     let events = stream::try_unfold(Some(reader), move |reader| async move {
         let Some(mut reader) = reader else { return Ok(None) };
         let event = reader.next().await?;
@@ -41,8 +48,11 @@ struct FeedReader {
     response: Option<FrameReader>,
     /// The node that was last asked.
     node: Option<Arc<NodeClient>>,
-    /// The backoff, from a failure until the position next moves.
+    /// The backoff, from a failure until the feed next gets further than before.
     backoff: Option<CallBackoff>,
+    /// How many changes have followed the last position: in this response, and at most in any.
+    changes: usize,
+    most_changes: usize,
 }
 
 impl FeedReader {
@@ -52,7 +62,7 @@ impl FeedReader {
                 Ok(event) => return Ok(event),
                 Err(error) => error,
             };
-            self.response = None;
+            (self.response, self.changes) = (None, 0);
             let backoff = self.backoff.get_or_insert_with(|| self.cluster.backoff());
             if !(error.is_transient() && backoff.pause(&error).await) {
                 return Err(error);
@@ -78,14 +88,25 @@ impl FeedReader {
             let era =
                 response.headers.get("freshet-era").and_then(|it| it.to_str().ok()?.parse().ok());
             change.era = Era(era.unwrap_or_default());
+            self.changes += 1;
+            if self.changes > self.most_changes {
+                self.note_progress();
+            }
         }
         if let FeedEvent::Position { position, .. } = &event {
             let from = FeedStart::Position(position.clone());
-            if let Some(backoff) = self.backoff.take_if(|_| from != self.request.from) {
-                backoff.succeed();
+            if from != self.request.from {
+                (self.request.from, self.changes) = (from, 0);
+                self.note_progress();
             }
-            self.request.from = from;
         }
         Ok(event)
+    }
+
+    fn note_progress(&mut self) {
+        self.most_changes = self.changes;
+        if let Some(backoff) = self.backoff.take() {
+            backoff.succeed();
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! What a worker commits, and what a feed does not pass over.
 
 use std::future::pending;
+use std::time::Duration;
 
 use freshet_client::{
     Client, CommitRequest, Config, Error, FeedEvent, FeedRequest, FeedStart, FeedWorker, Refusal,
@@ -146,4 +147,28 @@ async fn a_worker_whose_share_is_due_waits_for_its_changes_before_it_takes_more(
     let (next, ()) = tokio::join!(biased; worker.receive(), async { ticket.commit() });
     assert_eq!(next, Ok(change(2)));
     assert!(commits.borrow().iter().any(|it| !it.busy && it.position.as_deref() == Some("1")));
+}
+
+#[tokio::test]
+async fn a_feed_that_gets_further_between_two_failures_has_its_patience_anew() {
+    let mut node = Node::start().await;
+    let patience = Duration::from_millis(500);
+    let client = node.client(Config { patience, ..Config::default() }).await;
+    tokio::spawn(async move {
+        let mut frames = Vec::new();
+        for number in 1..=3 {
+            batch::frame(&Ok::<_, Refusal>(change(number)), &mut frames);
+            node.next_call().await.answer_with(frames.clone());
+        }
+        pending::<()>().await;
+    });
+    let (prefix, from) = (String::new(), FeedStart::Start);
+    let mut feed =
+        client.feed(FeedRequest { limit: None, prefix, from, records: false, live: None });
+    for (place, number) in [1, 1, 2, 1, 2, 3].into_iter().enumerate() {
+        assert_eq!(feed.next().await, Some(Ok(change(number))));
+        if place == 2 {
+            tokio::time::sleep(2 * patience).await;
+        }
+    }
 }
