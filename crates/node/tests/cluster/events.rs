@@ -135,3 +135,17 @@ async fn a_reader_that_changes_to_events_within_a_character_gets_each_byte_once(
         (offset, cursor) = (field("streamNextOffset"), field("streamCursor"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_begins_at_a_time_within_a_character_gets_all_of_that() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let text = "a€b".as_bytes();
+    create_text(node).await;
+    append_text(node, &text[..2], false).await;
+    let since = jiff::Timestamp::from_millisecond(rig.host.wall().0 as i64 + 5000).unwrap();
+    rig.host.sleep(Duration::from_secs(10)).await;
+    append_text(node, &text[2..], true).await;
+    let path = format!("/v1/stream/{}?live=sse&since={since}", name(0));
+    assert_eq!(Vec::from_iter(data_of(&text_of(get(node, &path).await).await)), ["€b"]);
+}

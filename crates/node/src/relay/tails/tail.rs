@@ -265,6 +265,10 @@ impl Tail {
             || !chunk.spans.is_empty()
             || chunk.is_final()
             || passes_early_records;
+        if !chunk.spans.is_empty() {
+            // No later record is early, and a reader that goes back wants those that it asks for.
+            self.since = Timestamp(0);
+        }
         self.move_past(&chunk);
         is_new.then_some(chunk)
     }
