@@ -246,6 +246,7 @@ impl RequestHandler for ClientRouter {
         };
         let cors = router.get().origins.cors(&head);
         let is_read = head.method.is_safe();
+        let deletes = head.method == Method::DELETE;
         let is_head = head.method == Method::HEAD;
         Timeline::record(async move {
             let node = &router.get().node;
@@ -263,7 +264,11 @@ impl RequestHandler for ClientRouter {
                 route = Err(error);
             }
             // A proxy need not pass on that its client has hung up, and a late deletion could hit a later stream.
-            if !is_read && route.is_ok() && node.may_have_held(context.received_at()) {
+            let may_be_late = || match deletes || matches!(route, Ok(ParsedRequest::Erasure(_))) {
+                true => node.may_have_held_briefly(context.received_at()),
+                false => node.may_have_held(context.received_at()),
+            };
+            if !is_read && route.is_ok() && may_be_late() {
                 route = Err(Refusal::Unavailable.into());
             }
             let response = match route {

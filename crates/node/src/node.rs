@@ -264,6 +264,11 @@ impl Node {
         self.supervisor.context.pause_detector.may_have_held(received_at)
     }
 
+    /// Like [`Self::may_have_held`], for a pause of any length that this node can notice.
+    pub fn may_have_held_briefly(&self, received_at: freshet_host::Instant) -> bool {
+        self.supervisor.context.pause_detector.may_have_held_briefly(received_at)
+    }
+
     /// For how long the database has not answered this node's reads, heartbeats or commits. It does
     /// not affect readiness: appends go on without the database, and an outage affects every node.
     pub fn database_silence(&self) -> Duration {

@@ -58,6 +58,11 @@ impl PauseDetector {
         if self.was_just_paused() { Some(self.host.now()) } else { *self.control.woke_at.lock() }
     }
 
+    /// Like [`Self::may_have_held`], for a pause of any length that shows.
+    pub fn may_have_held_briefly(&self, received_at: Instant) -> bool {
+        self.last_wake().is_some_and(|at| received_at < at + HELD_REQUESTS_READ_WITHIN)
+    }
+
     /// Whether a request that was received at this time may have waited out a long pause, in a socket or in a queue.
     pub fn may_have_held(&self, received_at: Instant) -> bool {
         self.control.gap() >= LONG_PAUSE

@@ -9,6 +9,16 @@ use crate::rig::{Rig, create, name};
 
 #[tokio::test(start_paused = true)]
 async fn a_change_that_may_have_waited_out_a_long_pause_is_refused() {
+    deletions_are_refused_after_a_pause(20).await;
+}
+
+/// Many HTTP libraries give a request up after 5 s or less.
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_may_have_waited_out_a_short_pause_is_refused() {
+    deletions_are_refused_after_a_pause(3).await;
+}
+
+async fn deletions_are_refused_after_a_pause(seconds: u64) {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     create(node, &name(0)).await;
@@ -18,7 +28,7 @@ async fn a_change_that_may_have_waited_out_a_long_pause_is_refused() {
         send(node, request.unwrap()).await.status()
     };
 
-    tokio::time::advance(Duration::from_secs(20)).await;
+    tokio::time::advance(Duration::from_secs(seconds)).await;
     assert_eq!(status("DELETE", &stream).await, 503);
     rig.host.sleep(Duration::from_secs(1)).await;
     assert_eq!(status("POST", &format!("/v1/erase?stream={}", name(0))).await, 503);
