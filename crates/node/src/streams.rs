@@ -92,6 +92,16 @@ impl<'a> Streams<'a> {
         Ok(page)
     }
 
+    /// Like [`Self::list`], but without the shards that are stopped or quarantined, for which that fails.
+    pub async fn list_served(
+        self,
+        prefix: &str,
+        after: Option<StreamName>,
+    ) -> Result<ListPage, Refusal> {
+        let names = NameRange { prefix: prefix.to_owned(), after };
+        self.relay.lists.list_served(self.requester, names).await
+    }
+
     /// The stream's source, and the first of its forks whose IDs come after `after`. The stream may be
     /// soft-deleted.
     pub async fn relatives(

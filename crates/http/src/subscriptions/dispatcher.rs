@@ -23,7 +23,7 @@ use super::backlog::{ChangeBacklog, ObservedChanges};
 use super::config::{SubscriptionConfig, WakeDelivery};
 use super::service::{SubscriptionService, subscription_id};
 use super::state::SubscriptionState;
-use super::store::{LoadedState, StateStream, WORKING_BYTES, inspect_tails};
+use super::store::{LoadedState, StateStream, WORKING_BYTES, inspect_sound_tails, inspect_tails};
 use super::wake_memory::until_evicted;
 use super::webhook::DeliveryError;
 use crate::timing::{
@@ -180,9 +180,13 @@ impl WakeDispatcher {
             state.position = self.feed.as_ref().map(Feed::position);
         }
         let polled = state.explicit_streams().filter(|name| !state.config.matches(name));
-        let polled = inspect_tails(store.streams, polled.cloned().collect()).await?;
-        for seen in &polled {
-            state.observe(seen);
+        let polled = Vec::from_iter(polled.cloned());
+        let idle = match polled.is_empty() {
+            true => IDLE_SUBSCRIPTION_SAVE_INTERVAL,
+            false => EXPLICIT_STREAM_POLL_INTERVAL,
+        };
+        for seen in inspect_sound_tails(store.streams, polled).await? {
+            state.observe(&seen);
         }
         let now = service.node.host().wall();
         state.expire_lease(now);
@@ -221,10 +225,6 @@ impl WakeDispatcher {
             return self.read_neglected_feed(&config, generation).await;
         }
         let is_busy = loaded.state.first_pending().is_some();
-        let idle = match polled.is_empty() {
-            true => IDLE_SUBSCRIPTION_SAVE_INTERVAL,
-            false => EXPLICIT_STREAM_POLL_INTERVAL,
-        };
         let deadline = loaded.state.next_deadline(service.node.host().wall());
         let feed_pause = loaded.state.wake.as_ref().map(|_| FEED_PAUSE_DURING_WAKE);
         let idle = IdleSubscription {
@@ -233,7 +233,7 @@ impl WakeDispatcher {
             feed_due: Instant::now() + feed_pause.unwrap_or_default(),
             step_due: Instant::now() + deadline.map_or(idle, |it| it.min(idle)),
         };
-        drop((loaded, polled, memory));
+        drop((loaded, memory));
         if is_busy && self.is_feed_neglected() {
             return self.read_neglected_feed(&idle.config, generation).await;
         }
@@ -315,7 +315,7 @@ impl WakeDispatcher {
             Err(FeedError::BadPosition) => streams.feed(query, FeedStart::Start).await,
             opened => opened,
         };
-        self.feed = Some(opened.map_err(|_| Refusal::Unavailable)?);
+        self.feed = Some(opened.map_err(|_| Refusal::Unavailable)?.waiting_out_outages());
         Ok(())
     }
 

@@ -202,6 +202,17 @@ pub async fn list_subscriptions(streams: Streams<'_>) -> Result<Vec<ListedStream
     }
 }
 
+/// The streams of the subscriptions whose shards are neither stopped nor quarantined.
+pub async fn list_served_subscriptions(streams: Streams<'_>) -> Result<Vec<ListedStream>, Refusal> {
+    let mut page = streams.list_served(SUBSCRIPTION_PREFIX, None).await?;
+    let mut listed = page.streams;
+    while page.next_after.is_some() {
+        page = streams.list_served(SUBSCRIPTION_PREFIX, page.next_after).await?;
+        listed.extend(page.streams);
+    }
+    Ok(listed)
+}
+
 pub async fn mark_in_use(streams: Streams<'_>) -> Result<(), Refusal> {
     streams.call(in_use_marker(), Op::Create(Create::default())).await.map(drop)
 }
@@ -236,6 +247,20 @@ pub async fn inspect_tails(
         Ok(TailObservation { name, stream, first: tail, tail })
     };
     try_join_all(names.into_iter().map(inspect)).await
+}
+
+/// Like [`inspect_tails`], but leaves out the streams that are damaged, so that those hold up no others.
+pub async fn inspect_sound_tails(
+    streams: Streams<'_>,
+    names: Vec<StreamName>,
+) -> Result<Vec<TailObservation>, Refusal> {
+    let inspect = |name| async move {
+        match inspect_tails(streams, vec![name]).await {
+            Err(Refusal::Damaged(_)) => Ok(Vec::new()),
+            outcome => outcome,
+        }
+    };
+    Ok(try_join_all(names.into_iter().map(inspect)).await?.into_iter().flatten().collect())
 }
 
 /// Finds the records that a stream has got from `time` on. If the first of them is lost, it is all records.

@@ -11,7 +11,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dispatcher::ensure_dispatcher;
 use super::service::SubscriptionService;
-use super::store::{StateStream, list_subscriptions, repair_in_use_marker};
+use super::store::{
+    StateStream, list_served_subscriptions, list_subscriptions, repair_in_use_marker,
+};
 use crate::timing::{
     DISPATCHER_CHECK_INTERVAL, SUBSCRIPTION_SEARCH_DELAY, SYSTEM_STREAM_RETRY_PAUSE,
     TAKEOVER_CHECK_INTERVAL,
@@ -90,8 +92,14 @@ async fn check_again(
 /// Returns the number of subscriptions in the cluster.
 async fn take_over(service: &Arc<SubscriptionService>) -> Result<usize, Refusal> {
     let streams = service.node.streams(Tenant::DEFAULT);
-    let names = Vec::from_iter(list_subscriptions(streams).await?.into_iter().map(|it| it.name));
-    let subscriptions = names.len();
+    let all = list_subscriptions(streams).await;
+    let count = all.as_ref().map(Vec::len).map_err(Refusal::clone);
+    let listed = match all {
+        // The check still fails, so that it is repeated until it has seen every shard.
+        Err(Refusal::Damaged(_)) => list_served_subscriptions(streams).await?,
+        all => all?,
+    };
+    let names = Vec::from_iter(listed.into_iter().map(|it| it.name));
     let check = |name| async move {
         match (StateStream { streams, name: &name }).load().await {
             Ok(Some(loaded)) if service.may_dispatch(&loaded) => {
@@ -105,5 +113,5 @@ async fn take_over(service: &Arc<SubscriptionService>) -> Result<usize, Refusal>
     };
     let outcomes = stream::iter(names).map(check).buffer_unordered(CONCURRENT_LOADS);
     let outcomes: Vec<_> = outcomes.collect().await;
-    outcomes.into_iter().try_for_each(|outcome| outcome).map(|()| subscriptions)
+    outcomes.into_iter().try_for_each(|outcome| outcome).and(count)
 }

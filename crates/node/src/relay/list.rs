@@ -46,6 +46,16 @@ struct GatheredPage {
     _memory: MemoryPermit,
 }
 
+/// Which streams a listing has.
+#[derive(Clone, Copy, PartialEq)]
+enum ListScope {
+    Live,
+    /// Also those that are soft-deleted.
+    Stored,
+    /// Only the live ones of shards that are neither stopped nor quarantined.
+    Served,
+}
+
 /// Forgets a request when the listing stops waiting for it.
 struct ListRequestGuard<'a> {
     client: &'a ListClient,
@@ -72,7 +82,7 @@ impl ListClient {
         let page = async {
             let limit = limit.clamp(1, MAX_LIMIT);
             let GatheredPage { page, expired, _memory } =
-                self.gather(requester, &names, limit, false).await?;
+                self.gather(requester, &names, limit, ListScope::Live).await?;
             let apply_expiry = |listed| self.apply_expiry(requester.tenant, listed, &expired);
             let streams = try_join_all(page.streams.into_iter().map(apply_expiry)).await?;
             Ok(ListPage { streams: streams.into_iter().flatten().collect(), ..page })
@@ -86,7 +96,17 @@ impl ListClient {
         requester: Requester,
         names: NameRange,
     ) -> Result<ListPage, Refusal> {
-        let page = self.gather(requester, &names, MAX_LIMIT, true);
+        let page = self.gather(requester, &names, MAX_LIMIT, ListScope::Stored);
+        Ok(self.until_deadline(requester, page).await?.page)
+    }
+
+    /// A page that leaves out the shards which are stopped or quarantined. It may have expired streams.
+    pub async fn list_served(
+        &self,
+        requester: Requester,
+        names: NameRange,
+    ) -> Result<ListPage, Refusal> {
+        let page = self.gather(requester, &names, MAX_LIMIT, ListScope::Served);
         Ok(self.until_deadline(requester, page).await?.page)
     }
 
@@ -116,13 +136,13 @@ impl ListClient {
         Requester { tenant, patience, .. }: Requester,
         names: &NameRange,
         limit: usize,
-        with_soft_deleted: bool,
+        scope: ListScope,
     ) -> Result<GatheredPage, Refusal> {
         let attempt = |bytes, waits_for_room| async move {
             let memory = self.context.admission.requests.take(tenant, bytes, NORMAL);
             let memory = self.context.host.timeout(patience.longest_wait(), memory).await.flatten();
             let memory = memory.ok_or(Refusal::Overloaded(Shortage::Memory))?;
-            Ok(self.ask_owners(names, limit, with_soft_deleted, memory, waits_for_room).await)
+            Ok(self.ask_owners(names, limit, scope, memory, waits_for_room).await)
         };
         let may_be_narrow = names.after.is_none() && !names.prefix.is_empty();
         if may_be_narrow {
@@ -139,7 +159,7 @@ impl ListClient {
         &self,
         names: &NameRange,
         limit: usize,
-        with_soft_deleted: bool,
+        scope: ListScope,
         mut memory: MemoryPermit,
         waits_for_room: bool,
     ) -> Result<GatheredPage, Refusal> {
@@ -149,7 +169,8 @@ impl ListClient {
         let mut expired = BTreeSet::new();
         let mut unanswered = vec![HashRange::ALL];
         loop {
-            let owners = group_by_owner(&self.context.map(), std::mem::take(&mut unanswered))?;
+            let owners =
+                group_by_owner(&self.context.map(), std::mem::take(&mut unanswered), scope)?;
             let requests = stream::iter(owners).map(|(owner, hashes)| async move {
                 let request = ListRequest {
                     serial: self.calls.next_serial(),
@@ -157,7 +178,7 @@ impl ListClient {
                     hashes: hashes.clone(),
                     names: names.clone(),
                     limit,
-                    with_soft_deleted,
+                    with_soft_deleted: scope == ListScope::Stored,
                 };
                 (hashes, self.ask_owner(owner, request).await)
             });
@@ -238,17 +259,20 @@ impl ListClient {
 fn group_by_owner(
     map: &ClusterMap,
     ranges: Vec<HashRange>,
+    scope: ListScope,
 ) -> Result<BTreeMap<Option<NodeEpoch>, Vec<HashRange>>, Refusal> {
     let mut owners = BTreeMap::<_, Vec<_>>::new();
     for range in ranges {
         let mut rest = Some(range);
         while let Some(range) = rest {
             let shard = map.shard_of(range.start);
-            if let Some(reason) = map.outage(shard) {
-                return Err(Refusal::Damaged(reason));
-            }
             let (part, after) = range.cut_after(shard.range.last);
-            owners.entry(shard.owner().filter(|&node| map.is_live(node))).or_default().push(part);
+            let owner = shard.owner().filter(|&node| map.is_live(node));
+            match map.outage(shard) {
+                None => owners.entry(owner).or_default().push(part),
+                Some(_) if scope == ListScope::Served => {}
+                Some(reason) => return Err(Refusal::Damaged(reason)),
+            }
             rest = after;
         }
     }

@@ -17,7 +17,8 @@ use crate::backups::Vault;
 use crate::http::{get, json_of, post, put, send};
 use crate::rebuild::lose_and_rebuild;
 use crate::restored_streams::{restore, select};
-use crate::rig::{Rig, append, create, name, read_all};
+use crate::rig::{Rig, append, create, name, name_at, owns, read_all};
+use crate::wal::{Harm, wal_objects};
 
 const PATH: &str = "/v1/stream/__ds/subscriptions/s";
 const STATE: &str = "_freshet/subscriptions/s";
@@ -326,4 +327,58 @@ async fn a_named_stream_that_is_always_busy_does_not_hold_up_the_streams_of_a_pa
     };
     rig.host.timeout(Duration::from_secs(15), join(work, dispatch(node))).await;
     assert_eq!(unseen.len(), 0, "streams were in no wake");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopped_shard_holds_up_no_wake_for_a_stream_of_another() {
+    for has_pattern in [false, true] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let mut nodes = rig.start(2).await;
+        let (doomed, node) = (nodes.remove(1), nodes.remove(0));
+        let (sound, stopped) = (name_at(&node), name_at(&doomed));
+        let own_name = |prefix: &str| {
+            let mut names = (0..).map(|it| StreamName::new(&format!("{prefix}{it}")).unwrap());
+            names.find(|name| owns(&node, name)).unwrap()
+        };
+        let (wakes, state) = (own_name("wakes"), own_name(STATE));
+        let path = state.as_str().replace(STATE, PATH);
+        join(create(&node, &sound), create(&node, &stopped)).await;
+        for counter in 0..5 {
+            append(&node, &stopped, counter, "old").await;
+        }
+        put(&node, &format!("/v1/stream/{wakes}"), json!([])).await;
+        let config = match has_pattern {
+            true => json!({"type": "pull-wake", "pattern": "streams/*", "wake_stream": wakes}),
+            false => {
+                json!({"type": "pull-wake", "streams": [sound, stopped], "wake_stream": wakes})
+            }
+        };
+        assert_eq!(put(&node, &path, config).await.status(), 201);
+        append(&node, &stopped, 5, "job").await;
+
+        let epoch = doomed.epoch().unwrap();
+        drop(doomed);
+        let mut objects = wal_objects(&*rig.store).await;
+        objects.retain(|it| it.node == epoch);
+        let lost = objects.chunk_by(|_, next| !next.has_new_entries()).nth_back(3).unwrap();
+        join_all(lost.iter().map(|it| it.harm(&*rig.store, Harm::Lost))).await;
+        rig.until("the stop", async || node.map().has_stopped(epoch)).await;
+
+        let is_pending = async |name: &StreamName| {
+            let states = read_all(&node, &state).await.unwrap();
+            let saved: Value = serde_json::from_str(states.last().unwrap()).unwrap();
+            let link = &saved["links"][name.as_str()];
+            link["tail"].as_u64() > link["acked"].as_u64()
+        };
+        append(&node, &sound, 0, "job").await;
+        rig.host.timeout(Duration::from_secs(20), dispatch(&node)).await;
+        assert_eq!(read_all(&node, &wakes).await.unwrap().len(), 1);
+        assert!(is_pending(&sound).await && !is_pending(&stopped).await);
+
+        join_all(lost.iter().map(|it| it.restore(&*rig.store))).await;
+        rig.until("the end of the stop", async || !node.map().has_stopped(epoch)).await;
+        rig.host.timeout(Duration::from_secs(90), dispatch(&node)).await;
+        assert!(is_pending(&stopped).await);
+    }
 }

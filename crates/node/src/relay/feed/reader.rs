@@ -45,6 +45,7 @@ pub struct Feed {
     checked: (LogPosition, Instant),
     /// Whether the feed is to begin now, and some owner has yet to say when that is.
     is_finding_start: bool,
+    waits_out_outages: bool,
 }
 
 struct OpenPoll {
@@ -103,6 +104,7 @@ impl Feed {
                 .unwrap_or_default(),
             checked: Default::default(),
             is_finding_start,
+            waits_out_outages: false,
         };
         let now = host.now();
         let finding = host.timeout(requester.deadline(now) - now, feed.find_start());
@@ -117,6 +119,13 @@ impl Feed {
         }
         self.is_finding_start = false;
         Ok(())
+    }
+
+    /// Makes the feed go on with the other shards while some are stopped or quarantined, for a reader that
+    /// has nobody to tell of that. Those shards' changes come once they are served again.
+    pub fn waiting_out_outages(mut self) -> Self {
+        self.waits_out_outages = true;
+        self
     }
 
     /// Waits for the next page, through any failover or overload. It fails only for damage. Dropping the
@@ -229,9 +238,15 @@ impl Feed {
         self.check_polls(&map);
         let mut by_owner = BTreeMap::<NodeEpoch, Vec<FeedCursor>>::new();
         let mut outage = None;
+        // The cursors that wait for something else than a newer map.
+        let mut set_aside = Vec::new();
         let last_hash = |hashes: HashRange| map.shard_of(hashes.start).range.last;
         for cursor in std::mem::take(&mut self.idle).into_iter().flat_map(|it| it.cut(last_hash)) {
             let shard = map.shard_of(cursor.hashes.start);
+            if self.waits_out_outages && map.outage(shard).is_some() {
+                set_aside.push(cursor);
+                continue;
+            }
             outage = outage.or_else(|| map.outage(shard));
             let must_wait = outage.is_some() || self.is_finding_start && cursor.progress.is_some();
             match shard.owner().filter(|&owner| map.is_live(owner) && !must_wait) {
@@ -244,10 +259,9 @@ impl Feed {
         let bytes = chunk_bytes / polls.clamp(1, MAX_POLLS_PER_CHUNK);
         let is_owner = |it: &NodeEpoch| by_owner.contains_key(it) || self.polls.contains_key(it);
         self.turns.update(is_owner, self.client.context.host.now());
-        let mut out_of_turn = Vec::new();
         for (owner, cursors) in by_owner {
             match self.client.calls.pool.ready_link(owner) {
-                _ if !self.turns.allows(owner) => out_of_turn.extend(cursors),
+                _ if !self.turns.allows(owner) => set_aside.extend(cursors),
                 Some(link) => self.send_poll(link, cursors, bytes),
                 None => self.idle.extend(cursors),
             }
@@ -255,7 +269,7 @@ impl Feed {
         if !self.idle.is_empty() {
             self.client.context.map_watcher.refresh_soon();
         }
-        self.idle.extend(out_of_turn);
+        self.idle.extend(set_aside);
         outage.map_or(Ok(()), |reason| Err(Refusal::Damaged(reason)))
     }
 
