@@ -12,6 +12,6 @@ The other recipes were read for the same mistake. The mailer's key drops a late 
 
 **Cost.** One request and one row for each stream.
 
-**Test.** The recipe ends by loading its first batches again, and `cookbook.test.js` runs it. The review's script shows no harm, in a copy that passes the client to `load`.
+**Test.** The recipe ends by loading its first batches again, and `cookbook.test.js` runs it. The review's script shows no harm, in a copy whose one change is `load(client, changes)` for `load(changes)`.
 
 **An independent trial** of the first fix. The script needs the loader's new argument. A copy with that shows no harm.

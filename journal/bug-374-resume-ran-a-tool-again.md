@@ -9,6 +9,8 @@
 **Fix.** The transport remembers the calls that it has given its page, and [replays them without running them](bug-437-resume-ended-a-waiting-call.md).
 
 **What is left.** The SDK empties a message when it resumes, and shows a transport no message until the page posts. So a result that the page has yet to post is dropped, and the call waits for one.
+No transport can mend that. `reconnectToStream` gets no messages, and `addToolOutput` copies the part that it changes, so no object that the transport has given shows the result.
+The only other choice is to run the tool again, which was this bug.
 
 **Cost.** None.
 

@@ -12,6 +12,6 @@ A real thread was not used, since it would run the application's token function 
 **Its cost.** Under gevent, a call for each switch of greenlets.
 
 **The test** is `test_under_gevent_a_preloaded_client_works_beside_others`.
-The review's script `python_client_fails_under_gevent.py` now shows no harm, with trio hidden from it. httpcore imports trio if that is installed, and the installed one could not be imported after gevent's patching. That breaks any use of httpx.
+The review's script `python_client_fails_under_gevent.py` now shows no harm, in a copy whose application sets `sys.modules['trio'] = None` first. httpcore imports trio if that is installed, and the installed one could not be imported after gevent's patching. That breaks any use of httpx.
 
 **An independent trial** of the first fix. With trio hidden, the script shows no harm. With trio installed, three of its four cases fail, as bare httpx does under gevent.

@@ -155,6 +155,24 @@ async fn an_export_has_all_that_a_fork_reads_though_its_source_is_deleted() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "bug 460")]
+async fn a_fork_expires_though_it_is_exported_again_and_again() {
+    let (cluster, shell) = start(1).await;
+    succeeded(shell.feed("append source --create --type json --ttl 10s", "0").await);
+    shell.text("create forks/a --fork-of source").await;
+    let began = std::time::Instant::now();
+    let mut is_there = true;
+    while is_there && began.elapsed().as_secs() < 15 {
+        let directory = tempfile::tempdir().unwrap();
+        let export = format!("export forks/ --to {}", directory.path().display());
+        is_there = shell.json(&export).await["records"] == 1;
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+    cluster.stop().await.unwrap();
+    assert!(!is_there, "bug 460");
+}
+
+#[tokio::test]
 async fn a_group_gets_again_what_was_still_in_the_pipe_when_its_reader_died() {
     let (reader, writer) = std::io::pipe().unwrap();
     a_group_gets_again_what_was_unread(reader.into(), writer.into()).await;
