@@ -13,7 +13,7 @@ import { parseExactly } from "./json.js";
 import { Recognitions } from "./recognition.js";
 import { Backoff, RetryBudget } from "./retry.js";
 import { type Route, Router } from "./router.js";
-import { endsWorkWithItsRequest } from "./runtime.js";
+import { endsWorkWithItsRequest, resendsRequests } from "./runtime.js";
 import {
   DEFAULT_PATIENCE_MS,
   MAP_TIMEOUT_MS,
@@ -146,8 +146,11 @@ export class Cluster {
         backoff.succeed();
         return reply;
       } catch (error) {
-        const lastDeletion = laterDeletion(error, request.headers?.[LAST_DELETION_HEADER]);
-        // The deletion may be that of the stream which an attempt in doubt has made.
+        const named = request.headers?.[LAST_DELETION_HEADER];
+        const lastDeletion = laterDeletion(error, named);
+        // The deletion may be that of the stream which an attempt in doubt has made. Where `fetch` resends by
+        // itself, every attempt is in doubt. Only a client without a look-up has no other way to learn of a deletion.
+        inDoubt ||= Boolean(lastDeletion) && named !== NO_DELETION && resendsRequests();
         if (lastDeletion && !inDoubt) {
           const headers = { ...request.headers, [LAST_DELETION_HEADER]: lastDeletion };
           request = { ...request, headers };
