@@ -8,7 +8,9 @@
 
 **Fix.** The transport puts the decisions back before it posts, and a replay keeps them against any copy.
 
-**What is left.** The resumed page itself shows a denial as an error, and an approved call without a result as still streaming, until it loads the chat again.
+Version 7 has such a chunk, and a replay uses it wherever the SDK shows that it takes one. The resumed page then has every decision: "a page that resumes an answer shows its user's decisions".
+
+**What is left.** Version 6 can be given a denial only without its decision, and its own `validateUIMessages` refuses that. So there the resumed page itself shows a denial as an error, and an approved call without a result as still streaming, until it loads the chat again.
 
 **Cost.** None.
 

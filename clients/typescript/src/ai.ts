@@ -26,7 +26,7 @@ import {
 import { ChatState, type FollowedTurn, type SendOptions } from "./chat-state.js";
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
-import { messageChunks, withEachCallOnce, withoutApproval } from "./message-chunks.js";
+import { asRebuilt, messageChunks, withEachCallOnce } from "./message-chunks.js";
 import { checkOptions } from "./options.js";
 import { DEFAULT_STALL_MS } from "./timing.js";
 
@@ -255,7 +255,7 @@ export class FreshetChatTransport<
         if (id && tokens) chat.unfinished.set(id, tokens);
         // The SDK reads no further than these.
         if (chunk.type === "abort" || chunk.type === "error") await noteEnd();
-        yield isReplay ? withoutApproval(chunk) : chunk;
+        yield isReplay ? await asRebuilt(chunk) : chunk;
       }
       if (id) chat.unfinished.delete(id);
       await noteEnd();

@@ -9,19 +9,21 @@ import {
   type UIMessageChunk,
 } from "ai";
 
+import { assemble } from "./chat-assembly.js";
+
 type Part = UIMessage["parts"][number];
 type CallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
 
-export function messageChunks(message: UIMessage): Generator<UIMessageChunk> {
+export function messageChunks(message: UIMessage): AsyncGenerator<UIMessageChunk> {
   return missingChunks([], [], message);
 }
 
 /** The chunks that make `message` of its beginning, which has the parts `shown` after the chunks `given`. */
-export function* missingChunks(
+export async function* missingChunks(
   shown: Part[],
   given: UIMessageChunk[],
   message: UIMessage,
-): Generator<UIMessageChunk> {
+): AsyncGenerator<UIMessageChunk> {
   yield { type: "start", messageId: message.id, messageMetadata: message.metadata };
   // The last parts of text that are shown are those that the given chunks have begun.
   const starts = given.filter((it) => it.type === "text-start" || it.type === "reasoning-start");
@@ -50,12 +52,38 @@ export function* missingChunks(
   }
 }
 
-/**
- * No chunk carries the user's answer to a request for approval, so a rebuilt message has neither. A
- * denial is not valid without them, and becomes the error that the model is told of in any case.
- */
-export function withoutApproval(chunk: UIMessageChunk): UIMessageChunk {
-  if (chunk.type !== "tool-output-denied") return chunk;
+function* approvalChunks(
+  toolCallId: string,
+  { approved, reason, ...request }: NonNullable<ToolUIPart["approval"]>,
+): Generator<UIMessageChunk> {
+  const { id: approvalId, descriptor: approvalDescriptor, ...rest } = request;
+  const why = "requestReason" in rest && { reason: rest.requestReason };
+  yield {
+    ...rest,
+    ...why,
+    type: "tool-approval-request",
+    toolCallId,
+    approvalId,
+    approvalDescriptor,
+  };
+  const decision: unknown = { type: "tool-approval-response", approvalId, approved, reason };
+  if (approved !== undefined) yield decision as UIMessageChunk;
+}
+
+let probe: Promise<UIMessage | undefined> | undefined;
+
+/** Whether the SDK has a chunk for the user's answer to a request for approval, as it does from version 7. */
+async function takesDecisions(): Promise<boolean> {
+  probe ??= assemble(undefined, [
+    { type: "tool-input-available", toolCallId: "call", toolName: "tool", input: {} },
+    ...approvalChunks("call", { id: "approval", approved: true }),
+  ]);
+  return (await probe)?.parts.find(isToolUIPart)?.state === "approval-responded";
+}
+
+/** A denial is not valid in a message that lacks its decision. It then becomes the error that the model is told of. */
+export async function asRebuilt(chunk: UIMessageChunk): Promise<UIMessageChunk> {
+  if (chunk.type !== "tool-output-denied" || (await takesDecisions())) return chunk;
   return { ...chunk, type: "tool-output-error", errorText: "The user denied this call." };
 }
 
@@ -100,10 +128,10 @@ function* inputAsText({ input, ...call }: Omit<CallChunk, "type">): Generator<UI
   yield { type: "tool-input-delta", toolCallId: call.toolCallId, inputTextDelta };
 }
 
-function* toolChunks(
+async function* toolChunks(
   part: ToolUIPart | DynamicToolUIPart,
   hasInput: boolean,
-): Generator<UIMessageChunk> {
+): AsyncGenerator<UIMessageChunk> {
   const { toolCallId, providerExecuted, title, toolMetadata } = part;
   const call = { toolCallId, providerExecuted, dynamic: part.type === "dynamic-tool" };
   const providerMetadata = "callProviderMetadata" in part ? part.callProviderMetadata : undefined;
@@ -122,10 +150,10 @@ function* toolChunks(
     ...call,
     providerMetadata: "resultProviderMetadata" in part ? part.resultProviderMetadata : undefined,
   };
-  if (part.state === "approval-requested") {
-    const { id: approvalId, descriptor: approvalDescriptor, ...rest } = part.approval;
-    yield { ...rest, type: "tool-approval-request", toolCallId, approvalId, approvalDescriptor };
-  } else if (part.state === "output-available") {
+  if (part.approval && (part.state === "approval-requested" || (await takesDecisions()))) {
+    yield* approvalChunks(toolCallId, part.approval);
+  }
+  if (part.state === "output-available") {
     yield {
       type: "tool-output-available",
       ...result,
@@ -135,6 +163,6 @@ function* toolChunks(
   } else if (part.state === "output-error") {
     yield { type: "tool-output-error", ...result, errorText: part.errorText };
   } else if (part.state === "output-denied") {
-    yield withoutApproval({ type: "tool-output-denied", toolCallId });
+    yield await asRebuilt({ type: "tool-output-denied", toolCallId });
   }
 }
