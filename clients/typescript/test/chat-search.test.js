@@ -22,7 +22,7 @@ const FAULTS = [
   "failed model",
 ];
 
-/** No chunk carries a decision, so a page that has resumed an answer shows two states as others (bug 401). */
+/** No chunk of the SDK 6 carries a decision, so a page that has resumed an answer shows two states as others (bug 401). */
 const roughly = (messages) =>
   gist(messages).map((it) =>
     it
@@ -87,6 +87,8 @@ async function search(app, seed, log) {
       decide: () => tab.sendMessage(),
     }[action]();
     await sleep(pauseMs);
+    // A further tab opens in mid-turn, once the route has stored the turn's message, and follows the answer.
+    const watching = app.outcomes.length > turns ? open() : undefined;
     if (fault === "dead route") [isDead, app.routeClient] = [true, app.client];
     if (fault === "stop" || fault === "dead route") await tab.transport.stop(app.id);
     if (fault === "resume") await tab.stop().then(() => tab.resumeStream());
@@ -97,6 +99,8 @@ async function search(app, seed, log) {
 
     const { messages } = await open();
     log.push(`  ${tab.error ?? "ok"}\n  shown: ${gist(tab.messages)}\n  kept:  ${gist(messages)}`);
+    const watcher = await watching;
+    if (watcher) assert.deepEqual(roughly(watcher.messages), roughly(messages));
     if (fault === "failed post") continue;
     if (tab.hasDropped) app.payments.forEach((id) => mayBeDropped.add(id));
     // The request was refused, or its route has died before it responded.
