@@ -237,9 +237,9 @@ function earliestStart(turns: Turn<UIMessage>[]): number {
     if (posted.repeats || posted.continues || posted.role === "assistant") referred.add(posted.id);
     else referred.delete(posted.id);
     if (posted.continues) referred.add(posted.continues.id);
-    for (const { id, repeats } of posted.follows ?? []) if (repeats) referred.add(id);
-    // A message whose request has failed may have been stored all the same, just before this turn.
-    if (referred.size === 0 && !posted.follows) start = place;
+    // A message whose request has failed may have been stored all the same, before any number of other tabs' turns.
+    for (const { id } of posted.follows ?? []) referred.add(id);
+    if (referred.size === 0) start = place;
   }
   return start;
 }

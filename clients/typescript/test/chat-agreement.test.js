@@ -238,6 +238,21 @@ const CASES = {
     });
   },
 
+  async "a question whose response was lost keeps its place before another tab's"(app) {
+    let posts = 0;
+    const losingFirst = async (...request) => {
+      const response = await app.route(...request);
+      return posts++ === 0 ? new Response("lost", { status: 502 }) : response;
+    };
+    const [chat, other] = [await app.open({ fetch: losingFirst }), await app.open()];
+    const expected = [];
+    for (const [place, page] of [chat, other, chat, other, other].entries()) {
+      await page.sendMessage({ text: `Q${place}` });
+      expected.push(`Q${place}`, "ok");
+      await assertAgree(app, [], expected);
+    }
+  },
+
   async "a question or an edit whose request has failed is stored with the next"(app) {
     const failing = (url, init) =>
       JSON.parse(init.body).fails ? new Response("down", { status: 502 }) : app.route(url, init);
