@@ -41,6 +41,13 @@ impl Shell {
         self.start(Command::new(programs::freshet().unwrap()), line, stdout)
     }
 
+    /// A command would otherwise ignore SIGINT if the tests do, as a script's background job does.
+    pub fn spawn_heeding_sigint(&self, line: &str) -> Child {
+        let mut env = Command::new("/usr/bin/env");
+        env.arg("--default-signal=INT").arg(programs::freshet().unwrap());
+        self.start(env, line, Stdio::piped())
+    }
+
     pub fn spawn_ignoring_sigint(&self, line: &str) -> Child {
         let mut shell = Command::new("/bin/sh");
         shell.args(["-c", r#"trap '' INT; exec "$0" "$@""#]).arg(programs::freshet().unwrap());

@@ -55,7 +55,7 @@ async fn an_interrupted_append_ends_though_its_input_never_pauses() {
 async fn two_signals_that_arrive_together_count_as_one() {
     let (cluster, shell) = start(1).await;
     shell.text("create a --type text").await;
-    let mut append = shell.spawn("append a");
+    let mut append = shell.spawn_heeding_sigint("append a");
     let mut stdin = begin(&shell, &mut append).await;
     stdin.write_all(b"last\n").await.unwrap();
     for signal in [Signal::STOP, Signal::INT, Signal::TERM, Signal::CONT] {
