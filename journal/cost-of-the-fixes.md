@@ -36,7 +36,7 @@ The same commands, with [the witness](witness-outside-the-store.md) and the fixe
 
 An append takes 3 to 4 ms longer, with a database on the same machine. The database's load was not timed with many writers.
 
-At `a6f81af4`, row 4 gave 2.06, 2.45 and 0.90 s. A recovery there panicked when it dialled a witness, since the compute threads could open no socket.
+At `a6f81af4`, row 4 gave 2.06, 2.45 and 0.90 s. A recovery there panicked when it dialled a witness, since the compute threads could open no socket. With TLS between peers, they lacked its timer too.
 The model, the simulation and the tests on a paused clock had all passed: only real processes have those threads.
 
 ## The simulation's margins

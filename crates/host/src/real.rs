@@ -89,13 +89,13 @@ fn leak_runtime(runtime: Runtime) -> Handle {
     Box::leak(Box::new(runtime)).handle().clone()
 }
 
-/// A pool that computes. Its tasks may use sockets, as a recovery does to ask the WAL's witnesses.
+/// A pool that computes. Its tasks may use sockets and TLS, as a recovery does to ask the WAL's witnesses.
 fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
         .on_thread_start(move || be_nice(niceness))
-        .enable_io()
+        .enable_all()
         .build()?;
     Ok(leak_runtime(runtime))
 }
