@@ -21,6 +21,10 @@ use super::admin::Admin;
 use super::port::Port;
 use super::proxy::{Proxy, connect, forward};
 
+/// How long an unknown caller is held while nothing is cut. A node that demands tokens shows its epoch only
+/// once a link has brought it the tenants' settings, and it gives up each handshake after 2 s.
+const UNKNOWN_CALLER_WAIT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Link {
     Peers,
@@ -167,7 +171,10 @@ impl Network {
             return Ok(());
         }
         let opening = [magic.to_be_bytes(), epoch.to_be_bytes()].concat();
-        self.node_with_epoch(epoch).await;
+        let asked = tokio::time::timeout(UNKNOWN_CALLER_WAIT, self.node_with_epoch(epoch)).await;
+        if asked.is_err() && !self.0.cuts.borrow().is_empty() {
+            self.node_with_epoch(epoch).await;
+        }
         let ends =
             Ends { link: Link::Peers, caller: ProxyCaller::Epoch(epoch), callee: Some(callee) };
         // A joining node shows its epoch only once a peer has answered it, so the search goes on.

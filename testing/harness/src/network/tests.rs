@@ -125,3 +125,13 @@ async fn a_dead_node_drops_its_calls_and_refuses_new_ones() {
     assert!(near.read_u8().await.is_err());
     assert_eq!(connect(address).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
 }
+
+#[tokio::test]
+async fn a_caller_that_shows_no_epoch_gets_through_however_slow_the_search_for_it() {
+    let (network, [mut a, b]) = stand_ins().await;
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = silent.local_addr().unwrap();
+    let _slow = network.attach(format!("http://{address}"), address, address, address).unwrap();
+    a.epoch = 1;
+    timeout(Duration::from_secs(20), dial(&a, &b)).await.expect("the caller is still held");
+}
