@@ -35,10 +35,13 @@ pub enum FailureVariant {
     NearlyFull,
     /// At 65%: one writer gets only half of its CPU for 50 s.
     SlowNode,
+    /// At 65%: one writer is cut from the store alone, and from any log buckets.
+    StoreCut,
 }
 
 impl FailureVariant {
-    pub const ALL: [Self; 4] = [Self::Busy, Self::ThirdLost, Self::NearlyFull, Self::SlowNode];
+    pub const ALL: [Self; 5] =
+        [Self::Busy, Self::ThirdLost, Self::NearlyFull, Self::SlowNode, Self::StoreCut];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -46,6 +49,7 @@ impl FailureVariant {
             Self::ThirdLost => "failure-at-peak-third-lost",
             Self::NearlyFull => "failure-at-peak-nearly-full",
             Self::SlowNode => "failure-at-peak-slow-node",
+            Self::StoreCut => "failure-at-peak-store-cut",
         }
     }
 
@@ -56,14 +60,14 @@ impl FailureVariant {
 
     fn cpu(self) -> f64 {
         match self {
-            Self::Busy | Self::SlowNode => 0.65,
+            Self::Busy | Self::SlowNode | Self::StoreCut => 0.65,
             Self::ThirdLost => 0.5,
             Self::NearlyFull => 0.85,
         }
     }
 
     pub(super) async fn run(self, mut stage: Stage) -> Result<PeakReport> {
-        stage.cluster.cuttable = matches!(self, Self::Busy | Self::NearlyFull);
+        stage.cluster.cuttable = matches!(self, Self::Busy | Self::NearlyFull | Self::StoreCut);
         stage.load.follows_goaway = self == Self::SlowNode;
         let is_retry_storm = self == Self::NearlyFull && stage.clients == Clients::Impatient;
         let mut trial = Trial::start(stage).await?;
@@ -72,7 +76,7 @@ impl FailureVariant {
             if self == Self::SlowNode {
                 let ratio = report.phase(STILL_SLOW).and_then(|phase| phase.p99_over_quiet);
                 report.target("p99 after 30 s, over quiet", ratio, Limit::AtMost(SLOW_P99_RATIO));
-            } else if self != Self::NearlyFull {
+            } else if matches!(self, Self::Busy | Self::ThirdLost) {
                 let limit = Limit::AtMost(UNAVAILABLE_LIMIT_S);
                 report.target("longest unavailable, s", report.longest_unavailable_s, limit);
             }
@@ -88,6 +92,9 @@ impl FailureVariant {
         let faults = match self {
             Self::SlowNode => return slow_down_a_writer(trial).await,
             Self::ThirdLost => vec![("kill a third", Harm::Kill, size.seconds(4, 15))],
+            Self::StoreCut => {
+                vec![("cut from the store", Harm::CutFromStore, size.seconds(12, 15))]
+            }
             Self::Busy | Self::NearlyFull => vec![
                 ("kill -9", Harm::Kill, size.seconds(3, 15)),
                 ("pause", Harm::Pause, size.seconds(6, 20)),
