@@ -443,3 +443,29 @@ async fn nodes_may_reach_a_rebuilt_database_at_another_address_than_the_rebuild_
     rig.config.database_addresses = vec!["pooler".to_owned()];
     assert!(read_all(&rig.start(1).await[0], &name(0)).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_brings_back_a_cluster_whose_claim_is_lost_or_damaged() {
+    for is_lost in [true, false] {
+        let rig = Rig::new();
+        let node = rig.start(1).await.remove(0);
+        create(&node, &name(0)).await;
+        append(&node, &name(0), 0, "in a run").await;
+        rig.until_trimmed().await;
+        append(&node, &name(0), 1, "only in the WAL").await;
+        drop(node);
+        let claim = rig.keys("claims/").await.pop().unwrap();
+        if is_lost {
+            rig.store.delete(&[claim]).await.unwrap();
+        } else {
+            let overwrite = freshet_storage::Put::Overwrite;
+            rig.store.put(&claim, vec!["torn".into()], overwrite).await.unwrap();
+        }
+
+        let refusal = rig.try_start().await.err().unwrap().to_string();
+        try_rebuild(&rig, REPLACE).await.unwrap();
+        assert!(refusal.contains("freshet rebuild --replace"), "{refusal}");
+        let records = read_all(&rig.start(1).await[0], &name(0)).await.unwrap();
+        assert_eq!(records, ["in a run", "only in the WAL"]);
+    }
+}
