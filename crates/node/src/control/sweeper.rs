@@ -18,7 +18,8 @@ use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::sweep_schedule::SweepSchedule;
 use crate::timing::control::{
-    LONGEST_LOG_BUCKET_SWEEP_INTERVAL, LONGEST_OLD_VERSIONS_PAUSE, PURGE_SWEEP_PAUSE, SWEEP_DELAY,
+    LONGEST_LOG_BUCKET_SWEEP_INTERVAL, LONGEST_OLD_VERSIONS_PAUSE, PURGE_SWEEP_PAUSE,
+    STORE_PROBE_TIMEOUT, SWEEP_DELAY,
 };
 
 #[derive(Clone)]
@@ -185,6 +186,10 @@ impl BucketSweeper {
         }
         if objects > 0 {
             tracing::info!(objects, took = ?context.host.now() - began, "swept the bucket");
+        }
+        if pages.has_skipped {
+            // A listing that hangs is no stall, but a probe is. If only this node is cut off, it is then replaced.
+            context.host.timeout(STORE_PROBE_TIMEOUT, self.owner.wal.buckets.until_probed()).await;
         }
         SweepOutcome { has_seen_every_page: !pages.has_skipped, ..outcome }
     }

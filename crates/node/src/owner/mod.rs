@@ -193,12 +193,25 @@ impl Owner {
         let bucket = &self.context.bucket;
         let is_writing = self.wal.rings.is_used() || !self.wal.lag().is_zero();
         let half = if is_writing { bucket.half_stalled() } else { Duration::ZERO };
-        let silence =
-            bucket.stalled().max(half).max(self.silence_of_runs()).max(self.wal.buckets.stalled());
+        let silence = self.silence_of_all().max(half).max(self.silence_of_runs());
         // On a slow store every request is silent for a while, each probe too. While no append waits,
         // that is no sign of a stall, or the probes would never end.
         let is_usual = self.wal.lag().is_zero() && silence < bucket.last_latency() * 2;
         if is_usual { Duration::ZERO } else { silence }
+    }
+
+    /// A 503 is an answer, since a writer that gets only those is sealed for its stuck WAL. A coordinator without
+    /// shards has no WAL to show that, and yet every sweep and purge waits for it.
+    fn silence_of_all(&self) -> Duration {
+        let (bucket, of_wal) = (&self.context.bucket, &self.wal.buckets);
+        let only_coordinates = |map: &ClusterMap| {
+            map.coordinator() == Some(self.epoch) && map.shards_of(self.epoch).next().is_none()
+        };
+        if self.context.map_watcher.peek(only_coordinates) {
+            bucket.unserved().max(of_wal.unserved())
+        } else {
+            bucket.stalled().max(of_wal.stalled())
+        }
     }
 
     /// For how long the GETs of runs have had no answer, if another node might do better. Without shards that counts

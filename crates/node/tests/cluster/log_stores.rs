@@ -20,7 +20,7 @@ pub const ZONES: [&str; 3] = ["a", "b", "c"];
 #[derive(Default)]
 pub struct LogStores {
     /// By the URL of a cluster's folder, which is `{bucket}/{folder}`.
-    folders: Mutex<BTreeMap<String, ObjectStoreBackend>>,
+    folders: Arc<Mutex<BTreeMap<String, ObjectStoreBackend>>>,
     /// By bucket: how long each request takes. With an error, each fails.
     latencies: Mutex<BTreeMap<String, Result<Duration, StoreError>>>,
     deleted: Mutex<BTreeSet<String>>,
@@ -30,6 +30,11 @@ impl LogStores {
     pub fn opener(self: &Arc<Self>) -> StoreOpener {
         let stores = self.clone();
         Arc::new(move |url| Arc::new(Folder { stores: stores.clone(), url: url.to_owned() }))
+    }
+
+    /// The same buckets, by a way that has faults of its own.
+    pub fn by_another_way(&self) -> Arc<Self> {
+        Arc::new(Self { folders: self.folders.clone(), ..Self::default() })
     }
 
     pub fn take_down(&self, bucket: &str) {

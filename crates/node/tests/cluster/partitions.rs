@@ -7,7 +7,9 @@ use freshet_core::stream::{Refusal, Start};
 use freshet_node::Node;
 use futures::future::try_join_all;
 
+use crate::erasure::purge;
 use crate::faults::Faults;
+use crate::log_stores::ZONES;
 use crate::rig::{Rig, create, name_at};
 
 /// What is out of reach, besides some writers.
@@ -100,4 +102,34 @@ async fn a_coordinator_without_shards_that_is_cut_from_the_store_holds_up_no_aud
     let dead = writers.pop().unwrap().epoch().unwrap();
     rig.until("the recovery", async || !writers[0].map().members.contains_key(&dead)).await;
     rig.until("the audit", async || writers[0].map().unaudited_logs().next().is_none()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_without_shards_that_alone_gets_503_holds_up_no_purge() {
+    let mut rig = Rig::new();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    rig.config.weight = 0;
+    let coordinator = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    rig.config.weight = 1;
+    let writers = rig.start(3).await;
+    assert_eq!(writers[0].map().coordinator(), coordinator.epoch());
+
+    rig.log_stores.make_unavailable("sidecar");
+    faults.swap_store(rig.log_stores.opener()("sidecar/"));
+    purge(&rig, &writers[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_without_shards_that_is_cut_from_the_log_buckets_holds_up_no_purge() {
+    let mut rig = Rig::new();
+    rig.config.log_stores = ZONES.map(String::from).into();
+    rig.config.weight = 0;
+    let coordinator = rig.try_start().await.unwrap();
+    let of_coordinator = rig.log_stores.clone();
+    (rig.config.weight, rig.log_stores) = (1, of_coordinator.by_another_way());
+    let writers = rig.start(3).await;
+    assert_eq!(writers[0].map().coordinator(), coordinator.epoch());
+
+    ZONES.iter().for_each(|zone| of_coordinator.bring_up(zone, Duration::from_secs(100_000)));
+    purge(&rig, &writers[0]).await;
 }

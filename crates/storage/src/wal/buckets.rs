@@ -167,6 +167,11 @@ impl WalBuckets {
         self.slowest_of_best_majority(RetryingStore::stalled, |&stalled| stalled)
     }
 
+    /// The same, if a 503 is no answer.
+    pub fn unserved(&self) -> Duration {
+        self.slowest_of_best_majority(RetryingStore::unserved, |&unserved| unserved)
+    }
+
     /// How much of the WAL's traffic a majority can take. One congested bucket slows nothing down.
     pub fn log_capacity(&self) -> LogCapacity {
         self.slowest_of_best_majority(RetryingStore::log_capacity, |it| {

@@ -215,7 +215,7 @@ impl RetryingStore {
 
     /// How long the store has left all requests unanswered, or throttled them. A store that is down
     /// can answer 503 too.
-    pub(crate) fn unserved(&self) -> Duration {
+    pub fn unserved(&self) -> Duration {
         self.health.lock().unserved_since.map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
