@@ -32,3 +32,5 @@ After two deaths during a replay, each shard's adoption still reads the WAL by i
 
 So the promised 10 s is still missed, as the review of `72a49042` pointed out: the second test allows 60. `six_new_owners_serve_a_wal_in_time_that_the_store_delivers_in_three_seconds` demands the promise, and is expected to fail.
 One new owner is in time there, and six take 42 s. Giving a long WAL one new owner has not been tried.
+The node that chooses knows neither the WAL's bytes nor the store's bandwidth, and on a wide store one owner for all of a busy node's shards would make [bug 61](bug-61-busy-failover.md) worse.
+With six owners, the test's floor is 18 s: its 15 MB of records are in the WAL twice, and the store delivers 10 MB a second.

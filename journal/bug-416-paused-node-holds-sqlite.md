@@ -8,4 +8,10 @@
 
 **The test** is `a_node_that_is_paused_inside_a_transaction_can_be_sealed_in_time`, which is expected to fail.
 
-**Not tried yet.** Refusing a second node on one SQLite file, which the chat example relies on, or killing the holder of the lock.
+**Why it stays.** SQLite runs inside the node, so this pause stops the database too, and no failover is possible without one. Each way round that is worse:
+
+| Way | Why not |
+|---|---|
+| Refuse a second node on one file | A single node's pause stops all streams, and not one pause in two thousand. |
+| Kill the lock's holder | A node would end a process that an operator or a debugger has stopped, by a PID that may be another container's. |
+| Write from a helper process | A frozen container or terminal stops the helper too. |

@@ -25,6 +25,10 @@ use crate::short_store::ShortStore;
 /// The poison does not compress, so it can be seen in the objects that hold it.
 const POISON: &str = "kQ7#xZ2!mW9@";
 
+fn has_poison(object: &[u8]) -> bool {
+    object.windows(POISON.len()).any(|bytes| bytes == POISON.as_bytes())
+}
+
 /// What crashes a node.
 #[derive(Clone, Default)]
 enum Trigger {
@@ -32,6 +36,8 @@ enum Trigger {
     Nothing,
     WritingPoisonToARun,
     Reading(String),
+    /// As a fault of the decoder would, whichever shard the reader wants.
+    ReadingPoisonInAWal,
     /// Nothing crashes a node, but each read and write takes this long.
     Latency(Duration),
 }
@@ -60,15 +66,19 @@ impl Tripwire {
 #[async_trait]
 impl Store for Tripwire {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
-        let has_poison = key.starts_with("runs/")
-            && body.concat().windows(POISON.len()).any(|bytes| bytes == POISON.as_bytes());
-        self.crash_if(|it| has_poison && matches!(it, Trigger::WritingPoisonToARun)).await;
+        let is_poison = key.starts_with("runs/") && has_poison(&body.concat());
+        self.crash_if(|it| is_poison && matches!(it, Trigger::WritingPoisonToARun)).await;
         self.store.put(key, body, mode).await
     }
 
     async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
         self.crash_if(|it| matches!(it, Trigger::Reading(fatal) if key.starts_with(fatal))).await;
-        self.store.get_tagged(key, range).await
+        let object = self.store.get_tagged(key, range).await?;
+        let is_poison = key.starts_with("log/") && has_poison(&object.body);
+        if is_poison {
+            self.crash_if(|it| matches!(it, Trigger::ReadingPoisonInAWal)).await;
+        }
+        Ok(object)
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
@@ -219,6 +229,24 @@ async fn a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_not
         assert_eq!(read_all(&cluster.node(), &name(0)).await.unwrap(), [POISON]);
         assert_eq!(cluster.rig.verify().await.problems, [""; 0]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 467")]
+async fn a_batch_that_crashes_every_reader_of_its_wal_costs_at_most_seven_deaths() {
+    let mut cluster = Supervisor::start(Rig::new(), 1).await;
+    cluster.rig.config.checkpoint_every = Duration::from_secs(3600);
+    cluster.restart_all().await;
+    append(&cluster.node(), &name(0), 0, POISON).await;
+    // The recovery reads only the WAL's end, so it does not meet the poison.
+    for counter in 1..100 {
+        append(&cluster.node(), &name(0), counter, "well").await;
+    }
+    cluster.set(Trigger::ReadingPoisonInAWal);
+    cluster.restart_all().await;
+    let is_quarantined = |map: &ClusterMap| map.shards().iter().all(|it| map.outage(it).is_some());
+    cluster.supervise_until(|this| is_quarantined(&this.node().map())).await;
+    assert!(cluster.crashes <= 7, "bug 467: {} deaths", cluster.crashes);
 }
 
 /// Nodes die during two recoveries and during the first replays, and then no more.
