@@ -343,6 +343,9 @@ fn complaining_pairs(
 ///
 /// Every node links to the writers, and few to a standby, so a writer is in more pairs whichever side
 /// of a partition it is on. Against a standby it is therefore blamed only if it has lost a majority.
+///
+/// No majority helps a node that has lost every owner and cannot take shards itself. Sealing the owners for
+/// its sake would leave the shards with nobody.
 fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
     let broken = complaining_pairs(map, heartbeats, |report| &report.unreachable);
     let doubted = complaining_pairs(map, heartbeats, |report| &report.doubted);
@@ -351,8 +354,17 @@ fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEp
     let owners = if broken.is_empty() { BTreeSet::new() } else { map.owners() };
     let live = map.live().count();
     let is_worse_off = |writer, standby| counts[&writer] > counts[&standby].max(live / 2);
+    let can_own =
+        |node| map.takes_shards(node) && heartbeats[&node].report.stalled < STORE_STALL_TIMEOUT / 2;
+    let has_lost_every_owner = |node: NodeEpoch| {
+        let mut pairs = owners.iter().map(|&owner| (node.min(owner), node.max(owner)));
+        pairs.all(|pair| broken.contains(&pair) || doubted.contains(&pair))
+    };
+    let gives_way_to = |node, other| !can_own(node) && can_own(other) && has_lost_every_owner(node);
     let blame = |&(older, younger): &Pair| {
         let blames_older = match (owners.contains(&older), owners.contains(&younger)) {
+            _ if gives_way_to(older, younger) => true,
+            _ if gives_way_to(younger, older) => false,
             (true, false) => is_worse_off(older, younger),
             (false, true) => !is_worse_off(younger, older),
             _ => counts[&older] > counts[&younger],

@@ -133,3 +133,20 @@ async fn a_coordinator_without_shards_that_is_cut_from_the_log_buckets_holds_up_
     ZONES.iter().for_each(|zone| of_coordinator.bring_up(zone, Duration::from_secs(100_000)));
     purge(&rig, &writers[0]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_that_cannot_take_shards_gets_no_writer_sealed() {
+    let mut rig = Rig::new();
+    let writers = rig.start(3).await;
+    rig.config.weight = 0;
+    let _black_holes =
+        Vec::from_iter((0..3).map(|it| rig.intercept(&writers[it], &format!("hidden-{it}"))));
+    let epochs = || Vec::from_iter(writers.iter().map(Node::epoch));
+    let before = epochs();
+    let relays = try_join_all((0..4).map(|_| rig.try_start())).await.unwrap();
+
+    rig.host.sleep(Duration::from_secs(30)).await;
+    assert_eq!(epochs(), before);
+    assert!(!relays.iter().any(Node::is_ready));
+    create(&writers[0], &name_at(&writers[1])).await;
+}
