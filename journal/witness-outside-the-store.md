@@ -38,3 +38,14 @@ has started since, and a start needs listings anyway.
 A batch has no witness if the database and all chosen peers were silent for 200 ms, or if those that answered have since crashed or cannot be reached. Take two histories in which the writer reaches only the store.
 In one it dies before it gets an append. In the other it acknowledges the append, as it must, and dies, and the store forgets whatever it was sent for it. All that survives is the same in both.
 The first must be served within 10 s, so the second cannot be reported.
+
+## Tests that are strict again
+
+| The rings had loosened | Now |
+|---|---|
+| The model: a lost key with late blanks had become a demanded counterexample | It is harmless with a witness. The counterexample remains for a WAL without one. |
+| The model: an emptied bucket had a window of 1 | A window of 2 runs with one batch, and with two in an ignored test. |
+| The simulation lost no key in a log bucket, and repeated no blank in the one that is emptied | It does both. |
+| Its audit let any seal in one bucket leave a slot open | Only in a WAL of two objects that was harmed, or whose fencing has taken the 3 s of a silent key |
+| A paused writer's answer was not checked | `either_witness_keeps_a_writer_that_wakes_up_from_acknowledging_what_has_gone` demands a failure, unless the new owner has taken the append. |
+| The bucket was swapped for a recovery's reads alone | `an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone` |

@@ -117,6 +117,13 @@ mod promises {
     #[test]
     fn hold_whenever_one_of_three_buckets_is_emptied() {
         holds(Design { faults: &[Fault::EmptiedBucket], ..three_buckets() });
+        holds(Design { faults: &[Fault::EmptiedBucket], ..Design::sound(3, 2, 1) });
+    }
+
+    #[test]
+    #[ignore = "takes minutes; run it after a change to the writer's or the sealer's rules"]
+    fn hold_whenever_one_of_three_buckets_is_emptied_with_two_slots_in_flight() {
+        holds(Design { faults: &[Fault::EmptiedBucket], ..Design::sound(3, 2, 2) });
     }
 
     #[test]

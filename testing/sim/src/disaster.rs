@@ -36,9 +36,7 @@ pub fn damage(cluster: &Cluster) {
         exposed.map(|(key, _)| key.clone()).filter(|_| dice::percent(share)).collect();
     for key in hit {
         tracing::info!(target: "nemesis", "damage to {key}");
-        // In a log bucket, a key may be lost before any object has said that the bucket had it.
-        let loss_shows = key.starts_with(keys::LOG) || !key.contains(keys::LOG);
-        if dice::percent(50) && loss_shows {
+        if dice::percent(50) {
             tally::count(Fault::ObjectLost);
             objects.remove(&key);
         } else {

@@ -430,6 +430,33 @@ async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_alon
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone() {
+    for first_astray in ["get", "put"] {
+        let rig = without_checkpoints();
+        let (sealer, faults) = rig.start_faulty().await;
+        let (owner, owner_faults) = rig.start_faulty().await;
+        let _no_witness = (
+            owner_faults.hold("sql heartbeat"),
+            owner_faults.hold("put progress/"),
+            rig.intercept(&sealer, "hidden"),
+        );
+        let name = write_a_record(&owner).await;
+
+        let wal: &str = format!("log/{}-", owner.epoch().unwrap()).leak();
+        let requests = faults.hold(format!("{first_astray} {wal}").leak());
+        drop(owner);
+        requests.caught(1).await;
+        faults.divert(wal, empty_store());
+        drop(requests);
+        rig.host.sleep(Duration::from_secs(5)).await;
+        assert_eq!(faults.calls("sql finish"), [""; 0]);
+        faults.divert(wal, rig.store.clone());
+        rig.until("the recovery", async || read_all(&sealer, &name).await.is_ok()).await;
+        assert_eq!(read_all(&sealer, &name).await.unwrap(), ["paid"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once() {
     let rig = without_checkpoints();
     let (node, faults) = rig.start_faulty().await;

@@ -96,10 +96,11 @@ async fn a_peer_tells_of_what_a_crash_of_the_database_has_forgotten() {
     assert_reported(&peers[0], &stream).await;
 }
 
-/// The writer is paused with both of its objects stored. The store forgets them, and the recovery fences their keys.
+/// The writer is paused with both of its objects stored. The store forgets or loses them, and another node recovers its WAL.
 #[tokio::test(start_paused = true)]
-async fn either_witness_keeps_a_writer_that_wakes_up_from_acknowledging_what_was_forgotten() {
-    for has_database in [true, false] {
+async fn either_witness_keeps_a_writer_that_wakes_up_from_acknowledging_what_has_gone() {
+    let cases = [Harm::Forgotten, Harm::Lost].map(|harm| [(harm, true), (harm, false)]);
+    for (harm, has_database) in cases.into_iter().flatten() {
         let Scene { rig, mut peers, writer, faults, stream, mark } =
             start((!has_database).into()).await;
         let _no_news = (
@@ -111,19 +112,23 @@ async fn either_witness_keeps_a_writer_that_wakes_up_from_acknowledging_what_was
         let fail_over = async {
             rig.host.sleep(Duration::from_millis(50)).await;
             let hedges = faults.hold("put log/");
-            mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+            mark.harm_later_objects(&*rig.store, harm).await;
             rig.seal(writer.epoch().unwrap()).await;
             if has_database {
                 peers.push(rig.try_start().await.unwrap());
             }
-            assert_eq!(read_all(&peers[0], &stream).await, Ok(Vec::new()));
+            match harm {
+                Harm::Lost => assert_reported(&peers[0], &stream).await,
+                _ => assert_eq!(read_all(&peers[0], &stream).await, Ok(Vec::new())),
+            }
             drop(pause);
             hedges
         };
         let (answer, _hedges) =
             tokio::join!(writer.call(stream.clone(), stamped(0, "paid")), fail_over);
-        let read = read_all(&peers[0], &stream).await.unwrap();
-        assert!(answer.is_err() || read == ["paid"], "{answer:?}, {read:?}");
+        // The writer's relay may find the append absent from the WAL, and send it to the new owner.
+        let read = read_all(&peers[0], &stream).await;
+        assert!(answer.is_err() || read == Ok(vec!["paid".to_owned()]), "{answer:?}, {read:?}");
     }
 }
 

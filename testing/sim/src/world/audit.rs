@@ -15,6 +15,7 @@ use freshet_meta::{
     Answered, Commit, Database, MemoryDatabase, MetadataSnapshot, Pairing, TableRow, Wanted,
 };
 use freshet_storage::keys::{self, WalKeys};
+use freshet_storage::timing::SILENT_KEY_PATIENCE;
 use freshet_storage::wal::{Contents, Preamble, WalObjectKind};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -210,13 +211,13 @@ impl Audit {
 
     /// The log's seal has just been finished by `command`, so a whole window of slots from its end on must
     /// be open to the writer in no majority of its buckets, or hold objects that do not extend the log.
-    /// In a single bucket one slot may stay open, since an acknowledgement takes two.
+    /// Where an acknowledgement takes two objects, one slot may stay open if it was harmed or has been silent.
     pub(super) fn finished(&self, log: WalKeys, buckets: &[LogBucket], command: &[u8]) {
         let (objects, mut state) = (self.objects.lock(), self.state.lock());
         let Ok(Command::Finish { outcome, .. }) = Command::from_bytes(command) else {
             unreachable!()
         };
-        let RecoveryOutcome::Fenced(FencedLog { end, .. }) = outcome else {
+        let RecoveryOutcome::Fenced(FencedLog { end, rings, .. }) = outcome else {
             return assert!(state.suspended, "the log of {} was not read", log.node);
         };
         if state.suspended {
@@ -243,7 +244,7 @@ impl Audit {
                 }
             }
         }
-        let mut open = Vec::new();
+        let (mut open, mut longest_fenced) = (Vec::new(), Duration::ZERO);
         for slot in (end.0..end.0 + u64::from(log.window)).map(BatchNo) {
             let copies = copies.remove(&slot).unwrap_or_default();
             let keys_of =
@@ -258,9 +259,15 @@ impl Audit {
             if folders.len().saturating_sub(closed) > folders.len() / 2 && !is_harmless {
                 open.push(slot);
             }
-            state.final_fences.extend(keys_of(WalObjectKind::Fence));
+            for key in keys_of(WalObjectKind::Fence) {
+                let fenced_at = Duration::from_millis(self.written_at.lock()[&key].0);
+                longest_fenced = longest_fenced.max(executor::now() - fenced_at);
+                state.final_fences.insert(key);
+            }
         }
-        let excused = usize::from(folders.len() == 1);
+        let has_excuse =
+            state.harmed_wals.contains(&log.node) || longest_fenced >= SILENT_KEY_PATIENCE;
+        let excused = usize::from(rings.has_two_objects && has_excuse);
         assert!(open.len() <= excused, "the seal of {} has left slots {open:?} open", log.node);
     }
 }

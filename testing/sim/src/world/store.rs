@@ -141,9 +141,7 @@ impl Store for RetryingStore {
         trace::record((&key, &body));
         self.audit.putting(&key, &body);
         self.transfer(body.len()).await;
-        // A blank that is repeated could reopen a key in an emptied log bucket, which is a known limit.
-        let may_reopen = mode == Put::IfAbsent && self.remote.service == FRAGILE_BUCKET;
-        let may_repeat = mode != Put::Overwrite && !may_reopen;
+        let may_repeat = mode != Put::Overwrite;
         let put = move |audit: &Audit| apply_put(audit, &key, &body, &mode, mishaps);
         if may_repeat && dice::befalls(mishaps.duplicated, Fault::PutDuplicated) {
             let (audit, put) = (self.audit.clone(), put.clone());
