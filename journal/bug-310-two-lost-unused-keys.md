@@ -4,9 +4,17 @@
 
 **How it shows.** A dead node's shards answer 500 until a resume, which skips numbers though no record was lost.
 
-**The cause.** The store holds just what it would if those keys had held both copies of an acknowledged batch. Only an upper bound on the WAL, kept outside the store, could tell the two apart, and every acknowledgement would have to wait for it.
+**The cause.** The store holds just what it would if those keys had held both copies of an acknowledged batch.
 
-**What has changed.** The reason for the stop now says when no record is known to be lost. That is no proof: the keys may have held the last acknowledged batch. `two_lost_unused_keys_stop_the_shards_and_a_resume_keeps_every_record` checks that, and failed without it.
+**Why no fix is possible.** [A witness](witness-outside-the-store.md) gives a lower bound, and this needs an upper one. Take two histories that are the same up to the writer's last heartbeat.
+In one the writer dies then, and the store loses its next two keys. In the other it is first cut from the database and its peers, acknowledges an append 200 ms later, as it must in an outage of the database,
+and dies. The store loses the same two keys, which held that batch. The store, the database and the peers are the same in both. To serve the first is to lose an acknowledged record of the second in silence.
+
+A writer could store a notice before it acknowledges without a witness, and a recovery take the lack of one for an upper bound. But the loss of that notice with the two keys would then be silent,
+where today no number of lost objects is. A crash of the database can also take a heartbeat back. So that would trade a safe stop for a wrong answer, and was not built.
+
+**What has changed.** The reason for the stop says that nothing can tell whether the keys held records. It once said that no record was known to be lost, which was as true of the second history, and invited a resume
+in place of a repair. `two_lost_unused_keys_stop_the_shards_and_a_resume_keeps_every_record` checks the words.
 
 **The test** is expected to fail: `two_lost_keys_that_were_never_used_stop_no_shard`.
 

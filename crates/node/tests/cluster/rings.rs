@@ -219,7 +219,7 @@ async fn two_lost_unused_keys_stop_the_shards_and_a_resume_keeps_every_record() 
     rig.until("the stop", async || node.map().has_stopped(dead)).await;
     let read = read_all(&node, &name(0)).await;
     assert!(
-        matches!(&read, Err(Refusal::Damaged(why)) if why.contains("no record is known to be lost")),
+        matches!(&read, Err(Refusal::Damaged(why)) if why.contains("held the last records or were unused")),
         "{read:?}"
     );
     node.propose(Command::Resume(dead)).await.unwrap();

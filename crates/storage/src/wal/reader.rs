@@ -396,7 +396,7 @@ impl WalReader {
         let mut reason = format!("{name} is lost or unreadable, and may have been acknowledged");
         if from >= self.sealer.stated() {
             reason +=
-                " (no record is known to be lost: nothing shows that the missing keys were used)";
+                " (nothing can tell whether the lost keys held the last records or were unused)";
         }
         for loss in self.buckets.losses() {
             reason += &format!(" ({} is missing, so its bucket does not count)", loss.key);
