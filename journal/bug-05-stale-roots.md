@@ -64,6 +64,14 @@ Markers that name the cluster's members were built first, and dropped. They show
 **The cost.** WAL objects are at version 9, and take about five more bytes for each shard. A run object takes about 20 more for each table, and 20 besides.
 A backup or rebuild lists `log/`, `acks/` and `runs/`, and makes a GET for each unnamed run and at most one for each sound WAL.
 
+## The replaced database as a witness
+
+A recovery learns from [the last heartbeat](witness-outside-the-store.md) that the store has forgotten a WAL's end. `rebuild --replace` overwrote those heartbeats unread, and succeeded without the records.
+It now reads them first, if that database has the same life as the bucket, and the bucket is no copy. That costs one query. The tests are `a_rebuild_reports_the_loss_that_the_database_which_it_replaces_can_tell_of`,
+and for false alarms `a_rebuild_takes_no_other_clusters_database_for_a_witness`.
+
+A backup has no access to a witness. It hears of such a loss from the gap report that the recovery leaves in the bucket, and so misses it between the writer's death and that report.
+
 ## What is open
 
 The loss of all that the last owner has written: `a_backup_notices_the_loss_of_all_that_a_shards_last_owner_has_written`. No fix is possible. In one history a single node is killed, and nothing else happens.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{
-    ClusterMap, Ownership, Shard, SupportedVersions, TimeSetting, WalGap, deferred_logs,
+    ClusterMap, NodeReport, Ownership, Shard, SupportedVersions, TimeSetting, WalGap, deferred_logs,
 };
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::ShardOutage;
@@ -34,6 +34,7 @@ use freshet_storage::{ObjectIdAllocator, ObjectIdLease, ReadError, RetryingStore
 use futures::{StreamExt, TryStreamExt};
 
 use crate::config::NodeConfig;
+use crate::known_log::ReplacedHeartbeats;
 use crate::metadata::{ClusterIdentity, retry_until_answered};
 use crate::outage_log::outage_row;
 use crate::run_repair::RunRepair;
@@ -109,13 +110,14 @@ pub async fn rebuild(
     consent: RebuildConsent,
     report: impl Fn(String),
 ) -> Result<(), RebuildError> {
-    let mut old_end = LogPosition(0);
+    let (mut old_end, mut heartbeats) = (LogPosition(0), ReplacedHeartbeats::default());
     if retry_until_answered(&host, || database.identity()).await.is_some() {
         let old = retry_until_answered(&host, || database.metadata_snapshot(&Wanted::Epochs)).await;
         if old.pairing.has_bucket() && !consent.replace {
             return Err(RebuildError::DatabaseInUse);
         }
         old_end = old.end;
+        heartbeats = ReplacedHeartbeats::read(&host, &*database, old.pairing).await;
     }
     let bucket = RetryingStore::new(store, host.clone());
     // A release that is too old to finish must not take the bucket from its database.
@@ -126,7 +128,16 @@ pub async fn rebuild(
     let wait = if claim.generation > Generation(1) { TAKEOVER_WAIT } else { Duration::ZERO };
     // The claim had landed before its contest began.
     let leases_end = host.now() + wait.saturating_sub(CLAIM_CONTEST_PERIOD);
-    let job = RebuildJob { open_log_store, database, config, consent, claim, old_end, leases_end };
+    let job = RebuildJob {
+        open_log_store,
+        database,
+        config,
+        consent,
+        claim,
+        old_end,
+        heartbeats,
+        leases_end,
+    };
     let rebuilt =
         bucket.with_landmark(keys::claim(claim.generation), |it| rebuild_from(it, job, report));
     rebuilt.await.ok_or(RebuildError::Swapped)?
@@ -141,6 +152,7 @@ struct RebuildJob {
     claim: BucketClaim,
     /// The end of the command log in the database that is replaced.
     old_end: LogPosition,
+    heartbeats: ReplacedHeartbeats,
     /// When no node of the old database answers reads any more.
     leases_end: Instant,
 }
@@ -156,6 +168,7 @@ async fn rebuild_from(
         consent,
         claim,
         old_end,
+        heartbeats,
         leases_end,
     }: RebuildJob,
     report: impl Fn(String),
@@ -195,6 +208,7 @@ async fn rebuild_from(
     let (claim_key, proofs) = (keys::claim(claim.generation), UploadProofs::default());
     let replayer = Arc::new(Replayer {
         era: start.era(),
+        witnessed: heartbeats.of_life(life).filter(|_| start == reached).unwrap_or_default(),
         markers,
         claim_key,
         proofs,
@@ -405,6 +419,8 @@ fn free_shard(root: &Root) -> Shard {
 struct Replayer {
     /// The era of the new database.
     era: Era,
+    /// The last reports that the replaced database had of this cluster's nodes.
+    witnessed: BTreeMap<NodeEpoch, NodeReport>,
     markers: Vec<ProgressMarker>,
     claim_key: String,
     proofs: UploadProofs,
@@ -465,6 +481,9 @@ impl Replayer {
         let (mut known, _) = add_stored_witnesses(bucket, &buckets, roots[0].wal()).await;
         // The root may be an older marker than its node's last, with all that follows it trimmed.
         known.stated = known.stated.max(runs.wal_end(node));
+        if let Some(report) = self.witnessed.get(&node) {
+            known = known.witnessed(report.durable, &report.rings);
+        }
         let log = known.log;
         let mut reader = WalReader::open(&buckets, budget, known, ReadPurpose::Seal).await;
         while let Some(range) = reader.next_range(config.largest_checkpoint_bytes()).await? {

@@ -5,10 +5,13 @@ use std::time::Duration;
 use freshet_core::StreamName;
 use freshet_core::stream::Refusal;
 use freshet_meta::Database;
-use freshet_node::Node;
+use freshet_node::{Node, RebuildConsent, RebuildError};
+use freshet_storage::backup::EarlierCopies;
 use std::sync::Arc;
 
+use crate::backups::Vault;
 use crate::faults::Faults;
+use crate::rebuild::try_rebuild;
 use crate::rig::{Rig, append, create, name_at, read_all, stamped};
 use crate::wal::{Harm, WalMark};
 
@@ -161,4 +164,39 @@ async fn only_the_first_append_of_an_outage_waits_for_the_database() {
             assert!(took < Duration::from_millis(allowed), "{counter}: {took:?}");
         }
     }
+}
+
+const REPLACE: RebuildConsent = RebuildConsent { replace: true, accept_loss: false };
+
+/// A cluster whose only node has died, and whose last record only the database still knows of.
+async fn forget_last_record() -> (Rig, StreamName) {
+    let Scene { rig, writer, stream, mark, .. } = start(0).await;
+    append(&writer, &stream, 0, "paid").await;
+    drop(writer);
+    mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+    (rig, stream)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_reports_the_loss_that_the_database_which_it_replaces_can_tell_of() {
+    let (rig, _) = forget_last_record().await;
+    let rebuilt = try_rebuild(&rig, REPLACE).await;
+    assert!(matches!(rebuilt, Err(RebuildError::Gap(_))), "{rebuilt:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_takes_no_other_clusters_database_for_a_witness() {
+    let (other, _) = forget_last_record().await;
+    let Scene { mut rig, writer, .. } = start(0).await;
+    drop(writer);
+    rig.database = other.database.clone();
+    try_rebuild(&rig, REPLACE).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_reports_a_forgotten_end_at_once_and_a_backup_once_a_recovery_has() {
+    let (rig, stream) = forget_last_record().await;
+    assert!(!rig.verify().await.clean);
+    assert_reported(&rig.try_start().await.unwrap(), &stream).await;
+    assert!(Vault::of(&rig).try_take(EarlierCopies::Trust).await.is_err());
 }
