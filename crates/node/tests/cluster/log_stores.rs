@@ -13,7 +13,7 @@ use freshet_storage::wal::{StoreOpener, blank_body};
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 
-use crate::wal::{Harm, WalObject, wal_objects};
+use crate::wal::{Harm, WalObject, blank_keys, wal_objects};
 
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
 
@@ -71,6 +71,14 @@ impl LogStores {
             assert!(object.has_new_entries());
             object.harm(folder, harm).await;
         }
+    }
+
+    /// Deletes the bucket's WAL keys that no slot has used yet.
+    pub async fn lose_blanks(&self, bucket: &str) {
+        let [folder] = &self.folders_of(bucket)[..] else { panic!("{bucket} is shared") };
+        let blanks = blank_keys(folder).await;
+        assert!(!blanks.is_empty());
+        folder.delete(&blanks).await.unwrap();
     }
 
     /// Empties the bucket. An attempt at each key's blank, which had been delayed, then lands.

@@ -84,6 +84,7 @@ mod versions;
 mod wal;
 mod wal_damage;
 mod wal_repair;
+mod wal_stalls;
 mod wal_witnesses;
 mod wiretap;
 mod writers;

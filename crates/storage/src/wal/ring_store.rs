@@ -101,7 +101,18 @@ impl RingStore {
     /// A PUT's answer does not tell which bucket took it. So the bucket must show whose it is afterwards,
     /// and then each key.
     pub async fn confirm_keys(&self, bucket: usize, keys: &[RingKey]) -> Option<Vec<RingKey>> {
-        let (tags, bucket) = (&self.tags[bucket], self.bucket(bucket));
+        let found = self.read_blanks(self.bucket(bucket), keys).await;
+        let ready = found.as_ref().map(|found| found.keys().copied().collect());
+        // The writes that wait for these keys must wake up for the loss of their bucket too.
+        self.tags[bucket].send_modify(|tags| tags.extend(found.into_iter().flatten()));
+        ready
+    }
+
+    async fn read_blanks(
+        &self,
+        bucket: &WalBucket,
+        keys: &[RingKey],
+    ) -> Option<BTreeMap<RingKey, KeyState>> {
         // In the class of the blanks, these reads would queue behind hundreds of blanks for later keys.
         let store = bucket.store.with_priority(StorePriority::Recovery);
         if !self.is_own(bucket).await {
@@ -119,12 +130,7 @@ impl RingStore {
         let found =
             BTreeMap::from_iter(join_all(keys.iter().map(read_back)).await.into_iter().flatten());
         // A log bucket may have been emptied since that look, and a late attempt have made a key anew.
-        if !bucket.is_intact().await {
-            return None;
-        }
-        let ready = found.keys().copied().collect();
-        tags.send_modify(|tags| tags.extend(found));
-        Some(ready)
+        bucket.is_intact().await.then_some(found)
     }
 
     /// Writes the object to all buckets. It has landed once a majority has taken it.
@@ -200,6 +206,8 @@ impl RingStore {
         let tag = loop {
             if let Some(state) = made.borrow_and_update().get(&key) {
                 break state.tag.clone();
+            } else if self.bucket(bucket).is_lost() {
+                return Landing::Spoiled;
             }
             _ = made.changed().await;
         };

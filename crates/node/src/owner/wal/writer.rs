@@ -64,7 +64,7 @@ pub(crate) async fn run_writer(
         last_cut: now,
         is_last_batch_lone: false,
         crowded_until: now,
-        lacks_keys_since: None,
+        blocked_since: None,
         last_rescue: now,
         lag_limit: LagLimit::default(),
         carry_budget: CarryBudget::default(),
@@ -92,8 +92,8 @@ struct WalWriter<'a> {
     is_last_batch_lone: bool,
     /// Until when appends count as overlapping, so that each batch can wait for the next to carry it.
     crowded_until: Instant,
-    /// Since when an append has been waiting for a slot whose keys are not ready.
-    lacks_keys_since: Option<Instant>,
+    /// Since when an append has been waiting for a slot that lacks its keys, or lies beyond a window of empty batches.
+    blocked_since: Option<Instant>,
     /// When the oldest batch in flight was last sent again regardless of the limits on carry.
     last_rescue: Instant,
     lag_limit: LagLimit,
@@ -144,7 +144,7 @@ impl WalWriter<'_> {
                 continue;
             }
 
-            let is_waiting = self.awaited_since().or(self.lacks_keys_since).is_some();
+            let is_waiting = self.awaited_since().or(self.blocked_since).is_some();
             let needs_update = is_waiting || conditions.has_backpressure;
             let update_at = needs_update.then_some(now + BACKPRESSURE_UPDATE_INTERVAL);
             let wake_at = due.map(|(at, _)| at).into_iter().chain(update_at).min();
@@ -181,8 +181,10 @@ impl WalWriter<'_> {
     fn observe(&mut self) -> WriterConditions {
         let now = self.context.host.now();
         let capacity = self.wal.buckets.log_capacity();
-        let lacks_keys = !self.wal.rings.read(WriterProtocol::has_keys) && self.is_wanted();
-        self.lacks_keys_since = lacks_keys.then(|| self.lacks_keys_since.unwrap_or(now));
+        let (has_keys, has_room) = self.wal.rings.read(|it| (it.has_keys(), it.has_room()));
+        let is_blocked =
+            (!has_keys || !has_room && self.awaited_since().is_none()) && self.is_wanted();
+        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
         self.publish_lag();
         // A large batch takes a while to transfer even to a store that has capacity to spare.
         let transfer = slow_transfer(self.oldest_object_bytes());
@@ -373,9 +375,9 @@ impl WalWriter<'_> {
     }
 
     fn publish_lag(&self) {
-        let or_for_keys = |since: Option<Instant>| since.into_iter().chain(self.lacks_keys_since);
-        *self.wal.waiting_since.lock() = or_for_keys(self.awaited_since()).min();
-        *self.wal.step_waiting_since.lock() = or_for_keys(self.in_flight_since()).min();
+        let or_blocked = |since: Option<Instant>| since.into_iter().chain(self.blocked_since);
+        *self.wal.waiting_since.lock() = or_blocked(self.awaited_since()).min();
+        *self.wal.step_waiting_since.lock() = or_blocked(self.in_flight_since()).min();
     }
 }
 
