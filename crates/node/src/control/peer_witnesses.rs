@@ -86,13 +86,29 @@ pub(super) async fn ask_all(
         let is_alive =
             heartbeats.get(&peer).is_some_and(|it| it.age <= late_after(map.members.len()));
         let patience = if is_alive { PEER_WITNESS_TIMEOUT } else { LATE_PEER_TESTIMONY_PATIENCE };
-        let testimony = async { wal_witness::ask(&mut connect(dialer, peer).await?, writer).await };
-        context.host.timeout(patience, testimony).await?.ok()
+        context.host.timeout(patience, ask_until_answered(dialer, peer, writer)).await?
     };
     let own = context.testimonies.testify(&context.map(), writer);
     let mut peers = witnesses_of(map, writer);
     peers.retain(|&peer| peer != dialer.own_epoch());
     join_all(peers.into_iter().map(ask)).await.into_iter().flatten().chain([own]).collect()
+}
+
+/// `None` if the peer has gone. Other failures may pass: after a restart of the database, which is when a
+/// testimony matters most, handshakes fail until both nodes have read its new claim.
+async fn ask_until_answered(
+    dialer: &Dialer,
+    peer: NodeEpoch,
+    writer: NodeEpoch,
+) -> Option<Testimony> {
+    loop {
+        let ask = async { wal_witness::ask(&mut connect(dialer, peer).await?, writer).await };
+        match ask.await {
+            Ok(testimony) => return Some(testimony),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => return None,
+            Err(_) => dialer.context.host.sleep(PEER_WITNESS_REDIAL_INTERVAL).await,
+        }
+    }
 }
 
 async fn connect(dialer: &Dialer, peer: NodeEpoch) -> io::Result<Connection> {

@@ -690,7 +690,10 @@ async fn a_witness_stops_the_shards_while_only_a_slow_bucket_has_their_records()
     rig.log_stores.bring_up("b", Duration::from_secs(2));
     let node = rig.try_start().await.unwrap();
     let read = read_all(&node, &name).await;
-    assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+    assert!(
+        matches!(&read, Err(Refusal::Damaged(why)) if why.contains("may still have it")),
+        "{read:?}"
+    );
     rig.log_stores.bring_up("b", FAST);
     let is_served = async || {
         let read = read_all(&node, &name).await;

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_core::stream::Refusal;
+use freshet_host::Network;
 use freshet_meta::Database;
 use freshet_node::{Node, RebuildConsent, RebuildError};
 use freshet_storage::backup::EarlierCopies;
 use std::sync::Arc;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 
 use crate::backups::Vault;
 use crate::faults::Faults;
@@ -68,22 +70,39 @@ async fn a_peer_tells_of_what_a_writer_without_the_database_has_acknowledged() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recovery_asks_a_peer_that_cannot_recover_the_writer_itself() {
+async fn a_recovery_asks_a_peer_again_whose_first_handshake_has_failed() {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);
-    let (_peer, peers_faults) = rig.start_faulty().await;
+    let (peer, peers_faults) = rig.start_faulty().await;
     let (writer, faults) = rig.start_faulty().await;
     let stream = name_at(&writer);
     create(&writer, &stream).await;
     rig.host.sleep(Duration::from_secs(1)).await;
     let mark = WalMark::now(&*rig.store, writer.epoch().unwrap()).await;
-    let _no_recovery = peers_faults.hold("sql snapshot");
+    let dead = writer.epoch().unwrap();
+    let no_recovery = peers_faults.hold("sql snapshot");
     let _cut_off = (faults.hold("sql"), faults.hold("put progress/"));
     append(&writer, &stream, 0, "paid").await;
     drop(writer);
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
-    assert_reported(&rig.try_start().await.unwrap(), &stream).await;
+    let (network, host) = (rig.intercept(&peer, "hidden"), rig.host.clone());
+    rig.host.detach(async move {
+        let mut has_failed = false;
+        while let Ok(mut caller) = network.accept().await {
+            let Ok(magic) = caller.read_u64().await else { continue };
+            if magic.to_be_bytes() == *b"fwalwit1" && !std::mem::replace(&mut has_failed, true) {
+                continue;
+            }
+            let Ok(mut peer) = network.connect("hidden").await else { return };
+            peer.write_u64(magic).await.unwrap();
+            host.detach(async move { drop(copy_bidirectional(&mut caller, &mut peer).await) });
+        }
+    });
+    let sealer = rig.try_start().await.unwrap();
+    rig.until("the recovery", async || !sealer.map().members.contains_key(&dead)).await;
     assert_eq!(peers_faults.calls("sql finish"), [""; 0]);
+    drop(no_recovery);
+    assert_reported(&sealer, &stream).await;
 }
 
 #[tokio::test(start_paused = true)]

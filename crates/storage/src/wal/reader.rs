@@ -388,7 +388,8 @@ impl WalReader {
 
     /// The end of the WAL, or else what is wrong with it. Ask when there are no more batches.
     pub fn outcome(&self) -> Result<BatchNo, WalGap> {
-        let from = match self.sealer.conclusion().expect("the WAL has been read through").0 {
+        let (ending, awaited) = self.sealer.conclusion().expect("the WAL has been read through");
+        let from = match ending {
             WalEnding::Ends(end) => return Ok(end),
             WalEnding::Gap(from) => from,
         };
@@ -397,6 +398,9 @@ impl WalReader {
         if from >= self.sealer.stated() {
             reason +=
                 " (nothing can tell whether the lost keys held the last records or were unused)";
+        }
+        if awaited != Awaited::Nothing && self.buckets.count() > 1 {
+            reason += " (a log bucket has not answered in time, and may still have it)";
         }
         for loss in self.buckets.losses() {
             reason += &format!(" ({} is missing, so its bucket does not count)", loss.key);
