@@ -85,6 +85,22 @@ The test is `no_node_acts_on_a_marker_for_whose_put_alone_the_bucket_was_swapped
 The [rings](wal-rings.md) have replaced the GETs after a WAL's PUT. That PUT now replaces a key with `If-Match`, and another bucket lacks the key. So the two expected failures of appends, which the next section describes, pass.
 A current replica has the key too: `no_append_is_acknowledged_while_the_address_leads_to_a_current_replica` is expected to fail.
 
+## A current replica
+
+**No fix can prevent that acknowledgement.** Take two histories that are the same up to some moment. In one, nothing happens then. In the other, every node's requests go from then on to a replica
+with the same keys, bytes, tags and times. Both stores are in the same state and get the same first request, so they give the same answer and are in the same state again, and so on for each later request.
+No node, and so no database, can differ between the two. The first must acknowledge appends, so the second does.
+
+| Idea | Why it fails |
+|---|---|
+| A fresh secret in the bucket before each batch | A current replica has it too. |
+| A peer reads each batch back | It helps only while that peer still reaches the original, and costs a round trip to the store for each append. |
+| Pinning the store's address or certificate | A sound store changes both, and a proxy hides both. |
+| An identity that the store keeps for the bucket | An answer to a PUT does not name it, and a look afterwards can reach the original again. |
+
+**The loss is no longer silent.** To the original, the writes that went astray are forgotten ones, so [a witness](witness-outside-the-store.md) has a recovery there report them:
+`an_append_that_has_gone_to_a_replica_is_reported_as_missing_from_the_original`. The objects are still in the replica.
+
 ## What the GETs left open
 
 An address that leads to two buckets at once: `no_append_is_acknowledged_while_the_address_leads_to_two_buckets_at_once`, and

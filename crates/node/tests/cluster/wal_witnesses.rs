@@ -219,3 +219,13 @@ async fn verify_reports_a_forgotten_end_at_once_and_a_backup_once_a_recovery_has
     assert_reported(&rig.try_start().await.unwrap(), &stream).await;
     assert!(Vault::of(&rig).try_take(EarlierCopies::Trust).await.is_err());
 }
+
+/// To the original, the writes that went to its replica are like forgotten ones.
+#[tokio::test(start_paused = true)]
+async fn an_append_that_has_gone_to_a_replica_is_reported_as_missing_from_the_original() {
+    let Scene { rig, writer, faults, stream, .. } = start(0).await;
+    faults.swap_store(rig.copy().await.store);
+    append(&writer, &stream, 0, "astray").await;
+    drop(writer);
+    assert_reported(&rig.try_start().await.unwrap(), &stream).await;
+}
