@@ -20,7 +20,7 @@ made heartbeats wait for flushed commits, and a query of the command log would h
 ## Peers
 
 A recovery cannot tell a writer that was killed from one that was first cut from the database. So it always asks, and the peers must be few: the two oldest of each zone.
-Nodes only get older, so its choice includes every survivor of the writer's. Peers are also told of an idle WAL once the database falls silent, since a crash forgets unflushed heartbeats.
+Nodes only get older, so its choice includes all of the writer's that are still live. Those that have been sealed are [bug 472](bug-472-sealed-witnesses-are-not-asked.md). Peers are also told of an idle WAL once the database falls silent, since a crash forgets unflushed heartbeats.
 
 A node that is alone has no peer. Its recovery waits for the listing, if the last heartbeat is older than the 2 s for which keys are chosen ahead. That applies only when every node that answers
 has started since, and a start needs listings anyway.
