@@ -22,7 +22,7 @@ use freshet_host::{Host, Instant, ThreadPool};
 use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
 use freshet_storage::keys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::lsm::{LostWalEnd, Manifest, RunOrder, RunReader, TableSizes};
+use freshet_storage::lsm::{LostWalEnd, Manifest, RunOrder, RunReader, TableSizes, write_bridges};
 use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
 use freshet_storage::upload_proof::{CommittedObjects, UploadProofs};
@@ -493,6 +493,7 @@ impl Replayer {
             rebuilt.cut_short_at(gap, node, &shards).await?;
             fence_all_keys(&buckets, log, trim).await;
         }
+        rebuilt.make_up_for_gaps().await?;
         rebuilt.sort_runs(&shards).await?;
         // An owner ends a shard's earlier era before it marks the shard in the new one.
         for shards in Vec::from_iter(shards.chunk_by(|a, b| a.epoch.era() == b.epoch.era())) {
@@ -522,8 +523,8 @@ struct RebuiltShards<'a> {
     seed: HashSeed,
     lease: Arc<ObjectIdLease>,
     tables: Vec<TableRow>,
-    /// The shards that have met a gap. Their later entries build on what is lost, and are left out.
-    cut_short: Vec<HashRange>,
+    /// The shards that have met a gap. Each has the epoch and the batch of its first.
+    cut_short: Vec<(Shard, BatchNo)>,
     /// The shards whose runs have been checked for their order.
     sorted: Vec<HashRange>,
     /// The keys of the objects that repairs of that order have written.
@@ -531,17 +532,12 @@ struct RebuiltShards<'a> {
 }
 
 impl RebuiltShards<'_> {
-    fn still_whole(&self, shards: &[Shard]) -> Vec<Shard> {
-        shards.iter().filter(|shard| !self.cut_short.contains(&shard.range)).cloned().collect()
-    }
-
     async fn add_checkpoint(
         &mut self,
         shards: &[Shard],
         BatchRange { mut batches, end }: BatchRange,
     ) {
         let (Replayer { bucket, config, .. }, seed) = (self.replayer, self.seed);
-        let shards = self.still_whole(shards);
         // The other entries are of shards that have moved on, and are in their new roots.
         for batch in &mut batches {
             batch.retain(|entry| {
@@ -553,7 +549,7 @@ impl RebuiltShards<'_> {
             seed,
             sizes: self.replayer.sizes,
             stream_object_bytes: config.stream_object_bytes,
-            shards: &shards,
+            shards,
             end,
         };
         let written = checkpoint.write(bucket, &self.lease, batches).await;
@@ -561,7 +557,7 @@ impl RebuiltShards<'_> {
         self.tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
     }
 
-    /// Ends the `shards` at a gap in the WAL of `node`, if the operator has allowed that.
+    /// Ends the WAL of `node` at a gap for the `shards`, if the operator has allowed that.
     async fn cut_short_at(
         &mut self,
         gap: WalGap,
@@ -572,9 +568,45 @@ impl RebuiltShards<'_> {
             return Err(RebuildError::Gap(gap.reason));
         }
         tracing::warn!(%node, gap = gap.reason, "going on without the rest of this log");
-        let shards = self.still_whole(shards);
-        self.cut_short.extend(shards.iter().map(|shard| shard.range));
-        self.end_at(gap.from, None, &shards).await
+        for shard in shards {
+            if self.cut_short.iter().all(|(known, _)| known.range != shard.range) {
+                self.cut_short.push((shard.clone(), gap.from));
+            }
+        }
+        // A repair makes one run of all, so it must not meet those beyond the gap.
+        self.sort_runs(shards).await
+    }
+
+    /// Joins the WALs that follow a gap to what precedes it, and skips the numbers that the gap may have given out.
+    async fn make_up_for_gaps(&mut self) -> Result<(), RebuildError> {
+        let Replayer { bucket, config, .. } = self.replayer;
+        for (shard, from) in std::mem::take(&mut self.cut_short) {
+            let run_reader = RunReader::new(bucket.clone(), config.cache_sizes());
+            let manifest = Manifest::from_rows(shard.range, &self.tables)?;
+            let lost = self.lost_end(&run_reader, from, None);
+            let bridges = write_bridges(&lost, &manifest, shard.epoch).await;
+            self.tables.extend(bridges);
+            self.end_at(from, None, &[shard]).await?;
+        }
+        Ok(())
+    }
+
+    fn lost_end<'a>(
+        &'a self,
+        run_reader: &'a RunReader,
+        from: BatchNo,
+        ended_era: Option<Era>,
+    ) -> LostWalEnd<'a> {
+        LostWalEnd {
+            run_reader,
+            lease: &self.lease,
+            seed: self.seed,
+            sizes: self.replayer.sizes,
+            from,
+            ended_era,
+            backed_up: self.backed_up,
+            accepts_loss: self.replayer.consent.accept_loss,
+        }
     }
 
     /// Repairs those of the `shards` whose runs are [out of order](RunOrder).
@@ -612,16 +644,8 @@ impl RebuiltShards<'_> {
     ) -> Result<(), RebuildError> {
         self.sort_runs(shards).await?;
         let Replayer { bucket, config, .. } = self.replayer;
-        let lost = LostWalEnd {
-            run_reader: &RunReader::new(bucket.clone(), config.cache_sizes()),
-            lease: &self.lease,
-            seed: self.seed,
-            sizes: self.replayer.sizes,
-            from,
-            ended_era,
-            backed_up: self.backed_up,
-            accepts_loss: self.replayer.consent.accept_loss,
-        };
+        let run_reader = RunReader::new(bucket.clone(), config.cache_sizes());
+        let lost = self.lost_end(&run_reader, from, ended_era);
         let mut written = lost.write_runs(shards, &self.tables).await?;
         self.tables.extend(written.rows);
         written.damaged.pop().map_or(Ok(()), |(_, damage)| Err(RebuildError::DamagedRun(damage)))

@@ -153,7 +153,7 @@ pub struct FencedLog {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplayOutcome {
     Whole,
-    /// To a gap whose loss has been accepted. All that follows it is given up, and the shard must skip numbers.
+    /// Past a gap whose loss has been accepted. The rest of that WAL is given up, and the shard must skip numbers.
     CutShort,
     /// To the WAL of this node, which has a gap. That WAL stays deferred, and the owner gives the shard up.
     Stopped(NodeEpoch, WalGap),

@@ -38,6 +38,7 @@ mod large_records;
 mod lasting_overload;
 mod late_failovers;
 mod late_uploads;
+mod later_wals;
 mod links;
 mod listing;
 mod liveness;

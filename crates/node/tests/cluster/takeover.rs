@@ -18,7 +18,7 @@ use crate::rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all}
 use crate::wal::{Harm, holders_of_change};
 
 /// Starts a node that dies with a stream of one record, which is in no checkpoint.
-async fn leave_a_wal(rig: &Rig) -> NodeEpoch {
+pub async fn leave_a_wal(rig: &Rig) -> NodeEpoch {
     let node = rig.start(1).await.remove(0);
     create(&node, &name(0)).await;
     append(&node, &name(0), 0, "first").await;
@@ -28,7 +28,7 @@ async fn leave_a_wal(rig: &Rig) -> NodeEpoch {
 }
 
 /// Starts a node that can upload no run, and has it append one more record.
-async fn take_over(rig: &Rig, counter: u64, record: &str) -> Node {
+pub async fn take_over(rig: &Rig, counter: u64, record: &str) -> Node {
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     std::mem::forget(faults.hold("put runs/"));
     let node = rig.try_start_with(faults.clone(), faults).await.unwrap();
@@ -36,13 +36,13 @@ async fn take_over(rig: &Rig, counter: u64, record: &str) -> Node {
     node
 }
 
-fn without_checkpoints() -> Rig {
+pub fn without_checkpoints() -> Rig {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);
     rig
 }
 
-async fn lose_wal(rig: &Rig, node: NodeEpoch) {
+pub async fn lose_wal(rig: &Rig, node: NodeEpoch) {
     let mut objects = rig.keys("").await;
     let copy = format!("progress/{node}-");
     objects.retain(|key| key.starts_with(&keys::log_prefix(node)) || key.starts_with(&copy));
@@ -234,7 +234,6 @@ async fn a_new_writer_uses_its_next_keys_while_the_blanks_of_later_ones_still_qu
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 302")]
 async fn a_resume_keeps_what_the_next_owner_has_appended_to_a_stream_that_lost_nothing() {
     let rig = without_checkpoints();
     leave_a_wal(&rig).await;
@@ -250,5 +249,5 @@ async fn a_resume_keeps_what_the_next_owner_has_appended_to_a_stream_that_lost_n
     rig.until("the stop", async || last.map().has_stopped(lost)).await;
     last.propose(Command::Resume(lost)).await.unwrap();
     rig.until("the resumption", async || !last.map().has_stopped(lost)).await;
-    assert_eq!(history(&last, &name(0)).await, ["first", "second", SKIPPED], "bug 302");
+    assert_eq!(history(&last, &name(0)).await, ["first", "second", SKIPPED]);
 }

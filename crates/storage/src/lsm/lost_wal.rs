@@ -141,7 +141,7 @@ impl LostWalEnd<'_> {
         Ok(tables)
     }
 
-    async fn upload(&self, (bytes, table, _): (Vec<u8>, Table, Index)) -> Table {
+    pub(super) async fn upload(&self, (bytes, table, _): (Vec<u8>, Table, Index)) -> Table {
         let object = Bytes::from(bytes.into_boxed_slice());
         let bucket = self.run_reader.bucket();
         let object = bucket.upload(self.lease, keys::run_object, slice::from_ref(&object)).await;

@@ -18,6 +18,7 @@ pub mod compaction;
 mod disorder;
 mod head_page;
 mod joined_runs;
+mod lost_middle;
 mod lost_wal;
 mod manifest;
 mod reader;
@@ -27,6 +28,7 @@ mod table;
 
 pub use disorder::RunOrder;
 pub use head_page::HeadPage;
+pub use lost_middle::write_bridges;
 pub use lost_wal::{LostEndRuns, LostWalEnd};
 pub use manifest::{Manifest, Run};
 pub use reader::{

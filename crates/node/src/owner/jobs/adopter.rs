@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_core::cluster::{
-    ClusterMap, Command, Damage, DeferredLog, Heartbeats, Job, Plan, ReplayOutcome, Shard,
+    ClusterMap, Command, Damage, DeferredLog, Heartbeats, Job, Plan, ReplayOutcome, Shard, WalGap,
     deferred_logs,
 };
 use freshet_core::stream::ShardOutage;
@@ -323,32 +323,34 @@ impl Adopter {
         !damaged.is_empty()
     }
 
-    /// Replays the deferred WALs of a [group](in_groups) of shards, up to their first gap.
+    /// Replays the deferred WALs of a [group](in_groups) of shards, up to their first gap. If an operator has accepted
+    /// that gap, each WAL is replayed as far as it goes.
     async fn replay(&self, shards: &[Shard]) -> (ReplayedRuns, ReplayOutcome) {
         // An operator's acceptance must be read first. Otherwise the replay could miss objects that were restored just
         // before the operator gave them up.
         let (map, job) = (self.context.map(), Job::Adoption(shards[0].id()));
-        let mut accepted_end = map.jobs().accepted_end(job);
+        let accepted_end = map.jobs().accepted_end(job);
         let is_gap_known = map.jobs().gap(job).is_some();
         let logs = deferred_logs(shards);
         let replays = logs.iter().map(|(log, shards)| self.replay_log(log, shards, is_gap_known));
+        let replayed = join_all(Vec::from_iter(replays)).await;
+        let first_gap = replayed.first().and_then(|(_, gap)| gap.as_ref());
+        let is_accepted = accepted_end.zip(first_gap).is_some_and(|(end, gap)| end <= gap.from);
+        // The acceptance names only the first WAL, but cuts the others short too. So a stop tells of every gap.
+        let gaps = replayed.iter().filter_map(|(_, gap)| Some(gap.as_ref()?.reason.as_str()));
+        let reason = Vec::from_iter(gaps).join("; and in a later owner's log, ");
         let mut runs = ReplayedRuns::default();
-        for ((replayed, gap), (log, _)) in
-            join_all(Vec::from_iter(replays)).await.into_iter().zip(&logs)
-        {
-            // It is about the first WAL alone.
-            let accepted_end = accepted_end.take();
-            let Some(gap) = gap else {
-                runs.append(replayed);
-                continue;
-            };
-            if accepted_end.is_some_and(|end| end <= gap.from) {
-                runs.append(replayed);
-                return (runs, ReplayOutcome::CutShort);
+        for ((replayed, gap), (log, _)) in replayed.into_iter().zip(&logs) {
+            if let Some(gap) = gap.filter(|_| !is_accepted) {
+                return (runs, ReplayOutcome::Stopped(log.wal.node, WalGap { reason, ..gap }));
             }
-            return (runs, ReplayOutcome::Stopped(log.wal.node, gap));
+            runs.append(replayed);
         }
-        (runs, ReplayOutcome::Whole)
+        if !is_accepted {
+            return (runs, ReplayOutcome::Whole);
+        }
+        tracing::warn!(gaps = reason, "going on without the rest of each damaged log");
+        (runs, ReplayOutcome::CutShort)
     }
 
     async fn replay_log(

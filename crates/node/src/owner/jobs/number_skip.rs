@@ -12,9 +12,9 @@ use freshet_core::cluster::{Command, Shard};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, Era, NameHash, StreamEpoch};
 use freshet_host::ThreadPool;
-use freshet_meta::{Commit, Wanted};
-use freshet_storage::lsm::{LostEndRuns, LostWalEnd};
-use freshet_storage::{ReadError, StorePriority};
+use freshet_meta::{Commit, TableRow, Wanted};
+use freshet_storage::lsm::{LostEndRuns, LostWalEnd, Manifest, write_bridges};
+use freshet_storage::{ObjectIdLease, ReadError, StorePriority};
 
 use super::upload_proof::upload_and_prove;
 use crate::context::NodeContext;
@@ -43,6 +43,50 @@ pub(super) async fn end_era(
     commit_lost_end(context, committer, owned, shards, Some(era), Command::EraEnded).await
 }
 
+/// Writes the runs that [join](write_bridges) a shard's later WALs to what is left of its first. They must be committed
+/// together with the `replayed` runs of those WALs, while the `lease` is held.
+pub(super) async fn bridge_gaps(
+    context: &Arc<NodeContext>,
+    committer: &Committer,
+    owned: &Arc<OwnedShards>,
+    shard: &Shard,
+    replayed: &[TableRow],
+    lease: &Arc<ObjectIdLease>,
+) -> Vec<TableRow> {
+    let [cut_short, _, ..] = &shard.deferred[..] else { return Vec::new() };
+    let wanted = Wanted::Shards(committer.epoch, vec![shard.id()]);
+    let mut tables = committer.checked_snapshot(wanted).await.tables;
+    tables.extend_from_slice(replayed);
+    let manifest = context.fatal.unwrap_or_stop(Manifest::from_rows(shard.range, &tables)).await;
+    let write = {
+        let (context, lease, owned) = (context.clone(), lease.clone(), owned.clone());
+        let lost_in = cut_short.epoch;
+        async move {
+            let lost = lost_end(&context, &lease, None);
+            let write = || write_bridges(&lost, &manifest, lost_in);
+            upload_and_prove(&context, &owned, &lease, StorePriority::Recovery, write).await
+        }
+    };
+    context.host.spawn(ThreadPool::Compute, write).await
+}
+
+fn lost_end<'a>(
+    context: &'a NodeContext,
+    lease: &'a Arc<ObjectIdLease>,
+    ended_era: Option<Era>,
+) -> LostWalEnd<'a> {
+    LostWalEnd {
+        run_reader: &context.run_reader,
+        lease,
+        seed: context.identity.seed,
+        sizes: context.table_sizes(),
+        from: BatchNo(0),
+        ended_era,
+        accepts_loss: false,
+        backed_up: None,
+    }
+}
+
 /// The `command` is made of the shards that have got their runs. The others are returned.
 async fn commit_lost_end(
     context: &Arc<NodeContext>,
@@ -64,16 +108,7 @@ async fn commit_lost_end(
         let context = context.clone();
         let (lease, owned) = (lease.clone(), owned.clone());
         async move {
-            let lost = LostWalEnd {
-                run_reader: &context.run_reader,
-                lease: &lease,
-                seed: context.identity.seed,
-                sizes: context.table_sizes(),
-                from: BatchNo(0),
-                ended_era,
-                accepts_loss: false,
-                backed_up: None,
-            };
+            let lost = lost_end(&context, &lease, ended_era);
             let runs = upload_and_prove(&context, &owned, &lease, StorePriority::Recovery, || {
                 lost.write_runs(&shards, &tables)
             })

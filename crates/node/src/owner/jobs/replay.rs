@@ -21,6 +21,7 @@ use futures::future::{Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
+use super::number_skip::bridge_gaps;
 use super::upload_proof::upload_and_read_back;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
@@ -245,11 +246,20 @@ impl WalReplayer {
         let new_ids =
             BTreeMap::from_iter(held_tables.iter().map(|table| table.object).zip(new_ids));
 
-        let add = runs
+        let mut add: Vec<_> = runs
             .tables()
             .into_iter()
             .map(|table| renamed(table, &new_ids).row(table.hashes.start))
             .collect();
+        let bridge_lease =
+            (outcome == ReplayOutcome::CutShort).then(|| committer.object_ids.lease());
+        if let Some(lease) = &bridge_lease {
+            for shard in shards {
+                let bridges =
+                    bridge_gaps(context, committer, &self.shards, shard, &add, lease).await;
+                add.extend(bridges);
+            }
+        }
         let ids = shards.iter().map(Shard::id).collect();
         let command = Command::Replayed { node: committer.epoch, shards: ids, outcome };
         let mut guard = committer.lock().await;
