@@ -167,7 +167,7 @@ async fn the_loss_of_a_wal_that_was_served_from_is_reported_and_no_number_is_use
             last.propose(Command::Resume(lost)).await.unwrap();
             rig.until("the resumption", async || !last.map().has_stopped(lost)).await;
         }
-        assert_eq!(history(&last, &name(0)).await, [SKIPPED]);
+        assert_eq!(history(&last, &name(0)).await, ["1 lost", "second", SKIPPED]);
     }
 }
 
