@@ -21,9 +21,7 @@ An object that is missing in time is written again. If that shows late, the batc
 **The cost,** by arithmetic: one LIST for each checkpoint and compaction, which at one checkpoint in 5 s is $2.60 a month for a writer. Stream objects share a page while there are few.
 With over a thousand old ones for each new one in a commit, each takes a LIST and a cold read, which more than doubles the price of writing it. A directory is not listed, since each page would read a whole folder.
 
-**What is open.**
-
-- A store may cut a page short. The client then joins two answers, which could be from two buckets.
+**A store may cut a page short.** [Bug 359](bug-359-listing-of-short-pages.md) says what a proof does then.
 
 **The tests** are `no_checkpoint_is_committed_while_the_address_leads_to_two_buckets_at_once`, its twins for a compaction and a recovery, `a_slow_listing_holds_up_no_append_but_the_commit_of_a_stray_checkpoint`, and `crates/storage/tests/upload_proof.rs`.
 

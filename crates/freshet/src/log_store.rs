@@ -8,8 +8,8 @@ use bytes::Bytes;
 use freshet_metrics::Metered;
 use freshet_storage::wal::StoreOpener;
 use freshet_storage::{
-    ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged, VersionCursor,
-    VersionSearch,
+    ListedObject, ListedPage, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged,
+    VersionCursor, VersionSearch,
 };
 use tokio::sync::OnceCell;
 
@@ -50,6 +50,10 @@ impl Store for LazyBucket {
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         self.backend().await?.list(folder, keys).await
+    }
+
+    async fn list_one_page(&self, folder: &str, after: &str) -> Result<ListedPage, StoreError> {
+        self.backend().await?.list_one_page(folder, after).await
     }
 
     async fn find_old_version(

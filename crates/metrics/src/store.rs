@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_storage::{
-    ListedObject, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch, keys,
+    ListedObject, ListedPage, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor,
+    VersionSearch, keys,
 };
 use prometheus::{
     Histogram, HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec,
@@ -55,6 +56,10 @@ impl<S: Store> Store for Metered<S> {
         limit: usize,
     ) -> Result<Vec<ListedObject>, StoreError> {
         attempt("list", folder, self.0.list_first(folder, keys, limit)).await
+    }
+
+    async fn list_one_page(&self, folder: &str, after: &str) -> Result<ListedPage, StoreError> {
+        attempt("list", folder, self.0.list_one_page(folder, after)).await
     }
 
     async fn find_old_version(

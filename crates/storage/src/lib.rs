@@ -31,7 +31,8 @@ pub use store::backend::ObjectStoreBackend;
 pub use store::contract;
 pub use store::directory::DirectoryStore;
 pub use store::interface::{
-    ListedObject, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch,
+    ListedObject, ListedPage, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor,
+    VersionSearch,
 };
 pub use store::retrying::{
     ListingPages, LogCapacity, ReadError, RetryingStore, StorePriority, Unreadable,

@@ -10,6 +10,11 @@
 //!
 //! Usually the page that begins just before the new object is trusted. Otherwise listings begin ever
 //! further back, as far as the claim, and each works its way to the object in overlapping pages.
+//!
+//! A page is one answer of the store, since the next answer may be the other bucket's. A store may end every
+//! answer at the same key, as Azure may between its partitions. No page can overlap that boundary, and to wait
+//! for one would stop all checkpoints of a sound bucket. So a page that merely follows a trusted one counts once
+//! many more listings agree. A single answer of the right bucket that lacks the object fails the proof.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,12 +29,14 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::lsm::{Manifest, RunReader, Scan};
-use crate::{ReadError, RetryingStore, keys, timing};
+use crate::{ListedPage, ReadError, RetryingStore, keys, timing};
 
-/// How many keys a store lists in one answer.
-const PAGE_KEYS: usize = 1000;
 /// How many keys a page has in common with the one before.
 const OVERLAP_KEYS: usize = 32;
+/// How many times a listing is repeated if its pages do not overlap: in turn, and each time at once. Repeats at once
+/// fall out of step with an address that alternates between two buckets.
+const REPEATS_IN_TURN: usize = 4;
+const REPEATS_AT_ONCE: usize = 4;
 /// The most keys that a node remembers to be in the bucket. It forgets the older half beyond that.
 const MOST_REMEMBERED: usize = 4096;
 const MOST_PROOFS_AT_ONCE: usize = 32;
@@ -37,6 +44,15 @@ const MOST_PROOFS_AT_ONCE: usize = 32;
 const LOOKUPS_PER_PAGE: usize = 2;
 
 type ListedKeys = BTreeSet<String>;
+
+/// What shows that a page is the right bucket's.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PageTrust {
+    Untrusted,
+    /// It follows a trusted page, but the pages in between do not all overlap.
+    Adjoining,
+    Trusted,
+}
 
 /// The objects that the committed manifests of some shards refer to.
 pub struct CommittedObjects {
@@ -94,7 +110,7 @@ impl CommittedObjects {
 /// Makes a listing like that of a proof of runs, for the caller to time.
 pub async fn trial_listing(bucket: &RetryingStore) {
     if !bucket.is_local() {
-        bucket.list_page(keys::RUNS, keys::RUNS..keys::END, PAGE_KEYS).await;
+        bucket.list_one_page(keys::RUNS, keys::RUNS).await;
     }
 }
 
@@ -194,7 +210,7 @@ impl PageSearch<'_> {
         loop {
             let mut listings = FuturesUnordered::new();
             for (folder, start) in starts {
-                listings.push(self.list_up_to(key, folder, start, patience));
+                listings.push(self.list_and_confirm(key, folder, start, patience));
             }
             while let Some((page, is_trusted)) = listings.next().await {
                 if !page.contains(key) {
@@ -215,26 +231,55 @@ impl PageSearch<'_> {
 
     /// Lists `folder` from `start` on. Returns the page on which `key` belongs, and whether it is trusted.
     /// A page whose look-ups outlast the `patience` is not.
-    async fn list_up_to(
+    async fn list_and_confirm(
         &self,
         key: &str,
         folder: &str,
         start: &str,
         patience: Option<Duration>,
     ) -> (ListedKeys, bool) {
-        let mut after = start.to_owned();
-        let mut trusted_overlap = ListedKeys::new();
-        loop {
-            let listed = self.bucket.list_page(folder, after.as_str()..keys::END, PAGE_KEYS).await;
-            let page = ListedKeys::from_iter(listed.into_iter().map(|object| object.key));
-            let is_trusted = page.intersection(&trusted_overlap).count() > OVERLAP_KEYS / 2
-                || self.has_known_object(&page, patience).await;
-            if page.len() < PAGE_KEYS || page.last().is_some_and(|last| key <= last.as_str()) {
-                return (page, is_trusted);
+        let list = || self.list_up_to(key, folder, start, patience);
+        let (mut page, mut trust) = list().await;
+        for _ in 0..REPEATS_IN_TURN {
+            if trust != PageTrust::Adjoining || !page.contains(key) {
+                break;
             }
+            let repeats: [_; REPEATS_AT_ONCE] = std::array::from_fn(|_| list());
+            for (repeated, its_trust) in join_all(repeats).await {
+                page.retain(|key| repeated.contains(key));
+                trust = trust.min(its_trust);
+            }
+        }
+        (page, trust != PageTrust::Untrusted)
+    }
+
+    /// One listing of `folder`, from `start` to the page on which `key` belongs.
+    async fn list_up_to(
+        &self,
+        key: &str,
+        folder: &str,
+        start: &str,
+        patience: Option<Duration>,
+    ) -> (ListedKeys, PageTrust) {
+        let mut after = start.to_owned();
+        let (mut overlap, mut trust) = (ListedKeys::new(), PageTrust::Untrusted);
+        loop {
+            let ListedPage { keys, is_last } = self.bucket.list_one_page(folder, &after).await;
+            let page = ListedKeys::from_iter(keys);
+            if overlap.is_empty() {
+                trust = trust.min(PageTrust::Adjoining);
+            } else if page.intersection(&overlap).count() <= OVERLAP_KEYS / 2 {
+                trust = PageTrust::Untrusted;
+            }
+            if trust != PageTrust::Trusted && self.has_known_object(&page, patience).await {
+                trust = PageTrust::Trusted;
+            }
+            if is_last || page.last().is_some_and(|last| key <= last.as_str()) {
+                return (page, trust);
+            }
+            let shared = if page.len() >= 2 * OVERLAP_KEYS { OVERLAP_KEYS } else { 0 };
             let mut from_last = page.into_iter().rev();
-            trusted_overlap =
-                from_last.by_ref().take(OVERLAP_KEYS).filter(|_| is_trusted).collect();
+            overlap = from_last.by_ref().take(shared).collect();
             after = from_last.next().expect("a page is longer than its overlap");
         }
     }

@@ -1,6 +1,8 @@
 //! What is sent to Google Cloud Storage and to Azure, and what is made of answers that their
 //! emulators never give.
 
+#[path = "providers/pages.rs"]
+mod pages;
 #[path = "providers/sessions.rs"]
 mod sessions;
 #[path = "providers/tags.rs"]

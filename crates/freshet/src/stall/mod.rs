@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_client::Timestamp;
 use freshet_meta::Database;
-use freshet_storage::{ListedObject, Put, Space, Store, StoreError, Tag, Tagged};
+use freshet_storage::{ListedObject, ListedPage, Put, Space, Store, StoreError, Tag, Tagged};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -118,6 +118,10 @@ impl Store for WatchedStore {
         limit: usize,
     ) -> Result<Vec<ListedObject>, StoreError> {
         self.watch.note(self.store.list_first(folder, keys, limit).await)
+    }
+
+    async fn list_one_page(&self, folder: &str, after: &str) -> Result<ListedPage, StoreError> {
+        self.watch.note(self.store.list_one_page(folder, after).await)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

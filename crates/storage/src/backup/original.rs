@@ -17,7 +17,7 @@ use super::reader::BackupReader;
 use super::rounds::BackupSource;
 use super::shard::{EarlierCopies, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
-use crate::{ListedObject, Put, Store, StoreError, Tag, Tagged, claim, keys, timing};
+use crate::{ListedObject, ListedPage, Put, Store, StoreError, Tag, Tagged, claim, keys, timing};
 
 /// Fails unless `original` is the bucket of the cluster whose backups are in `store`, and is no older than those.
 pub async fn check_original(
@@ -102,6 +102,10 @@ impl Store for Overlay {
         limit: usize,
     ) -> Result<Vec<ListedObject>, StoreError> {
         self.below.list_first(folder, keys, limit).await
+    }
+
+    async fn list_one_page(&self, folder: &str, after: &str) -> Result<ListedPage, StoreError> {
+        self.below.list_one_page(folder, after).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

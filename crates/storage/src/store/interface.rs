@@ -7,9 +7,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::Timestamp;
 
+use crate::keys;
+
 /// The most keys in one call of [`Store::delete`], which is what S3 accepts in one request. The
 /// clients of other stores split a call into their own smaller batches.
 pub const KEYS_PER_DELETE: usize = 1000;
+
+/// The most keys that S3 lists in one answer.
+pub(crate) const KEYS_PER_LIST: usize = 1000;
 
 /// An object store, such as S3. Each call is one attempt, without retries. A write that fails may
 /// have taken effect, or may take effect later.
@@ -39,6 +44,12 @@ pub trait Store: Send + Sync + 'static {
         let mut listed = self.list(folder, keys).await?;
         listed.truncate(limit);
         Ok(listed)
+    }
+
+    /// The first keys in `folder` that follow `after`, all from one answer of the store, and so from one bucket.
+    /// A store whose other listings may join several answers must implement this, and a wrapper must pass it on.
+    async fn list_one_page(&self, folder: &str, after: &str) -> Result<ListedPage, StoreError> {
+        ListedPage::of_unpaged(self, folder, after).await
     }
 
     /// Deletes the objects. A key that is absent is no error.
@@ -148,6 +159,27 @@ pub struct ListedObject {
     pub bytes: u64,
     /// By the store's own clock, and perhaps only to the second. `None` if the store does not say.
     pub written_at: Option<Timestamp>,
+}
+
+/// One answer to a listing. A store may cut it short anywhere.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedPage {
+    /// In order. Only the last page may have none.
+    pub keys: Vec<String>,
+    pub is_last: bool,
+}
+
+impl ListedPage {
+    /// A page of a store that gives any listing in one answer.
+    pub(super) async fn of_unpaged(
+        store: &(impl Store + ?Sized),
+        folder: &str,
+        after: &str,
+    ) -> Result<Self, StoreError> {
+        let listed = store.list_first(folder, after..keys::END, KEYS_PER_LIST).await?;
+        let keys = Vec::from_iter(listed.into_iter().map(|object| object.key));
+        Ok(Self { is_last: keys.len() < KEYS_PER_LIST, keys })
+    }
 }
 
 /// Why one attempt at a request did not succeed.

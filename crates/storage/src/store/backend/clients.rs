@@ -4,17 +4,22 @@
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::list::PaginatedListStore;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
 use super::old_versions::{VersionApi, VersionListing};
+use super::single_pages::PageLister;
 use super::tokens::renewed_in_background;
 use super::uploads::UploadChecksum;
 use super::{endpoints, express};
 use crate::timing;
 
-pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<(impl ObjectStore, VersionListing)> {
+pub fn s3(
+    mut builder: AmazonS3Builder,
+    path: &str,
+) -> Result<(impl ObjectStore, VersionListing, PageLister)> {
     let (bucket, prefix) = split(path);
     if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
         // A checksum protects an upload against corruption as well as a signature would, at a
@@ -61,7 +66,7 @@ pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<(impl ObjectStore,
 pub fn gcs(
     mut builder: GoogleCloudStorageBuilder,
     path: &str,
-) -> Result<(impl ObjectStore, VersionListing)> {
+) -> Result<(impl ObjectStore, VersionListing, PageLister)> {
     let (bucket, prefix) = split(path);
     for (key, value) in http_settings() {
         builder = builder.with_config(GoogleConfigKey::Client(key), value);
@@ -81,7 +86,7 @@ pub fn gcs(
 pub fn azure(
     mut builder: MicrosoftAzureBuilder,
     path: &str,
-) -> Result<(impl ObjectStore, VersionListing)> {
+) -> Result<(impl ObjectStore, VersionListing, PageLister)> {
     let (container, prefix) = split(path);
     for (key, value) in http_settings() {
         builder = builder.with_config(AzureConfigKey::Client(key), value);
@@ -101,13 +106,13 @@ pub fn azure(
     Ok(with_prefix(client, prefix, api, url, setting(AzureConfigKey::SkipSignature)))
 }
 
-fn with_prefix<T: ObjectStore>(
+fn with_prefix<T: ObjectStore + PaginatedListStore + Clone>(
     client: T,
     prefix: &str,
     api: VersionApi,
     url: String,
     skip_signature: Option<String>,
-) -> (PrefixStore<T>, VersionListing) {
+) -> (PrefixStore<T>, VersionListing, PageLister) {
     let prefix = Path::from(prefix);
     let versions = VersionListing {
         client: Default::default(),
@@ -116,7 +121,8 @@ fn with_prefix<T: ObjectStore>(
         prefix: prefix.to_string(),
         is_anonymous: is_on(skip_signature),
     };
-    (PrefixStore::new(client, prefix), versions)
+    let pages = PageLister { client: Box::new(client.clone()), prefix: prefix.clone() };
+    (PrefixStore::new(client, prefix), versions, pages)
 }
 
 fn below(endpoint: &str, path: &str) -> String {

@@ -7,6 +7,7 @@ mod endpoints;
 mod errors;
 mod express;
 mod old_versions;
+mod single_pages;
 mod tags;
 mod tokens;
 mod uploads;
@@ -31,10 +32,12 @@ use object_store::{
 use tokio::runtime::Handle;
 
 use self::old_versions::VersionListing;
+use self::single_pages::PageLister;
 use self::tags::{ETagForm, TagKind};
 use self::uploads::{AnswerDate, ObjectUpload};
 use crate::{
-    ListedObject, Put, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch, keys,
+    ListedObject, ListedPage, Put, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch,
+    keys,
 };
 
 /// A [`Store`] on top of an `object_store` client.
@@ -49,6 +52,8 @@ pub struct ObjectStoreBackend {
     tags: TagKind,
     /// `None` for a kind of bucket that cannot keep versions.
     versions: Option<Arc<VersionListing>>,
+    /// `None` in memory, and for S3 Express, whose pages are in no order and which holds only WALs.
+    pages: Option<Arc<PageLister>>,
 }
 
 impl ObjectStoreBackend {
@@ -59,30 +64,36 @@ impl ObjectStoreBackend {
     /// Opens `path`, which is `bucket` or `bucket/prefix`. `builder` has the endpoint and credentials.
     pub fn s3(builder: AmazonS3Builder, path: &str) -> object_store::Result<Self> {
         let is_express = express::zone_of(clients::split(path).0).is_some();
-        let (objects, versions) = clients::s3(builder, path)?;
+        let (objects, versions, pages) = clients::s3(builder, path)?;
         let versions = (!is_express).then(|| versions.into());
         Ok(Self {
             lists_in_order: !is_express,
             tags: TagKind::S3ETag(Arc::default()),
             versions,
+            pages: (!is_express).then(|| pages.into()),
             ..Self::new(objects)
         })
     }
 
     /// As [`Self::s3`], for Google Cloud Storage.
     pub fn gcs(builder: GoogleCloudStorageBuilder, path: &str) -> object_store::Result<Self> {
-        let (objects, versions) = clients::gcs(builder, path)?;
+        let (objects, versions, pages) = clients::gcs(builder, path)?;
         Ok(Self {
             tags: TagKind::Generation,
             versions: Some(versions.into()),
+            pages: Some(pages.into()),
             ..Self::new(objects)
         })
     }
 
     /// As [`Self::s3`], for Azure Blob Storage, whose buckets are called containers.
     pub fn azure(builder: MicrosoftAzureBuilder, path: &str) -> object_store::Result<Self> {
-        let (objects, versions) = clients::azure(builder, path)?;
-        Ok(Self { versions: Some(versions.into()), ..Self::new(objects) })
+        let (objects, versions, pages) = clients::azure(builder, path)?;
+        Ok(Self {
+            versions: Some(versions.into()),
+            pages: Some(pages.into()),
+            ..Self::new(objects)
+        })
     }
 
     fn new(objects: impl ObjectStore) -> Self {
@@ -93,6 +104,7 @@ impl ObjectStoreBackend {
             lists_in_order: true,
             tags: TagKind::ETag,
             versions: None,
+            pages: None,
         }
     }
 
@@ -249,6 +261,14 @@ impl Store for ObjectStoreBackend {
         found.sort();
         found.truncate(limit);
         Ok(found)
+    }
+
+    async fn list_one_page(&self, folder: &str, after: &str) -> Result<ListedPage, StoreError> {
+        let Some(pages) = self.pages.clone() else {
+            return ListedPage::of_unpaged(self, folder, after).await;
+        };
+        let [folder, after] = [folder, after].map(str::to_owned);
+        self.run(async move { pages.list(&folder, &after).await.map_err(errors::of_list) }).await
     }
 
     async fn written_at(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {

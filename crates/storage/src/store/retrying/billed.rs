@@ -10,7 +10,8 @@ use freshet_core::Timestamp;
 use freshet_core::cluster::BilledRequests;
 
 use crate::{
-    ListedObject, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor, VersionSearch,
+    ListedObject, ListedPage, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor,
+    VersionSearch,
 };
 
 /// How many keys S3 lists for the price of one request.
@@ -64,6 +65,10 @@ impl Store for BilledStore {
         limit: usize,
     ) -> Result<Vec<ListedObject>, StoreError> {
         self.counting(&self.puts_and_lists).list_first(folder, keys, limit).await
+    }
+
+    async fn list_one_page(&self, folder: &str, after: &str) -> Result<ListedPage, StoreError> {
+        self.counting(&self.puts_and_lists).list_one_page(folder, after).await
     }
 
     async fn find_old_version(

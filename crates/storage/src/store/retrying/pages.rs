@@ -7,10 +7,8 @@ use freshet_core::HashRange;
 
 use super::RetryingStore;
 use super::congestion::StoreRequest;
-use crate::{ListedObject, Store, keys};
-
-/// The most keys that one request asks for, which is what S3 returns at once.
-const KEYS_PER_LIST: usize = 1000;
+use crate::store::interface::KEYS_PER_LIST;
+use crate::{ListedObject, ListedPage, Store, keys};
 
 /// A listing that is under way. It is no snapshot, but it has each object that exists throughout.
 pub struct ListingPages {
@@ -36,6 +34,15 @@ impl RetryingStore {
             folder,
             format!("{folder}{}", range.start)..format!("{folder}{}{}", range.last, keys::END),
         )
+    }
+
+    /// [`Store::list_one_page`], retrying for ever.
+    pub(crate) async fn list_one_page(&self, folder: &str, after: &str) -> ListedPage {
+        let call = |store: Arc<dyn Store>| {
+            let [folder, after] = [folder, after].map(str::to_owned);
+            async move { store.list_one_page(&folder, &after).await }
+        };
+        self.retry_forever(folder, StoreRequest::Bulk, call).await
     }
 
     /// [`Store::list_first`], retrying for ever.
