@@ -678,6 +678,35 @@ async fn a_restart_takes_up_an_emptied_bucket_though_that_is_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_that_started_while_a_bucket_was_down_join_again_only_if_it_comes_back_empty() {
+    let slow = Duration::from_millis(300);
+    for (count, latency, is_emptied) in [(1, FAST, true), (3, slow, true), (1, FAST, false)] {
+        let rig = rig_with(&ZONES);
+        let earlier = rig.start(1).await.remove(0);
+        if is_emptied {
+            rig.log_stores.empty("a");
+        }
+        rig.log_stores.take_down("a");
+        drop(earlier);
+        let nodes = rig.start(count).await;
+        let names = join_all(nodes.iter().map(stream_at)).await;
+        let epochs = || Vec::from_iter(nodes.iter().map(|node| node.epoch().unwrap()));
+        let first_epochs = epochs();
+
+        rig.log_stores.bring_up("a", latency);
+        rig.host.sleep(Duration::from_secs(20)).await;
+        let later_epochs = epochs();
+        assert_eq!(later_epochs != first_epochs, is_emptied);
+        rig.log_stores.take_down("b");
+        for name in &names {
+            append(&nodes[0], name, 1, "second").await;
+            assert_eq!(read_all(&nodes[0], name).await.unwrap(), ["first", "second"]);
+        }
+        assert_eq!(epochs(), later_epochs);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 360")]
 async fn a_restart_takes_up_an_emptied_bucket_though_that_takes_seconds_to_answer() {
     assert_restart_takes_up_an_emptied_bucket(Duration::from_secs(4)).await;

@@ -37,13 +37,15 @@ pub struct LogStores {
     /// By the bucket's URL. Each has a congestion controller of its own.
     opened: Mutex<BTreeMap<String, RetryingStore>>,
     has_prepared: AtomicBool,
+    /// The last cookie that this process has put into each bucket, by its URL.
+    own_cookies: Mutex<BTreeMap<String, LogBucket>>,
 }
 
 impl LogStores {
     /// The log buckets of the cluster whose main store is `main`.
     pub fn new(main: &RetryingStore, opener: StoreOpener) -> Self {
-        let (folder, opened, has_prepared) = Default::default();
-        Self { main: main.clone(), opener, folder, opened, has_prepared }
+        let (folder, opened, has_prepared, own_cookies) = Default::default();
+        Self { main: main.clone(), opener, folder, opened, has_prepared, own_cookies }
     }
 
     /// Names [the cluster's folder](crate::keys::log_bucket_folder), once and before any other call. A node
@@ -69,9 +71,9 @@ impl LogStores {
 
     /// Puts a cookie into each of these buckets, and returns what a new node epoch is to record.
     ///
-    /// A node can join while a minority of them is down, with the cookies that `map` has for those.
-    /// An old cookie that has been lost is harmless, since it keeps its bucket from being counted. A
-    /// bucket for which `map` has none is left out. Only a cluster's first node waits for all, so that a
+    /// A node can join while a minority of them is down, with its own earlier cookies for those, or else with cookies
+    /// that it *borrows* from `map`. An old cookie that has been lost is safe, since it keeps its bucket from being
+    /// counted. A bucket without any is left out. Only a cluster's first node waits for all, so that a
     /// wrong URL is noticed.
     ///
     /// A restart is how an operator has an emptied bucket used again. So a process's first epoch gives a slow
@@ -79,13 +81,12 @@ impl LogStores {
     pub async fn prepare(&self, urls: &[String], map: &ClusterMap) -> LogBuckets {
         let host = self.main.host();
         let is_rejoining = self.has_prepared.swap(true, Relaxed);
-        let known = |url: &String| map.log_buckets().find(|it| it.url == *url).cloned();
-        let mut buckets = Vec::from_iter(urls.iter().map(known));
-        let create = async |(index, url): (usize, &String)| {
-            let cookie =
-                self.store(url).with_priority(StorePriority::Recovery).create_cookie().await;
-            (index, LogBucket { url: url.clone(), cookie })
+        let known = |url: &String| {
+            let own = self.own_cookies.lock().get(url).cloned();
+            own.or_else(|| map.log_buckets().find(|it| it.url == *url).cloned())
         };
+        let mut buckets = Vec::from_iter(urls.iter().map(known));
+        let create = async |(index, url): (usize, &String)| (index, self.create_cookie(url).await);
         let mut pending = FuturesUnordered::from_iter(urls.iter().enumerate().map(create));
         while !pending.is_empty() {
             let has_majority = urls.len() - pending.len() >= majority_of(urls.len());
@@ -106,6 +107,26 @@ impl LogStores {
             );
         }
         buckets.into_iter().flatten().collect()
+    }
+
+    async fn create_cookie(&self, url: &str) -> LogBucket {
+        let cookie = self.store(url).with_priority(StorePriority::Recovery).create_cookie().await;
+        let bucket = LogBucket { url: url.to_owned(), cookie };
+        self.own_cookies.lock().insert(url.to_owned(), bucket.clone());
+        bucket
+    }
+
+    /// If this process's `buckets` have a [borrowed](Self::prepare) cookie, waits until its bucket answers.
+    /// Returns whether that cookie was lost. The bucket then has a new one, for the next epoch.
+    pub async fn replace_borrowed_cookie_if_lost(&self, buckets: &WalBuckets) -> bool {
+        for (recorded, bucket) in Vec::from_iter(buckets.recorded().iter().zip(buckets.all())) {
+            let is_borrowed = self.own_cookies.lock().get(&recorded.url) != Some(recorded);
+            if is_borrowed && !bucket.is_intact().await {
+                self.create_cookie(&recorded.url).await;
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether the log bucket at `url` accepts [a probe](RetryingStore::probe).
