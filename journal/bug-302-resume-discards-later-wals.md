@@ -24,3 +24,4 @@ The map keeps one gap for a shard, so one `resume` covers the gaps of all its WA
 - A node of 0.2.0 that carries out the resume still discards the later WALs.
 
 **The tests** are `a_resume_keeps_what_the_next_owner_has_appended_to_a_stream_that_lost_nothing`, which was the expected failure, and `crates/node/tests/cluster/later_wals.rs`.
+The script gave `harm: 0` in one run. The tests in that file were not run without the fix.

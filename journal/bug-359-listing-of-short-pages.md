@@ -16,3 +16,4 @@ None follows a continuation token from a page with keys. A stray passes only if 
 
 **The tests** are in `crates/node/tests/cluster/short_pages.rs`, and `a_page_is_the_first_answer_with_a_later_key_and_is_joined_to_no_other`.
 The expected failure was replaced: its store joined the two buckets' pages inside one call, so that no caller could have told them apart.
+The new test was not run without the fix. The script gave `harm: 0` in three runs, in each of which runs went astray and were refused.

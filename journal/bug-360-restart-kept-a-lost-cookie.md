@@ -22,3 +22,4 @@ To ask the members' heartbeats misses a lone or idle node.
 
 **The tests** are `a_restart_takes_up_an_emptied_bucket_though_that_is_slow` and `nodes_that_started_while_a_bucket_was_down_join_again_only_if_it_comes_back_empty`.
 `a_restart_takes_up_an_emptied_bucket_though_that_takes_seconds_to_answer` takes the second bucket down at once, and is still expected to fail.
+Neither of the first two was run without its fix. The script gave `harm: 0` in one run after each fix, but it does not reach the second.
