@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::{OutageRow, ShardOutage, ShardOutages};
-use freshet_core::{HashRange, StreamEpoch, Timestamp};
+use freshet_core::timing::CALL_ENDS_WITHIN;
+use freshet_core::{HashRange, NameHash, StreamEpoch, Timestamp};
 use freshet_host::{Host, Instant};
 use freshet_meta::{Commit, TableKey, TableRow};
 
 use crate::context::NodeContext;
-use crate::timing::owner::SHORTEST_OWN_OUTAGE;
+use crate::timing::owner::{OUTAGE_CHECK_INTERVAL, SHORTEST_OWN_OUTAGE};
 
 /// The row for an outage of the shard that has this range and epoch.
 pub(crate) fn outage_row(range: HashRange, epoch: StreamEpoch, outage: ShardOutage) -> TableRow {
@@ -38,6 +39,8 @@ pub(crate) struct OutageLog {
     /// What the database has, or gets with the commit that is under way.
     stored: Vec<ShardOutage>,
     observed_at: Instant,
+    /// The stream whose head damage has last kept from loading, and when. It is `None` again once the damage is gone.
+    unreadable_head: Option<(NameHash, Instant)>,
 }
 
 impl OutageLog {
@@ -45,7 +48,7 @@ impl OutageLog {
     pub fn opening(epoch: StreamEpoch, stored: Vec<ShardOutage>, host: &Host) -> Self {
         let mut outages = ShardOutages::default();
         stored.iter().for_each(|outage| outages.add(outage.ended_by(host.wall())));
-        Self { epoch, outages, stored, observed_at: host.now() }
+        Self { epoch, outages, stored, observed_at: host.now(), unreadable_head: None }
     }
 
     /// The outages up to now. The shard is out while the store answers nothing, while a batch of the WAL waits, as the
@@ -59,6 +62,13 @@ impl OutageLog {
         if length >= SHORTEST_OWN_OUTAGE {
             self.note_wait(length, wall);
         }
+        let is_damaged = |hash| context.map_watcher.peek(|map| map.shard_of(hash).damage.is_some());
+        // The report of damage takes a moment to reach the map.
+        self.unreadable_head
+            .take_if(|&mut (hash, at)| now - at > CALL_ENDS_WITHIN && !is_damaged(hash));
+        if self.unreadable_head.is_some() {
+            self.note_wait(paused + OUTAGE_CHECK_INTERVAL, wall);
+        }
         self.outages.forget_past(wall);
         &self.outages
     }
@@ -66,6 +76,11 @@ impl OutageLog {
     /// Notes that the shard has kept calls waiting for this `length` of time, until `now`.
     pub fn note_wait(&mut self, length: Duration, now: Timestamp) {
         self.outages.add(ShardOutage { start: now - length, end: now });
+    }
+
+    /// Notes that damage keeps a stream's clients from renewing its TTL. The shard is out until that is repaired.
+    pub fn note_unreadable_head(&mut self, stream: NameHash, now: Instant) {
+        self.unreadable_head = Some((stream, now));
     }
 
     pub fn is_stored(&self) -> bool {

@@ -218,19 +218,32 @@ async fn a_ttl_outlasts_a_time_in_which_the_wal_takes_no_write() {
 
 #[tokio::test(start_paused = true)]
 async fn the_ttl_of_a_cold_stream_outlasts_a_time_in_which_the_store_throttles_its_loads() {
+    assert_outlasts_failed_loads(StoreError::Throttled("SlowDown".into()), Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_time_in_which_its_run_is_missing() {
+    assert_outlasts_failed_loads(StoreError::NotFound, TTL / 2).await;
+}
+
+/// A client reads its stream with this `pause`, while the reads of runs fail.
+async fn assert_outlasts_failed_loads(error: StoreError, pause: Duration) {
     let mut rig = Rig::new();
     rig.config.idle_after = Duration::from_millis(100);
     create_streams(&rig, &rig.start(1).await[0]).await;
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    faults.fail_reads("runs/", StoreError::Throttled("SlowDown".into()));
+    faults.fail_reads("runs/", error);
     let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
     let end = rig.host.now() + OUTAGE;
     while rig.host.now() < end {
         read_all(&node, &wanted()).await.unwrap_err();
+        rig.host.sleep(pause).await;
     }
     faults.mend_reads();
     rig.host.sleep(TTL / 2).await;
     assert_eq!(read_all(&node, &wanted()).await.unwrap(), ["kept"]);
+    rig.host.sleep(TTL * 10).await;
+    assert!(!exists(&node, &wanted()).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -95,6 +95,9 @@ impl ColdLoader {
             if let Some(refusal) =
                 Box::pin(self.shards.diagnose_read_error(shard, hash, error)).await
             {
+                if matches!(refusal, Refusal::Damaged(_)) {
+                    shard.outage_log.lock().note_unreadable_head(hash, self.context.host.now());
+                }
                 break Some(Loaded::UnreadableHead(refusal));
             }
             match self.shards.current().find(hash) {
