@@ -19,6 +19,7 @@ mod erased_in_backups;
 mod erasure;
 mod erasure_floods;
 mod events;
+mod expiry_model;
 mod faults;
 mod feed;
 mod fingerprints;
