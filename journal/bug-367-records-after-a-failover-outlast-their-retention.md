@@ -6,7 +6,8 @@
 
 **The fix.** When a later write becomes durable, the replayed records count from then too, unless one of them is another producer's.
 A producer sends its retries before its new appends, and an append without a producer is never retried. Every record still gets its whole retention after it became durable.
-It costs one small entry for each stream after a failover, and a look at the cohorts for each write to a stream with a retention.
+The earlier records have an entry of their own, so that a second failover does not renew them with the write.
+It costs two small entries for each stream after a failover, and a look at the cohorts for each write to a stream with a retention.
 
 **What is left** is a record that follows another producer's replayed one. No rule can be on time there. Let A be the replayed record, B the later one, and the retention 4 s.
 

@@ -19,7 +19,8 @@ use crate::timing::CALL_ENDS_WITHIN;
 pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
     let call_end = |logged: Timestamp| now.max(logged) + CALL_ENDS_WITHIN;
     let mut renewed = Vec::with_capacity(2 * entries.len());
-    for mut entry in entries {
+    let mut entries = entries.into_iter().peekable();
+    while let Some(mut entry) = entries.next() {
         let mut renewals = [None, None];
         match &mut entry.change {
             Change::Write(write) => {
@@ -38,6 +39,12 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
                 });
                 renewals = [Some(Change::Tailed { at: *at, tailed: TailState::Now }), retain];
             }
+            // The first of such a pair ends the renewal of records from an earlier WAL, which get no second one.
+            &mut Change::Retain { at, .. }
+                if entries.peek().is_some_and(|next| {
+                    next.stream == entry.stream
+                        && matches!(next.change, Change::Retain { at: same, .. } if same == at)
+                }) => {}
             // As the owner logged them, these two would undo the renewals of the writes before them.
             Change::Retain { at, .. } => *at = call_end(*at),
             Change::Tailed { tailed, .. } => *tailed = TailState::Now,

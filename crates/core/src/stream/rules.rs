@@ -48,30 +48,37 @@ pub fn due_renewals(
     is_write_waiting: bool,
     now: Timestamp,
 ) -> impl Iterator<Item = Change> + use<> {
-    let retain =
-        if let Change::Write(write) = durable { due_retain(head, write, now) } else { None };
+    let retains = match (durable, head.settings().and_then(|settings| settings.retention)) {
+        (Change::Write(write), Some(retention)) => due_retains(head, write, retention, now),
+        _ => [None, None],
+    };
     let touch = head.ttl().filter(|ttl| is_write_waiting && now > head.touched + ttl.slack());
-    retain.into_iter().chain(touch.map(|_| Change::Touch { at: now }))
+    retains.into_iter().flatten().chain(touch.map(|_| Change::Touch { at: now }))
 }
 
-/// The change that makes the retention of the `write`'s records count from `now`, if their cohort does not.
-fn due_retain(head: &StreamHead, write: &Write, now: Timestamp) -> Option<Change> {
-    let retention = head.settings()?.retention?;
+/// The changes that make the retention of the `write`'s records count from `now`, if their cohort does not.
+fn due_retains(
+    head: &StreamHead,
+    write: &Write,
+    retention: Retention,
+    now: Timestamp,
+) -> [Option<Change>; 2] {
     // What a fork inherits is as old as its creation.
     let from = if write.creation.is_some() { head.first } else { write.span.first.max(head.first) };
-    let at = now.max(head.touched);
     if from >= write.span.end() {
-        return None;
+        return [None, None];
     }
-    if !head.cohorts.keeps(from, write.span.timestamp, now, retention) {
-        return Some(Change::Retain { from, at, retention });
-    }
+    let at = now.max(head.touched);
     // A replay has put its records' cohort ahead, for the sake of retries that have yet to be answered. The write would
     // wait behind those records, so they count from now too, unless a retry of another producer's may still come.
-    let from = head.cohorts.first_ahead_of(at, retention)?;
     let producer = write.stamp.as_ref().map(|stamp| &stamp.producer);
-    let awaits_retry = head.overflowed || head.producers.has_other_from(producer, from);
-    (!awaits_retry).then_some(Change::Retain { from, at, retention })
+    let awaits_no_retry =
+        |&first: &Seq| !head.overflowed && !head.producers.has_other_from(producer, first);
+    let replayed = head.cohorts.first_ahead_of(at, retention).filter(awaits_no_retry);
+    let needs_own =
+        replayed.is_some() || !head.cohorts.keeps(from, write.span.timestamp, now, retention);
+    [replayed, needs_own.then_some(from)]
+        .map(|it| it.map(|from| Change::Retain { from, at, retention }))
 }
 
 /// Decides what `op` does to the stream whose state is `head`.

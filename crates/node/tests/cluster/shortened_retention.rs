@@ -146,6 +146,25 @@ async fn a_record_from_just_after_a_failover_does_not_outlast_its_retention() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_failover_renews_no_record_that_only_the_first_has_replayed() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = SECOND * 1000;
+    let mut node = rig.start(1).await.remove(0);
+    create_with_retention(&node, 16).await;
+    let mut due = rig.host.now();
+    for counter in 0..2 {
+        append(&node, &name(0), counter, "record").await;
+        due = rig.host.now() + SECOND * 18;
+        rig.host.sleep(SECOND).await;
+        drop(node);
+        node = rig.start(1).await.remove(0);
+        rig.until_replayed(&node).await;
+    }
+    rig.host.sleep(due - rig.host.now()).await;
+    assert_eq!(inspect(&node, 0).await.first, Seq(1));
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 367")]
 async fn a_record_behind_another_producers_replayed_one_does_not_outlast_its_retention() {
     let firsts = first_records_after_a_failover(append_of(Some("one"), 0), append_of(None, 0));
