@@ -15,7 +15,7 @@ pub(crate) struct SweepSchedule {
     host: Host,
     period: Duration,
     /// The phase at the last tick.
-    last: u64,
+    last: u128,
 }
 
 /// The range of hashes whose time has come since the last tick. It may wrap around.
@@ -32,16 +32,20 @@ impl SweepSchedule {
         schedule
     }
 
-    /// How far the wall clock is into the current period, where 2^64 is the whole period.
-    fn phase(&self) -> u64 {
-        ((u128::from(self.host.wall().0) << 64) / self.period.as_millis().max(1)) as u64
+    /// The time of day, where 2^64 is one period.
+    fn phase(&self) -> u128 {
+        (u128::from(self.host.wall().0) << 64) / self.period.as_millis().max(1)
     }
 
     pub async fn tick(&mut self) -> DueHashes {
         self.host.sleep((self.period / 8).min(LONGEST_SWEEP_TICK)).await;
         let now = self.phase();
         let from = std::mem::replace(&mut self.last, now);
-        DueHashes { from, length: now.wrapping_sub(from) }
+        // If the sweeps since the last tick have taken a whole period, every hash is due.
+        DueHashes {
+            from: from as u64,
+            length: now.wrapping_sub(from).try_into().unwrap_or(u64::MAX),
+        }
     }
 }
 

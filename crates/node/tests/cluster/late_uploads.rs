@@ -1,7 +1,8 @@
 //! What a sealed node's uploads do to a purge.
 
 use freshet_core::stream::Op;
-use freshet_storage::Put;
+use freshet_core::{NodeEpoch, ObjectId};
+use freshet_storage::{Put, keys};
 
 use crate::erasure::purge;
 use crate::rig::{Rig, append, create, name_at, owns};
@@ -25,4 +26,16 @@ async fn no_upload_lands_after_a_confirmed_purge() {
     // The request was on its way all along. Like every upload of a run, it has no condition.
     let landed = rig.store.put(&key, vec!["secret".into()], Put::Overwrite).await;
     assert!(landed.is_err(), "bug 314");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_that_is_over_a_period_late_leaves_out_no_shard() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    for shard in node.map().shards() {
+        let orphan = keys::pack(shard.range, ObjectId { node: NodeEpoch(0), serial: 1 });
+        rig.store.put(&orphan, vec!["secret".into()], Put::Overwrite).await.unwrap();
+    }
+    tokio::time::advance(rig.config.sweep_every).await;
+    rig.until("the sweep", async || rig.keys("packs/").await.is_empty()).await;
 }
