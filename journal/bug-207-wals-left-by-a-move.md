@@ -7,8 +7,13 @@ By reading, a restore in the place of a lost cluster leaves them too.
 
 **What was done.** `adopt-copy` names those folders, and the steps of a move have them deleted with the old bucket. The test is `an_adoption_names_the_folders_that_have_the_originals_wals`.
 
-**What is left.** Nothing deletes them by itself: `a_purge_after_a_move_to_another_bucket_leaves_no_earlier_wal` is expected to fail.
-The copy must not. It sees the same if the original is to be started again, or backed up, and then those WALs are needed.
+**The fix for a move.** `adopt-copy` also notes each folder under `old-logs/`, and no purge is confirmed while a noted folder has a WAL object or cannot be listed. An operator deletes the folders if the original is given up, and the notes if it goes on.
+It costs each purge one listing, and one more for each note. The test is `a_purge_after_a_move_waits_until_the_originals_wals_are_deleted_or_disowned`.
+
+**What is left.** A whole restore writes no such notes, since a backup does not name its cluster's log buckets. `no_purge_after_a_restore_is_confirmed_beside_the_lost_clusters_wals` is expected to fail.
+Nor does a cluster have any that was moved by an earlier release.
+
+**Nothing deletes the folders by itself.** The copy must not. It sees the same if the original is to be started again, or backed up, and then those WALs are needed.
 Nor does `--same-address` tell a move from a copy, since it is also for a copy on another machine whose original is running.
 
 **What failed.** A node made one more round of garbage collection at the end of its drain, which deletes only what its own marker no longer needs. That was tried on a paused clock, with three log buckets, and dropped.

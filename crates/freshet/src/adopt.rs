@@ -63,8 +63,8 @@ async fn run(locations: Locations, adoption: Adoption) -> anyhow::Result<()> {
     println!("The database now goes with {name}. Start nodes with the same --sql and --store.");
     if !folders.is_empty() {
         println!(
-            "The original's log buckets may still have records, which no purge of this cluster removes. If the \
-             original is given up, delete them with its bucket: {}",
+            "The original's log buckets may still have records, and this cluster confirms no purge while they do. \
+             If the original goes on, delete old-logs/ in this bucket. If it is given up, delete them with its bucket: {}",
             folders.join(" ")
         );
     }

@@ -8,7 +8,7 @@ use freshet_core::cluster::{ClusterMap, Shard};
 use freshet_host::Host;
 use freshet_meta::{Database, Pairing, Wanted};
 use freshet_storage::wal::{
-    KnownLog, ProgressReport, StoreOpener, end_copied_wal, gap_in_copied_wal,
+    KnownLog, ProgressReport, StoreOpener, end_copied_wal, gap_in_copied_wal, note_old_log_folder,
 };
 use freshet_storage::{Store, keys};
 
@@ -39,7 +39,7 @@ pub struct CopyConsent {
 }
 
 /// Pairs the database with the bucket, under the name and the addresses in `config`. Returns the folders of log
-/// buckets in which the original of a copy may have WALs. Nothing that the copy does will touch those.
+/// buckets in which the original of a copy may have WALs. The copy never changes those, and its purges wait for them.
 pub async fn adopt(
     host: Host,
     store: Arc<dyn Store>,
@@ -80,7 +80,12 @@ async fn adopt_copies(context: &NodeContext, consent: CopyConsent) -> Vec<String
     context.claims.prepare_and_claim(Claimant::AdoptCopy, prepare).await;
     let folder =
         keys::log_bucket_folder(context.identity.seed, &original.bucket_name, original.life);
-    context.map().uncleared_log_buckets().iter().map(|url| format!("{url}/{folder}/")).collect()
+    let locate = |url: &&str| format!("{}/{folder}/", url.trim_end_matches('/'));
+    let folders = Vec::from_iter(context.map().uncleared_log_buckets().iter().map(locate));
+    for url in &folders {
+        note_old_log_folder(&context.bucket, url).await;
+    }
+    folders
 }
 
 /// Ends all that the copies hold of the running original. It may be repeated.

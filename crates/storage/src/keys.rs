@@ -45,6 +45,7 @@ pub const CLAIMS: &str = "claims/";
 pub const COOKIES: &str = "cookies/";
 pub const EPOCHS: &str = "epochs/";
 pub const LOG: &str = "log/";
+pub(crate) const OLD_LOGS: &str = "old-logs/";
 pub const PACKS: &str = "packs/";
 pub const PROGRESS: &str = "progress/";
 pub const RUNS: &str = "runs/";

@@ -625,13 +625,37 @@ async fn an_adoption_names_the_folders_that_have_the_originals_wals() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_after_a_move_waits_until_the_originals_wals_are_deleted_or_disowned() {
+    for is_disowned in [false, true] {
+        let (moved, folders) = move_to_another_bucket().await;
+        let earlier = moved.log_stores.wal_objects("").await;
+        let node = moved.start(1).await.remove(0);
+        node.request_purge().await.unwrap();
+        moved.host.sleep(Duration::from_secs(60)).await;
+        assert_eq!(node.map().purges().completed, None);
+        let left = moved.log_stores.wal_objects("").await;
+        assert!(earlier.iter().all(|object| left.contains(object)), "the original may need them");
+
+        if is_disowned {
+            moved.store.delete(&moved.keys("old-logs/").await).await.unwrap();
+        } else {
+            folders.iter().for_each(|folder| moved.log_stores.empty_folder(folder));
+        }
+        moved.until("the purge", async || node.map().purges().completed.is_some()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "bug 207")]
-async fn a_purge_after_a_move_to_another_bucket_leaves_no_earlier_wal() {
-    let (moved, _) = move_to_another_bucket().await;
-    let earlier = moved.log_stores.wal_objects("").await;
-    let node = moved.start(1).await.remove(0);
-    purge(&moved, &node).await;
-    let left = moved.log_stores.wal_objects("").await;
+async fn no_purge_after_a_restore_is_confirmed_beside_the_lost_clusters_wals() {
+    let rig = rig_with(&ZONES);
+    stream_at(&rig.start(1).await[0]).await;
+    let (vault, mut restored) = (Vault::of(&rig), rig.empty_beside());
+    restored.config.checkpoint_every = Duration::from_secs(1);
+    vault.restore_into(&vault.take().await, &restored).await.unwrap();
+    let earlier = rig.log_stores.wal_objects("").await;
+    purge(&restored, &restored.start(1).await[0]).await;
+    let left = rig.log_stores.wal_objects("").await;
     assert!(!left.iter().any(|object| earlier.contains(object)), "bug 207");
 }
 

@@ -14,6 +14,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::buckets::{WalBucket, WalBuckets, majority_of};
+use super::old_logs;
 use crate::{RetryingStore, Store, StorePriority, timing};
 
 /// Opens the store at a URL. It makes no request, and a URL that is no good fails in each request.
@@ -149,7 +150,8 @@ impl LogStores {
         BTreeSet::from_iter(of_wals).union(&uncleared).copied().map(folder).collect()
     }
 
-    /// The key of a deleted or replaced object with records that the main store or a log bucket still keeps.
+    /// The key of a deleted or replaced object with records that the main store or a log bucket still keeps, or the
+    /// URL of [an original's WALs](old_logs).
     /// A log bucket that has been cleared may be gone for good, so it is asked only for a while.
     pub async fn find_old_version(&self, map: &ClusterMap) -> Option<String> {
         let find = async |store: &RetryingStore| {
@@ -165,7 +167,10 @@ impl LogStores {
                 return found;
             }
         }
-        find(&self.main).await
+        match old_logs::find_filled(&self.main, &*self.opener, self.folder()).await {
+            None => find(&self.main).await,
+            folder => folder,
+        }
     }
 
     /// The requests so far to the main store, and to all log buckets.

@@ -20,6 +20,7 @@ mod listing;
 mod log_stores;
 mod notice;
 mod object;
+mod old_logs;
 mod progress;
 mod protocol;
 mod reader;
@@ -45,6 +46,7 @@ pub use object::{
     BLANK_BYTES, BatchPiece, Contents, FENCE_BYTES, PREAMBLE_BYTES, Preamble, SlotObject,
     WalHeader, WalObjectKind, blank_body, decode_batch, encode_batch, fence_body,
 };
+pub use old_logs::note_old_log_folder;
 pub use progress::{ProgressReport, REPORT_KEYS, UncommittedCheckpoint};
 pub use protocol::{CutSlot, WalShape, WriterProtocol};
 pub use reader::{BatchRange, WalReader};

@@ -38,7 +38,8 @@ impl fmt::Display for RunningPurgeStatus {
             return f.write_str(
                 "a purge has deleted its objects, but the bucket keeps old versions of them. Turn \
                  off its versioning and soft deletion, and delete the old versions or let them \
-                 expire. `freshet cluster status` confirms the purge once none is left",
+                 expire. After adopt-copy, also delete the original's folders in its log buckets, \
+                 which the nodes' logs name. `freshet cluster status` confirms the purge once none is left",
             );
         }
         write!(f, "a purge is at its {} stage", self.stage)?;
