@@ -11,17 +11,27 @@ use freshet_core::cluster::{ClusterMap, Damage, Plan, Shard, StopReason};
 use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
+use tokio::time::timeout;
 
 use super::purge;
 use super::state::AdminState;
 use crate::error::ApiError;
+use crate::tenancy::catch_up_after_pause;
+use crate::timing::APPLY_SETTINGS_TIMEOUT;
 
 /// `GET /ready`: whether load balancers should send requests to this node.
 pub async fn ready(State(admin): State<AdminState>) -> Result<String, ApiError> {
     if admin.leaving.load(Relaxed) {
         Err(ApiError::unavailable("the node is leaving"))
     } else if admin.node()?.is_ready() {
-        admin.tenants.is_some().then(|| admin.tenants()).transpose()?;
+        if admin.tenants.is_some() {
+            let catch_up = catch_up_after_pause(admin.tenants()?, admin.node()?);
+            let reason =
+                "the node has woken from a pause, and cannot read the stream _freshet/tenants";
+            timeout(APPLY_SETTINGS_TIMEOUT, catch_up)
+                .await
+                .map_err(|_| ApiError::unavailable(reason))??;
+        }
         Ok(match admin.node()?.database_silence().as_secs() {
             0 => "ready\n".to_owned(),
             seconds => format!("ready, but the database has not answered for {seconds} s\n"),

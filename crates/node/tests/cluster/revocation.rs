@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
-use freshet_host::ThreadPool;
+use freshet_host::{Task, ThreadPool};
 use freshet_http::{
     AdminServer, AllowedHosts, AllowedOrigins, Keyring, Port, Tenants, WebhookTargets,
 };
+use freshet_node::Node;
 use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
@@ -21,7 +22,8 @@ use tokio_util::sync::CancellationToken;
 use crate::clocked_store::ClockedStore;
 use crate::clocks::{Skewed, rig_with_database_clock};
 use crate::http::{batch, json_of, send_over};
-use crate::rig::Rig;
+use crate::rig::{Rig, name};
+use crate::ttl::exists;
 
 /// A keyring, and a function that makes an admin's token from its `nbf` and `exp`.
 fn keyring_and_issuer<T: Into<Value>>() -> (Arc<Keyring>, impl Fn(T, T) -> String) {
@@ -34,7 +36,8 @@ fn keyring_and_issuer<T: Into<Value>>() -> (Arc<Keyring>, impl Fn(T, T) -> Strin
     let header = Header { kid: public.common.key_id, ..Header::new(Algorithm::EdDSA) };
     (Arc::new(keyring), move |begins: T, expires: T| {
         let (begins, expires) = (begins.into(), expires.into());
-        let claims = json!({ "nbf": begins, "exp": expires, "freshet": { "admin": true } });
+        let claims =
+            json!({ "nbf": begins, "exp": expires, "freshet": { "admin": true, "read": ["*"] } });
         jsonwebtoken::encode(&header, &claims, &key).unwrap()
     })
 }
@@ -47,6 +50,18 @@ async fn open_port(keyring: &Arc<Keyring>) -> Port {
         origins: AllowedOrigins::Any,
         hosts: AllowedHosts::Any,
     }
+}
+
+/// Returns the addresses of the clients' port and the admin port, and the tasks that serve them.
+async fn serve_both_ports(node: &Node, keyring: &Arc<Keyring>) -> ([SocketAddr; 2], [Task<()>; 2]) {
+    let (port, admin_port) = (open_port(keyring).await, open_port(keyring).await);
+    let addresses = [&port, &admin_port].map(|it| it.listener.local_addr().unwrap());
+    let closing = CancellationToken::new();
+    let clients = freshet_http::serve(port, node.clone(), WebhookTargets::Public, closing);
+    let admin = AdminServer::default();
+    admin.joined(node.clone());
+    let servers = [clients.boxed(), admin.serve(admin_port).boxed()];
+    (addresses, servers.map(|it| node.host().spawn(ThreadPool::Requests, it)))
 }
 
 async fn ask(address: SocketAddr, token: &str, method: &str, path: &str) -> Response<Incoming> {
@@ -132,14 +147,7 @@ async fn a_node_that_wakes_takes_no_token_until_it_knows_the_revocations_of_its_
     let (paused, faults) = rig.start_faulty().await;
     let (keyring, issue) = keyring_and_issuer();
     let token = issue(0, u32::MAX);
-    let (port, admin_port) = (open_port(&keyring).await, open_port(&keyring).await);
-    let [address, admin_address] = [&port, &admin_port].map(|it| it.listener.local_addr().unwrap());
-    let closing = CancellationToken::new();
-    let serving = freshet_http::serve(port, paused.clone(), WebhookTargets::Public, closing);
-    let _serving = rig.host.spawn(ThreadPool::Requests, serving);
-    let admin = AdminServer::default();
-    admin.joined(paused.clone());
-    let _admin = rig.host.spawn(ThreadPool::Requests, admin.serve(admin_port));
+    let ([address, admin_address], _servers) = serve_both_ports(&paused, &keyring).await;
     let status = async |address, path| ask(address, &token, "GET", path).await.status().as_u16();
     assert_eq!(status(address, "/v1/map").await, 200);
 
@@ -157,4 +165,63 @@ async fn a_node_that_wakes_takes_no_token_until_it_knows_the_revocations_of_its_
     let statuses =
         tokio::join!(status(address, "/v1/map"), status(admin_address, "/cluster"), hear);
     assert_eq!(statuses, (401, 401, ()));
+}
+
+/// The statuses of `/ready` and of a request with a token, if that is answered soon, at a node that has woken from a
+/// pause while the database is down and the owner of the tenants' settings is dead.
+async fn statuses_after_a_pause_without_settings() -> (StatusCode, Option<StatusCode>) {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    rig.config.weight = 0;
+    let (node, faults) = rig.start_faulty().await;
+    let (keyring, issue) = keyring_and_issuer();
+    let token = issue(0, u32::MAX);
+    let ([address, admin_address], _servers) = serve_both_ports(&node, &keyring).await;
+    let status = async |address, path| ask(address, &token, "GET", path).await.status();
+    assert_eq!(status(address, "/v1/map").await, 200);
+
+    let _silence = faults.hold("sql");
+    drop(owner);
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(3)).await;
+    rig.until("the end of the pause", async || node.is_ready()).await;
+    tokio::time::resume();
+    let request = rig.host.timeout(Duration::from_secs(1), status(address, "/v1/map"));
+    tokio::join!(status(admin_address, "/ready"), request)
+}
+
+#[tokio::test]
+async fn a_node_that_has_woken_is_not_ready_while_it_can_take_no_token() {
+    assert_eq!(statuses_after_a_pause_without_settings().await.0, 503);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 466")]
+async fn a_node_that_has_woken_takes_tokens_while_the_tenants_shard_is_away() {
+    assert_eq!(statuses_after_a_pause_without_settings().await.1, Some(StatusCode::OK), "bug 466");
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 311")]
+async fn a_read_that_a_tenants_limit_refuses_renews_the_ttl() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let records = json!([{"subject": "", "limits": {"connections": 1}}]);
+    let limit =
+        json!({"append": {"stream": "_freshet/tenants", "create": true, "records": records}});
+    batch(&node, json!([limit, {"create": {"stream": "streams/0", "ttl": 60}}])).await;
+    tokio::time::pause();
+    rig.host.sleep(Duration::from_secs(40)).await;
+    tokio::time::resume();
+
+    let (keyring, issue) = keyring_and_issuer();
+    let token = issue(0, u32::MAX);
+    let ([address, _], _servers) = serve_both_ports(&node, &keyring).await;
+    let only_connection =
+        ask(address, &token, "GET", "/v1/stream/_freshet/tenants?offset=-1&live=sse").await;
+    assert_eq!(only_connection.status(), 200);
+    assert_eq!(ask(address, &token, "GET", "/v1/stream/streams/0").await.status(), 429);
+    tokio::time::pause();
+    rig.host.sleep(Duration::from_secs(40)).await;
+    assert!(exists(&node, &name(0)).await, "bug 311");
 }
