@@ -34,12 +34,13 @@ A trial showed that this hardly helped a client over HTTP. The reports last as l
 connection. With a TTL of 4 s and room in the socket, the stream expired 16 s after the cut, while the client had taken nothing.
 
 Now a tail of a stream with a TTL that ends because the node is cut off, or not ready, leaves a *stand-in* with its connection. The node closes its side after the response, and the stand-in counts as a reader until the client has closed
-the other. A client that reads the end does so at once. One that has stalled is counted until its connection is closed as unused, 90 s or more later, and then it is no longer connected.
+the other. A client that reads the end does so at once. One that has stalled counts for as long as it is connected: `a_reader_of_events_that_stalls_keeps_its_stream_for_as_long_as_it_is_connected`.
+TCP's keep-alive ends the connection of a client whose machine is gone, after about ten minutes. No test shows that.
 
 The tests are `a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from_owner_and_database`, `a_stalled_reader_of_events_keeps_its_stream_at_a_node_that_is_cut_off` and
 `a_stream_expires_once_its_reader_at_a_node_that_is_cut_off_has_read_the_end`.
 
-It costs that connection, which over HTTP/2 gets a GOAWAY and finishes its other requests. If those keep it open, or a pool does not notice the close, a stream whose reader has left expires up to 3 minutes late.
+It costs that connection, which over HTTP/2 gets a GOAWAY and finishes its other requests. If those keep it open, or a pool does not notice the close, a stream whose reader has left is kept until the connection ends. That was once a reason to give up on stalled readers after 3 minutes, but a late expiry destroys nothing.
 
 **Without any fault,** server-sent events end about once a minute, and a stream expired while a stalled client had yet to read that end. Over HTTP/1.1 these ends now leave a stand-in too:
 `a_stream_is_kept_until_its_reader_has_read_the_regular_end_of_its_events`. So such a response says `Connection: close` if its stream has a TTL, and its reader needs a new connection each minute.
@@ -52,10 +53,7 @@ That one's stream must expire, and the other's must not. So once a node ends a t
 
 That covers the regular end of server-sent events over HTTP/2, which leaves no stand-in: a library must read the connection for its other requests, and so takes the end whether or not its caller does.
 
-A client that is connected directly, and stalls, counts only until the node closes its idle connection. A trial's streams were there 150 s after their events began, and gone after 200 s.
-`a_reader_of_events_that_stalls_for_five_minutes_keeps_its_stream` is expected to fail.
-Keeping such connections and their stand-ins for ever was tried. That test then passed. But a client that had read the end, and left its socket open, still had its stream of 4 s an hour later.
-So would one whose network is gone. The node gets no byte from any of the three, so one's stream cannot be kept while the others' expire. TCP's keep-alive would tell only the last apart.
+A reader whose socket fills before the end of its response has no stand-in yet. It counts only until the node closes that connection as unused, about two minutes later.
 
 A node that is cut off could end no batch tail, and send its reads through the peer that reaches the owner. That has not been tried, since calls cannot take such a route.
 It would not help server-sent events, which the protocol has end within 70 s.

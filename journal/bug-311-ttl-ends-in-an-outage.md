@@ -12,6 +12,7 @@ during an outage and the grace after it, a TTL is judged as of the outage's star
 | At a dead owner's last heartbeat, or at the stall that the heartbeat reports | The recovery, in its one commit |
 | When a shard closes for a release | The release's commit |
 | When an owner is paused, saturated or cut from the store for 2 s | That owner, at the first decision or within 0.5 s |
+| When a live node cannot reach the owner | That owner, from the node's heartbeat |
 
 An owner that wakes can send a heartbeat and die before it has committed its pause. So a heartbeat's time is held back to the start of any outage that the database lacks.
 Its other readers take that time only as a lower bound.
@@ -38,9 +39,14 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 **What is left.**
 
 - A backup [has no outages](bug-442-rebuild-ends-ttls.md), and a node of 0.2.0 [neither writes nor ends any](bug-438-upgrade-revives-expired-streams.md).
-- A client that cannot reach a healthy owner, or that a relay or a tenant's limit refuses, is not known to the owner.
+- A request that its relay refuses, for a tenant's limit or its own overload, is not known to the owner. Nor is one at a relay that is cut from the database too.
+  `a_read_that_a_tenants_limit_refuses_renews_the_ttl` is expected to fail, and nothing has been built. A relay could pass on the names of single requests, but refuses a batch before it has read the names.
+  To count such refusals as an outage would let one tenant stop all expiry.
 
 **The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.
+
+`nothing_expires_sooner_or_later_than_promised` checks TTLs and retentions against [a model](../crates/node/tests/cluster/expiry_model.rs) of both promised bounds, in random histories of forks, renewals, changed settings,
+evictions, moves, splits, pauses, stops and crashes. It has no tails, and no faults of the store. `FRESHET_EXPIRY_HISTORIES` asks for more histories.
 
 The review's script `ttl_runs_out_under_clients_in_an_outage.py` gives 0 with `restart`, `pause` and `owner`.
 

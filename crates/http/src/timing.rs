@@ -72,9 +72,8 @@ pub const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(45);
 /// they last longer than the 60 s for which load balancers commonly keep an idle connection.
 pub const IDLE_CHECKS: u32 = 2;
 
-/// The longest that a reader whose tail has been ended counts as present, while its connection stays
-/// open. An unused connection is closed by then, so this matters only if other requests keep it open.
-pub const ENDED_READER_LINGER: Duration = IDLE_CHECK_INTERVAL.saturating_mul(IDLE_CHECKS + 2);
+/// How long a connection is silent before TCP probes it, and the time between the probes.
+pub const TCP_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How long an idle HTTP/1.1 connection stays open at shutdown, for a request that is already on
 /// the network.

@@ -87,6 +87,11 @@ async fn drain_and_time_out(connection: &ConnectionState, is_http2: &AtomicBool)
     }
     connection.begin_draining();
     until_unused(connection, IDLE_CHECKS - 1).await;
+    // A reader that has stalled keeps its stream for as long as it is connected. TCP's keep-alive ends the
+    // connection of one that is gone.
+    if connection.awaits_clients_close() {
+        connection.signals.shutdown.cancelled().await;
+    }
 }
 
 /// Resolves when [`IDLE_CHECKS`] checks in a row have found the connection unused. The count starts

@@ -1,6 +1,7 @@
 //! The context of an admitted request, through which it takes CPU and memory on its tenant's
 //! account.
 
+use std::future::pending;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -27,7 +28,7 @@ use super::receive_queue::PIECE_BYTES;
 use super::state::{ConnectionState, OpenRequest};
 use crate::error::ApiError;
 use crate::tenancy::AccountConnection;
-use crate::timing::{ENDED_READER_LINGER, TAIL_MEMORY_WAIT};
+use crate::timing::TAIL_MEMORY_WAIT;
 
 /// The memory that an open request is charged, which includes [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
@@ -317,8 +318,7 @@ impl RequestContext {
         }
         let Admission { connections, host, .. } = self.admission();
         let memory = connections.charge(self.requester.tenant, stand_ins.len() * STAND_IN_BYTES);
-        let linger = host.sleep(ENDED_READER_LINGER);
-        let holder = linger.map(move |()| drop((stand_ins, memory)));
+        let holder = pending::<()>().map(move |()| drop((stand_ins, memory)));
         self.connection().hold_until_closed(host.spawn(ThreadPool::Requests, holder));
     }
 

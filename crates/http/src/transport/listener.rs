@@ -8,6 +8,7 @@ use freshet_admission::Admission;
 use freshet_host::Duplex;
 use futures::future::{AbortHandle, Abortable, BoxFuture};
 use futures::{FutureExt, TryFutureExt};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -19,7 +20,8 @@ use super::dismissal::ClientGroups;
 use super::state::ConnectionState;
 use super::{RequestHandler, connection};
 use crate::timing::{
-    ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, SHUTDOWN_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
+    ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, SHUTDOWN_TIMEOUT, TCP_KEEP_ALIVE_INTERVAL,
+    TLS_HANDSHAKE_TIMEOUT,
 };
 
 /// Serves until `closing` is cancelled and the requests in flight have been answered.
@@ -32,9 +34,13 @@ pub async fn serve(
 ) {
     let connections = TaskTracker::new();
     let (groups, _dismissals) = start_groups(&admission, closing.clone());
+    let keep_alive = TcpKeepalive::new()
+        .with_time(TCP_KEEP_ALIVE_INTERVAL)
+        .with_interval(TCP_KEEP_ALIVE_INTERVAL);
     let open = async |socket: TcpStream, was_backlogged: bool| {
-        // This fails only if the client is gone already, which the first read will find.
+        // These fail only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
+        let _ = SockRef::from(&socket).set_tcp_keepalive(&keep_alive);
         let (hang_up, hung_up) = AbortHandle::new_pair();
         let handler = handler.clone();
         let tenant = handler.auth_cache().first_tenant();

@@ -240,6 +240,8 @@ pub const GATHER_SHARDS_AFTER_FAILOVER: Duration = Duration::from_secs(15);
 pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
 /// How often an owner looks for nodes that cannot reach it. It must learn of one within its readers' grace.
 pub const CUT_OFF_RELAY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a relay's clients may have been trying in vain, when its heartbeat first shows the owner that.
+pub const CUT_OFF_RELAY_NOTICED_WITHIN: Duration = Duration::from_secs(8);
 /// The silence of the database after which an owner assumes that there is such a node.
 pub const HEARTBEATS_UNKNOWN_AFTER: Duration = Duration::from_secs(5);
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover

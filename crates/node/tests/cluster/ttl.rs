@@ -397,13 +397,41 @@ async fn a_stream_is_kept_until_its_reader_has_read_the_regular_end_of_its_event
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 27")]
-async fn a_reader_of_events_that_stalls_for_five_minutes_keeps_its_stream() {
+async fn a_reader_of_events_that_stalls_keeps_its_stream_for_as_long_as_it_is_connected() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
-    let _client = ask_for_events(&node).await;
-    rig.host.sleep(Duration::from_secs(300)).await;
-    assert!(exists(&node, &name(0)).await, "bug 27");
+    let client = ask_for_events(&node).await;
+    rig.host.sleep(Duration::from_secs(900)).await;
+    assert!(exists(&node, &name(0)).await);
+    drop(client);
+    rig.host.sleep(TTL + Duration::from_secs(1)).await;
+    assert!(!exists(&node, &name(0)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_time_in_which_its_clients_relay_cannot_reach_the_owner() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    let middle = rig.intercept(&owner, "hidden");
+    rig.config.weight = 0;
+    let relays = tokio::select! {
+        biased;
+        () = carry_all_but(&middle, None) => unreachable!(),
+        started = rig.start(3) => started,
+    };
+    drop(create_and_tail(&owner, &name(0)).await);
+    let keep_trying = async {
+        loop {
+            relays[0].call(name(0), stamped(0, "in vain")).await.unwrap_err();
+            rig.host.sleep(TTL / 4).await;
+        }
+    };
+    rig.host
+        .timeout(LONG, future::join(keep_trying, carry_all_but(&middle, relays[0].epoch())))
+        .await;
+    assert!(exists(&owner, &name(0)).await);
+    rig.host.timeout(GRACE + TTL, carry_all_but(&middle, None)).await;
+    assert!(!exists(&owner, &name(0)).await);
 }
 
 /// The node sees what it would if the proxy's client had read the end and left.

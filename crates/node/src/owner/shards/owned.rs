@@ -62,6 +62,13 @@ impl OwnedShards {
         });
     }
 
+    /// Notes that some clients have not been able to reach any of the shards for this long.
+    pub fn note_outage(&self, length: Duration) {
+        for shard in self.current().open_shards() {
+            shard.outage_log.lock().note_wait(length, self.context.host.wall());
+        }
+    }
+
     /// How long ago an outage may have begun that the database does not have. It shows a pause at once.
     pub fn unstored_outage(&self) -> Duration {
         let length = self.context.host.now() - *self.outages_stored_until.lock();
