@@ -69,6 +69,8 @@ The cost is that one slow clock delays fixed expiries by its lag, and that its n
 - **All clocks jump ahead while no node runs, and the next node's machine has had none since it booted,** or is not Linux. With SQLite and a directory, that is one clock. In one history the clocks jump by a day, and in the other the cluster is
   stopped for a day. The node reads the same rows, objects, clocks and uptime in both. It must keep a stream with a TTL of an hour in the first, and expire it in the second. So no fix is possible, and
   `a_jump_of_every_clock_across_a_reboot_expires_nothing` is expected to fail. The same goes for clocks that were all behind, and are corrected during such a stop.
+  To keep the records would destroy nothing in either history, if such a stop counted as a step. That has not been built. `SkippedTime` is one growing sum, so on a machine that is off each night,
+  a retention of 30 days would be half a year late after a year. It needs a list of recent steps in the map first.
 - **All of a node's clocks jump ahead while it runs,** or between two nodes of one boot. That looks like a machine that was frozen and has its clock set right. TTLs and retentions can wait, but a fixed expiry is due in one case and not in the other. It expires.
 - **`restore --prefix`** judges a fixed expiry by the cluster's time alone. If that is ahead, it reports a stream as expired that much too soon, and leaves it in the backup.
 - **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.

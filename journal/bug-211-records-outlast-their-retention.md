@@ -15,3 +15,5 @@ The test is `a_stop_counts_in_full_though_the_next_nodes_clock_is_a_little_slow`
 
 No fix keeps both halves of the promise. That node sees the same as after a shorter stop, during which the database's clock and the store's jumped ahead. To follow those two would delete records early then,
 which was [bug 1](bug-01-wrong-clocks.md), and is worse.
+
+**Two fresh seeds of 0.2.0,** 910011596 and 920000837 with three log buckets, are this case. After a rebuild the first node's clock was 16 to 17 minutes slow, and it set the time 122 s and 83 s behind the database's.

@@ -36,6 +36,7 @@ The choice showed that `restore --prefix` took a stream with a fixed expiry for 
 **Gains.** A failover no longer lists receipts, and its checkpoint overlaps the fences again. No batch waits for a second receipt.
 **Cost.** The writes of a dead node's last checkpoint interval last longer by their age at the recovery, and 10 s. After a long outage that age is the outage.
 **What is left.** A write that is already in a checkpoint is not renewed. If its answer is lost, and a retry is answered later, it counts from the first answer.
+That is as promised, since a retention counts from when its record became durable. A retry can come at any time, so no rule keeps a record for every retry and also ends its retention.
 
 **Tests.** `a_record_is_kept_however_late_in_a_failover_its_acknowledgement_is_delayed`, `a_recoverys_renewal_puts_no_later_records_timestamp_ahead`, and those that call `assert_is_renewed`, which bounds the expiry on both sides.
 The simulation lets a retention count from 10 s after the last committed replay, and the promise check from 10 s after the failover.

@@ -4,7 +4,18 @@
 
 **The cause.** Uploads of runs, packs and stream objects have no condition, and a purge does not wait for a sealed node's requests.
 
-**It is open,** and nothing has been tried. These were considered:
+**It is open.** One fix has had a trial. `RetryingStore::upload` first writes a blank to the key, then sees that its epoch has no notice in `seals/`, and then replaces the blank with `If-Match`.
+A sweep that follows the seal deletes the blank, so the upload can no longer land. It covers runs, packs and stream objects, and changes no format.
+
+In the trial 1,036 cluster tests passed, four did not end in time, and six failed: four of congestion, `a_large_stream_is_checkpointed_in_parallel_parts_that_no_compaction_copies` and `retention_deletes_whole_stream_objects_and_rewrites_none`.
+None was traced. Before it can be kept:
+
+- Some stores take only one write a second for a key. So the replacement must be retried on its own key, while an attempt that hangs must still move to a new one.
+- The congestion controller must not time the three requests as one PUT.
+- A slow key under `seals/` must not stop all of a node's uploads, and a rebuild must be able to upload for a sealed epoch.
+- The copy of a WAL's end, under `progress/`, needs a fence too.
+
+It doubles the PUTs of those objects, and adds two round trips to a handoff. These were only considered:
 
 | Option | What it needs |
 |---|---|
