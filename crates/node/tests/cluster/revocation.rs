@@ -27,11 +27,15 @@ use crate::ttl::exists;
 
 /// A keyring, and a function that makes an admin's token from its `nbf` and `exp`.
 fn keyring_and_issuer<T: Into<Value>>() -> (Arc<Keyring>, impl Fn(T, T) -> String) {
+    keyring_for(Tenants::new(false))
+}
+
+fn keyring_for<T: Into<Value>>(tenants: Tenants) -> (Arc<Keyring>, impl Fn(T, T) -> String) {
     let pair = Ed25519KeyPair::generate().unwrap().to_pkcs8v1().unwrap();
     let key = EncodingKey::from_ed_der(pair.as_ref());
     let mut public = Jwk::from_encoding_key(&key, Algorithm::EdDSA).unwrap();
     public.common.key_id = Some("key".to_owned());
-    let keyring = Keyring::new(None, None, Tenants::new(false));
+    let keyring = Keyring::new(None, None, tenants);
     keyring.trust(json!({ "keys": [public] }).to_string().as_bytes()).unwrap();
     let header = Header { kid: public.common.key_id, ..Header::new(Algorithm::EdDSA) };
     (Arc::new(keyring), move |begins: T, expires: T| {
@@ -214,7 +218,7 @@ async fn a_read_that_a_tenants_limit_refuses_renews_the_ttl() {
     rig.host.sleep(Duration::from_secs(40)).await;
     tokio::time::resume();
 
-    let (keyring, issue) = keyring_and_issuer();
+    let (keyring, issue) = keyring_for(Tenants::new(true));
     let token = issue(0, u32::MAX);
     let ([address, _], _servers) = serve_both_ports(&node, &keyring).await;
     let only_connection =
