@@ -167,3 +167,24 @@ fn a_retention_that_spares_nothing_is_encoded_as_its_seconds() {
     codec::encode(&(plain, plain.keeping_last(7), Seq(300)), &mut bytes);
     assert_eq!(codec::decode(&bytes), Ok((300u32, plain.keeping_last(7), plain)));
 }
+
+#[test]
+#[should_panic(expected = "bug 474")]
+fn a_first_retention_that_an_earlier_release_has_lengthened_counts_from_its_change() {
+    let mut owner = Owner::with_stream(Expiry::Never);
+    append_at(&mut owner, 0);
+    configure(&mut owner, 1_000_000, retention(3600));
+    // What release 0.2.0 stores if that retention is first 64 s, and then an hour.
+    let mut cohorts = Vec::new();
+    codec::encode(&vec![(Seq(0), Timestamp(1_000_000 + 3_604_000))], &mut cohorts);
+    let head = StreamHead { cohorts: codec::decode(&cohorts).unwrap(), ..owner.head.clone() };
+
+    let ages = [AgeBound { end: Seq(1), time: Timestamp(1) }];
+    let context = Context { now: Timestamp(1_000_000), ages: &ages, ..Context::default() };
+    let shorten = Op::Configure(Configure { stream: Some(head.id), ..retention(30) });
+    let Decision::Log(_, Change::Configure(change), _) = decide(&head, shorten, &context) else {
+        panic!()
+    };
+    let (_, due) = change.cohorts.starts_and_deadlines().next().unwrap();
+    assert!(due >= Timestamp(1_030_000), "bug 474");
+}
