@@ -7,6 +7,7 @@
 **The fix.**
 
 - A `freshet-data/` without its database is refused, since a first start finds no such folder.
+- A new PostgreSQL database is refused beside a store that is a directory, since that may be a missing volume too.
 - `freshet init` creates a cluster and exits. A flag for the first start would have to be taken out again, and would be forgotten.
 - The Debian package, the image and the chart run every node with `--must-exist`. The package has a unit for `init` that cannot be enabled, and the chart a Job that only an installation has.
 
@@ -16,8 +17,8 @@
 
 ## What is left
 
-A node that is started by hand without `--must-exist` still creates a cluster in an unused PostgreSQL database beside an empty bucket. So the second case of the review's script `missing_data_gives_an_empty_cluster.py` still shows harm,
-and `a_node_whose_postgresql_database_and_bucket_are_both_lost_creates_no_cluster` is expected to fail. The fix is to demand `init` or `--create` whenever `--sql` is given.
-That is one line in `ServeFlags::config`, but every script and test rig that begins a cluster on PostgreSQL must change with it.
+The review's script `missing_data_gives_an_empty_cluster.py` finds no harm. But a node that is started by hand without `--must-exist` still creates a cluster in an unused PostgreSQL database beside an empty bucket of an object store,
+so `a_node_whose_postgresql_database_and_bucket_are_both_lost_creates_no_cluster` is expected to fail. That takes two services that both answer, and have both lost everything.
+To demand `init` there too is one line in `ServeFlags::config`. It would break every script that begins a production cluster as 0.2.0's manual says.
 
 Without any flag, a node also begins a cluster if `freshet-data/` is missing altogether. That is the README's first start.

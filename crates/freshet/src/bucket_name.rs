@@ -9,6 +9,11 @@ use std::path::{Path, PathBuf};
 
 use reqwest::Url;
 
+/// Whether `path` is meant as a bucket's URL. Whatever tidies paths makes `s3:/bucket` of one.
+pub fn has_bucket_scheme(path: &str) -> bool {
+    matches!(path.split_once(':'), Some(("s3" | "gs" | "az", _)))
+}
+
 /// Names `bucket/prefix` at an endpoint, which is `None` for AWS's default one.
 pub fn of_s3(path: &str, endpoint: Option<&str>) -> String {
     at_endpoint(&format!("s3://{path}"), endpoint, ".amazonaws.com")

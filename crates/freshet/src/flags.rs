@@ -13,6 +13,7 @@ use freshet_client::Bodies;
 use freshet_meta::{Database, OpenPolicy};
 use freshet_node::NodeConfig;
 
+use crate::bucket_name::has_bucket_scheme;
 use crate::logging::LogFormat;
 use crate::memory_limit::memory_limit_bytes;
 use crate::security::{PortKind, SecurityFlags};
@@ -94,13 +95,13 @@ pub struct ServeFlags {
     // Lets a first start succeed. Off because a missing volume looks the same, and the node would
     // serve an empty cluster. Give it for the first start only. See
     // `journal/bug-27-missing-volume-and-adopt-copy.md`.
-    /// Create a new cluster if its SQLite file does not exist, as `freshet init` does. Give it only once
+    /// Create a new cluster in a SQLite file or a directory, as `freshet init` does. Give it only once
     #[arg(long, conflicts_with = "must_exist")]
     create: bool,
     // Gains an error in place of an empty cluster. Off because a first start looks the same, and
     // needs no flag there. Turn it on after the first start, or after `freshet init`, as the package, the
     // image and the chart do. See `journal/bug-304-missing-data.md`.
-    /// Create no cluster in an unused PostgreSQL database either, or in freshet-data/
+    /// Create no cluster in PostgreSQL and an empty bucket either, or in freshet-data/
     #[arg(long, env = "FRESHET_MUST_EXIST")]
     must_exist: bool,
 
@@ -242,7 +243,10 @@ impl ServeFlags {
         let default_log_puts_per_s = if self.log_store.is_empty() { 50 } else { 100 };
         // A first start has no `freshet-data/` yet. An empty one is most likely a volume's mount point.
         let may_have_lost_volume = match &self.locations.sql {
-            Some(sql) => freshet_meta::sqlite_path(sql).is_some(),
+            Some(sql) => {
+                let store = self.locations.store.as_deref();
+                freshet_meta::sqlite_path(sql).is_some() || !store.is_some_and(has_bucket_scheme)
+            }
             None => std::fs::symlink_metadata(LOCAL_FOLDER).is_ok(),
         };
         Ok(NodeConfig {

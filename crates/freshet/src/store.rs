@@ -15,6 +15,7 @@ use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use tokio::time::{Instant, sleep};
 
+use crate::bucket_name::has_bucket_scheme;
 use crate::flags::Locations;
 use crate::{aws, bucket_name, stall, timing};
 
@@ -131,11 +132,6 @@ pub fn lineage(url: &str) -> LazyLineage {
         let created = std::fs::metadata(path).ok()?.created().ok()?;
         Some(BucketLineage(created.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64))
     })
-}
-
-/// Whether `path` is meant as a bucket's URL. Whatever tidies paths makes `s3:/bucket` of one.
-pub fn has_bucket_scheme(path: &str) -> bool {
-    matches!(path.split_once(':'), Some(("s3" | "gs" | "az", _)))
 }
 
 enum StoreUrl<'a> {

@@ -33,7 +33,8 @@ use self::state::{ExportProgress, ExportState, FILE_NAME};
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
 use super::output::{OutputFormat, count, progress};
-use crate::store::{has_bucket_scheme, open_for_export};
+use crate::bucket_name::has_bucket_scheme;
+use crate::store::open_for_export;
 
 /// How many of the feed's events share a look-up of their streams.
 const EVENTS_PER_LOOKUP: usize = 256;
