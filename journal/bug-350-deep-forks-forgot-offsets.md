@@ -8,7 +8,8 @@
 
 **The cost.** About ten bytes in a fork's row for each ancestor and era.
 
-**What is left.** `restore --prefix` still gives a copy only the nearest 128, since a node of 0.2.0 cannot decode an import with more. `the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix` is expected to fail.
+**A restore by prefix** gave a copy only the nearest 128 too. An import may now bring 4,096, which is 60 eras of the deepest fork. A node of 0.2.0 cannot decode more than 128, so a relay cuts them to that until the cluster's version is 2.
+`the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix` shows it.
 
 **The test** is `the_deepest_fork_accepts_its_ancestors_offsets_after_three_moves`. The review's script finds no harm.
 

@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::fork::StreamAncestry;
+use crate::version::ClusterVersion;
 use crate::{LogicalTime, Offset, StreamTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +24,7 @@ pub enum OffsetTerm {
     CopyOf(#[serde(deserialize_with = "originals")] Vec<Offset>),
 }
 
-/// Refuses more originals than a head may hold.
+/// Refuses more originals than an import may bring.
 fn originals<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Offset>, D::Error> {
     let originals =
         ArrayVec::<Offset, { StreamAncestry::MAX_ORIGINALS }>::deserialize(deserializer)?;
@@ -38,6 +39,15 @@ impl OffsetTerm {
 }
 
 impl Terms {
+    /// Leaves out what some node cannot decode in the cluster's `version`.
+    pub fn fit_to(&mut self, version: impl FnOnce() -> ClusterVersion) {
+        if let Some(OffsetTerm::CopyOf(originals)) = self.offsets.as_deref_mut()
+            && version() < ClusterVersion::V2
+        {
+            originals.truncate(StreamAncestry::MAX_ORIGINALS_IN_V1);
+        }
+    }
+
     pub fn requiring(offset: Option<Offset>) -> Self {
         Self { last_deletion: None, offsets: OffsetTerm::requiring(offset) }
     }

@@ -119,7 +119,8 @@ impl CallTable {
         let mut parts = SmallVec::<[OwnerPart; 4]>::new();
         let mut waiting = Vec::new();
         let mut waiting_streams = BTreeSet::new();
-        for (place, NewCall { name, kind, terms, is_in_group }) in calls.enumerate() {
+        for (place, NewCall { name, kind, mut terms, is_in_group }) in calls.enumerate() {
+            terms.fit_to(|| self.context.map().version());
             let hash = self.context.hash(&name);
             let shard = routes.destination(hash);
             // A read that names its stream's ID comes from a tail that has fallen behind.
