@@ -7,5 +7,6 @@ And after a move of the bucket, the stream answered 200 and took appends.
 
 **The fix.** That step now gets 503 as a read does, at no cost. `a_fork_that_a_killed_overwrite_has_left_empty_is_unavailable_until_the_next_run` shows it.
 
-**The second gap is open.** The head would need another place for its original's length.
-`a_stream_that_a_killed_overwrite_has_left_empty_is_unavailable_in_a_restored_cluster_too` is expected to fail.
+**The second gap.** At the end of an era, an unfinished copy now keeps its originals twice: cut to what has been copied, and whole with a *pending* tag. The latter count only as far as the restore has got, as all originals do in the copy's own era.
+So the stream stays unavailable, and accepts its original's offsets once it is finished. No text can have a pending tag, so 0.2.0 passes over those, and no format changes.
+`a_stream_that_a_killed_overwrite_has_left_empty_is_unavailable_in_a_restored_cluster_too` shows it.

@@ -18,6 +18,7 @@ const DIGITS: usize = 16;
 const TAG_UNIT: u64 = 10_000;
 /// A stream's tag has twelve digits. That package adds in floating point, so the half must stay below 2^53.
 const TAGS: Range<u64> = 100_000_000_000..900_000_000_000;
+const PENDING: u64 = 1_000_000_000_000;
 
 /// A hash of a stream's ID that fits in an offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +32,16 @@ impl StreamTag {
     /// Stands where no stream is known yet. Every stream refuses its offsets, and so does their parser.
     pub const fn unknown() -> Self {
         Self(1)
+    }
+
+    /// The form in which a head keeps the tag of an original that it is still being copied from. No text has it, so a
+    /// node of 0.2.0 accepts no offset for it.
+    pub(crate) fn pending(self) -> Self {
+        Self(self.0.saturating_add(PENDING))
+    }
+
+    pub(crate) fn if_pending(self) -> Option<Self> {
+        self.0.checked_sub(PENDING).map(Self)
     }
 
     pub fn names_a_stream(self) -> bool {

@@ -416,9 +416,7 @@ impl StreamHead {
 
     /// The last offset that the stream shares with each stream of its ancestry, nearest first.
     pub(super) fn shared_ends(&self, era: Era) -> impl Iterator<Item = Offset> {
-        let copied = self.copied_end(era);
-        let ends = self.ancestry().into_iter().flat_map(move |it| it.shared_ends(era));
-        ends.map(move |end| match copied {
+        self.ends_with_limits(era).map(|(end, copied)| match copied {
             None => end,
             // Only skipped numbers follow the last append, and a skip has no producer.
             Some(copied) if records_before(copied) == records_before(end.seq) => {
@@ -428,19 +426,30 @@ impl StreamHead {
         })
     }
 
-    /// How far the first producer has got, if that can be a restore by prefix. A restored stream has its original's
-    /// records only that far. The end of an era has applied that limit to the originals.
-    fn copied_end(&self, era: Era) -> Option<Seq> {
-        let may_be_copy = self.lineage().is_none() && self.id.node.era() == era;
-        self.producers.end_of_first().filter(|_| may_be_copy)
+    /// The ends in the ancestry. A stream from a restore by prefix has its original's records only as far as its first
+    /// producer has got, so those ends come with that limit. The end of an era applies the limit for good, and
+    /// keeps the ends of an unfinished restore as [pending](StreamTag::pending).
+    fn ends_with_limits(&self, era: Era) -> impl Iterator<Item = (Offset, Option<Seq>)> {
+        let copied = self.producers.end_of_first().filter(|_| self.lineage().is_none());
+        let is_own_era = self.id.node.era() == era;
+        let ends = self.ancestry().into_iter().flat_map(move |it| it.shared_ends(era));
+        ends.filter_map(move |end| match end.tag.if_pending() {
+            None => Some((end, copied.filter(|_| is_own_era))),
+            Some(tag) => (!is_own_era).then_some((tag.at(end.seq), Some(copied?))),
+        })
+    }
+
+    /// The ends that the stream has once its restore by prefix is finished, that of its own original first.
+    fn ends_to_copy(&self, era: Era) -> impl Iterator<Item = Offset> {
+        self.ends_with_limits(era).filter_map(|(end, copied)| copied.and(Some(end)))
     }
 
     /// The producer of the restore that has begun the stream, while that has yet to append some of its records.
     /// A copy that has grown in another way has none, since it may never be finished: it may have skipped numbers
     /// after a loss.
     pub(super) fn unfinished_restore(&self, era: Era) -> Option<&ProducerId> {
-        let original_end = self.ancestry()?.originals.first()?.seq;
-        let is_unfinished = self.copied_end(era)? == self.next && self.next < original_end;
+        let original_end = self.ends_to_copy(era).next()?.seq;
+        let is_unfinished = self.producers.end_of_first()? == self.next && self.next < original_end;
         self.producers.parts().0.map(|(producer, _)| producer).filter(|_| is_unfinished)
     }
 
@@ -451,7 +460,11 @@ impl StreamHead {
 
     /// The delta with which the stream goes on accepting, in a later era, the offsets that it has had in this `era`.
     pub fn at_end_of(&self, era: Era) -> Self {
-        self.with_originals(self.originals_of_copy(era))
+        let mut originals = self.originals_of_copy(era);
+        if self.unfinished_restore(era).is_some() {
+            originals.extend(self.ends_to_copy(era).map(|end| end.tag.pending().at(end.seq)));
+        }
+        self.with_originals(originals)
     }
 
     /// The delta that replaces the stream's [originals](StreamAncestry::originals).

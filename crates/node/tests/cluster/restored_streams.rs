@@ -763,15 +763,24 @@ async fn leave_a_fork_empty(rig: &Rig, node: &Node) -> (Vault, Backup) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 430")]
 async fn a_stream_that_a_killed_overwrite_has_left_empty_is_unavailable_in_a_restored_cluster_too()
 {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    let (vault, _) = leave_a_fork_empty(&rig, node).await;
+    let (vault, backup) = leave_a_fork_empty(&rig, node).await;
+    let saved = Op::read(end_of(node, renamed(0)).await.into());
     rig.host.sleep(Duration::from_secs(1)).await;
-    let (_rig, restored) = vault.restore(&vault.take().await).await;
-    assert_eq!(read_all(&restored, &name(0)).await, Err(Refusal::Unavailable), "bug 430");
+    let (once, _node) = vault.restore(&vault.take().await).await;
+    let second = Vault::of(&once);
+    let (_twice, node) = &second.restore(&second.take().await).await;
+    assert_eq!(read_all(node, &name(0)).await, Err(Refusal::Unavailable));
+    assert_eq!(node.call(name(0), stamped(0, "new")).await, Err(Refusal::Unavailable));
+    assert_eq!(node.call(name(0), saved.clone()).await, Err(Refusal::OtherStream));
+
+    restore(node, (&vault, &backup), select("streams/", true)).await;
+    append(node, &name(0), 0, "new").await;
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["inherited", "new"]);
+    node.call(name(0), saved).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
