@@ -8,8 +8,14 @@
 
 **The cost.** In a cluster that had been idle, a stream that expired unseen since that table is served for one more grace. The bucket has no later sign of life, and to keep is safe in both cases.
 
-**Still open:** `restore --prefix` leaves out a stream whose TTL lapsed in an outage just before the backup. A backup reads only the bucket, so it knows of no outage. Nothing has been tried.
+**A restore by prefix** left out a stream whose TTL had lapsed in an outage just before the backup, since a backup reads only the bucket. It now asks the cluster about each stream that seems to have lapsed, and restores it if that very stream is still live. That takes one call for each.
 
-**The tests** are `a_ttl_outlasts_an_outage_that_a_rebuild_ends`, and the expected failure `a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup`.
+## What is left
 
-**An independent trial** of the first fix. Read only. The fix brings back streams that lapsed unseen in an idle cluster.
+A restore still leaves such a stream out if it has been deleted since, or if the restore is into another cluster. And a rebuild still brings back streams that lapsed unseen in an idle cluster, for one grace.
+
+Both have one cause. An idle cluster makes no PUT, so its bucket is the same whether its nodes have served for the last hour or were down. A TTL of a minute has ended in one case, and must be kept in the other.
+No reader of the bucket alone can be right in both. The rebuild keeps, since it has the only copy. A restore leaves the stream in the backup, and names it if it is by prefix.
+A fix needs a sign of life that idle nodes write to the bucket, and the outages in the markers. The first would break the promise that an idle cluster writes nothing.
+
+**The tests** are `a_ttl_outlasts_an_outage_that_a_rebuild_ends` and `a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup`. `a_restore_has_a_stream_that_outlasted_an_outage_and_was_deleted_since` is expected to fail.

@@ -27,8 +27,7 @@ use freshet_core::batch::{ConditionalItem, Item, MAX_ITEMS};
 use freshet_core::erasure::RestoredFork;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::{
-    Answer, Change, Context, Expiry, Op, ProducerId, StreamUsage, due_expiry_change,
-    due_retention_trim,
+    Answer, Change, Context, Op, ProducerId, StreamUsage, due_expiry_change, due_retention_trim,
 };
 use freshet_core::{HashSeed, Record, StreamId, StreamName, Timestamp, erasure_log};
 use freshet_storage::backup::{
@@ -217,12 +216,16 @@ where
         let erasures = erasures.as_ref();
         self.for_each_page(async |streams| {
             let begin = async |saved: SavedStream| {
-                (saved.name.clone(), self.begin_with_ancestors(saved, taken, &ancestry).await)
+                let name = saved.name.clone();
+                Ok::<_, Error>(match self.has_expired(&saved, taken).await? {
+                    true => (name, Err(StreamOutcome::Expired)),
+                    false => (name, self.begin_with_ancestors(saved, taken, &ancestry).await),
+                })
             };
             let mut begun = stream::iter(streams).map(begin).buffered(PARALLEL_READS);
             let mut waiting = VecDeque::new();
             let mut erased = Vec::new();
-            while let Some((name, stream)) = begun.next().await {
+            while let Some((name, stream)) = begun.try_next().await? {
                 match stream {
                     Ok(stream) if stream.is_erased(erasures) => erased.push((stream, None)),
                     Ok(stream) => waiting.push_back(stream),
@@ -286,6 +289,26 @@ where
         first.is_some_and(|first| StreamSelection::is_note(&saved.name, &first))
     }
 
+    /// An expiry is logged only once somebody looks, so the backup may lack one that was due when it was `taken`.
+    async fn has_expired(&self, saved: &SavedStream, taken: Timestamp) -> Result<bool, Error> {
+        let SavedStream { name, head } = saved;
+        let is_due =
+            |now| due_expiry_change(head, StreamUsage::default(), &self.context_at(now)).is_some();
+        if head.ttl().is_none() {
+            return Ok(is_due(self.now));
+        } else if head.is_tailed() || !is_due(taken) {
+            return Ok(false);
+        }
+        // No TTL ends in an outage, and only the cluster knows of those.
+        let item = Item { name: name.clone(), op: Op::Inspect };
+        let live = (self.send)(vec![item.into()]).await?.remove(0);
+        Ok(!matches!(live, Ok(Ok(Answer::Found(info))) if info.id == head.id))
+    }
+
+    fn context_at(&self, now: Timestamp) -> Context<'static> {
+        Context { now, skipped: self.backup.time_setting.skipped, ..Context::default() }
+    }
+
     async fn begin_with_ancestors(
         &self,
         saved: SavedStream,
@@ -325,17 +348,9 @@ where
         is_fork: bool,
     ) -> Result<StreamCopy, StreamOutcome> {
         let StreamSelection { overwrite, restore_id, spool, .. } = &self.selection;
-        // An expiry or a trim is logged only once somebody looks, so the backup may lack one that was due.
+        // Like an expiry, a trim may have been due and not logged.
         let head = &saved.head;
-        let is_fixed = head.settings().is_some_and(|it| matches!(it.expiry, Expiry::At(_)));
-        let skipped = self.backup.time_setting.skipped;
-        let at = |now| Context { now, skipped, ..Context::default() };
-        let as_of = at(if is_fixed { self.now } else { taken });
-        let is_in_use = head.is_tailed() && head.ttl().is_some();
-        if !is_in_use && due_expiry_change(head, StreamUsage::default(), &as_of).is_some() {
-            return Err(StreamOutcome::Expired);
-        }
-        let first = match due_retention_trim(head, head.next, &at(taken)) {
+        let first = match due_retention_trim(head, head.next, &self.context_at(taken)) {
             Some(Change::Trim { before, .. }) => before.max(head.first),
             _ => head.first,
         };

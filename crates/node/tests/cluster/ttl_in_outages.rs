@@ -107,16 +107,29 @@ async fn a_ttl_outlasts_an_outage_that_a_rebuild_ends() {
     assert_one_grace(&rig, &rig.start(1).await[0]).await;
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 442")]
-async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup() {
+async fn is_restored_from_a_backup_in_the_grace(is_deleted: bool) -> bool {
     let rig = Rig::new();
     let node = restarted(&rig).await;
     let vault = Vault::of(&rig);
     let backup = vault.take().await;
     assert!(exists(&node, &wanted()).await);
+    if is_deleted {
+        node.call(wanted(), Op::Delete).await.unwrap();
+    }
     restore(&node, (&vault, &backup), select("again/", false)).await;
-    assert!(exists(&node, &StreamName::new("again/0").unwrap()).await, "bug 442");
+    assert!(!exists(&node, &StreamName::new("again/2").unwrap()).await);
+    exists(&node, &StreamName::new("again/0").unwrap()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup() {
+    assert!(is_restored_from_a_backup_in_the_grace(false).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 442")]
+async fn a_restore_has_a_stream_that_outlasted_an_outage_and_was_deleted_since() {
+    assert!(is_restored_from_a_backup_in_the_grace(true).await, "bug 442");
 }
 
 /// Adds a member of release 0.2.0, which has no process.
