@@ -21,8 +21,11 @@ impl ClusterLife {
     }
 
     /// The life as feeds and subscriptions know it. A copy that must find its WALs by its original's life keeps
-    /// that life, and differs only by its era.
+    /// that life, and differs only by its era. An upgrade is no new life.
     pub fn in_era(life: Option<Self>, era: Era) -> Option<Self> {
+        if era.is_of_upgrade() {
+            return life;
+        }
         let Self([low, high]) = life.or((era > Era(0)).then_some(Self([0; 2])))?;
         Some(Self([low ^ era.0, high]))
     }

@@ -1,7 +1,7 @@
 //! Counters, times and IDs, each with a type of its own so that none can be mistaken for another.
 
 use std::fmt;
-use std::ops::{Add, Sub};
+use std::ops::{Add, Range, Sub};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -156,21 +156,37 @@ const LONGEST_STEP: u64 = 4096;
 /// Half of the eras whose epochs are exact in JavaScript. The steps shrink as these run out, so that the other half
 /// lasts for a chain of as many copies.
 const SKIPPABLE_ERAS: u64 = 1 << (52 - POSITION_BITS);
+/// The eras that an upgrade from 0.1.0 begins. No chain of copies under 0.2.0 has got that far.
+const UPGRADE_ERAS: Range<u64> = SKIPPABLE_ERAS + LONGEST_STEP..SKIPPABLE_ERAS + 2 * LONGEST_STEP;
 
 /// What tells a restored or copied cluster's offsets from its original's.
 ///
 /// Such a cluster keeps its streams' IDs, and gives the numbers from after the backup or the copy to other
 /// records. So it begins a new era, and a stream's [tag](crate::StreamTag) depends on the era. The era is the high bits
 /// of every log position, and so of every epoch. Hence whoever has a stream's state knows it.
-/// It is 0 in a cluster that descends from no whole restore and no copy.
+/// It is 0 in a cluster that descends from no whole restore, no copy and no [upgrade](Self::of_upgrade).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Era(pub u64);
 
 impl Era {
     /// The position at which a cluster begins that is restored or copied from one of this era.
     pub fn start_of_later(self, random: u64) -> LogPosition {
-        let longest_step = (SKIPPABLE_ERAS.saturating_sub(self.0) / 16).clamp(1, LONGEST_STEP);
-        Self(self.0 + 1 + random % longest_step).start()
+        let (next, skippable) = match self.0 + 1 {
+            next if next < UPGRADE_ERAS.start => (next, SKIPPABLE_ERAS),
+            next => (next.max(UPGRADE_ERAS.end), 2 * SKIPPABLE_ERAS - LONGEST_STEP),
+        };
+        let longest_step = (skippable.saturating_sub(self.0) / 16).clamp(1, LONGEST_STEP);
+        Self(next + random % longest_step).start()
+    }
+
+    /// The era in which a cluster of 0.1.0 goes on. That release's own restore began none, so an earlier upgrade of the
+    /// same streams may have been rolled back. Its offsets had no tags, so nothing of its era needs to be kept.
+    pub fn of_upgrade(random: u64) -> Self {
+        Self(UPGRADE_ERAS.start + random % LONGEST_STEP)
+    }
+
+    pub fn is_of_upgrade(self) -> bool {
+        UPGRADE_ERAS.contains(&self.0)
     }
 
     pub fn start(self) -> LogPosition {

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{
-    ClusterMap, NodeReport, Ownership, Shard, SupportedVersions, TimeSetting, WalGap, deferred_logs,
+    ClusterMap, ClusterVersion, NodeReport, Ownership, Shard, SupportedVersions, TimeSetting,
+    WalGap, deferred_logs,
 };
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::ShardOutage;
@@ -110,6 +111,21 @@ pub async fn rebuild(
     consent: RebuildConsent,
     report: impl Fn(String),
 ) -> Result<(), RebuildError> {
+    let bucket = RetryingStore::new(store, host);
+    rebuild_in_era(bucket, open_log_store, database, config, consent, None, report).await
+}
+
+/// A [`rebuild`] whose cluster goes on in the era that a restore has reserved, if any, and not in a random one.
+pub(crate) async fn rebuild_in_era(
+    bucket: RetryingStore,
+    open_log_store: StoreOpener,
+    database: Arc<dyn Database>,
+    config: NodeConfig,
+    consent: RebuildConsent,
+    reserved_era: Option<Era>,
+    report: impl Fn(String),
+) -> Result<(), RebuildError> {
+    let host = bucket.host().clone();
     let (mut old_end, mut heartbeats) = (LogPosition(0), ReplacedHeartbeats::default());
     if retry_until_answered(&host, || database.identity()).await.is_some() {
         let old = retry_until_answered(&host, || database.metadata_snapshot(&Wanted::Epochs)).await;
@@ -119,7 +135,6 @@ pub async fn rebuild(
         old_end = old.end;
         heartbeats = ReplacedHeartbeats::read(&host, &*database, old.pairing).await;
     }
-    let bucket = RetryingStore::new(store, host.clone());
     // A release that is too old to finish must not take the bucket from its database.
     Roots::read(&bucket).await.version()?;
     report("Claiming the bucket".to_owned());
@@ -133,6 +148,7 @@ pub async fn rebuild(
         database,
         config,
         consent,
+        reserved_era,
         claim,
         old_end,
         heartbeats,
@@ -149,6 +165,7 @@ struct RebuildJob {
     database: Arc<dyn Database>,
     config: NodeConfig,
     consent: RebuildConsent,
+    reserved_era: Option<Era>,
     claim: BucketClaim,
     /// The end of the command log in the database that is replaced.
     old_end: LogPosition,
@@ -166,6 +183,7 @@ async fn rebuild_from(
         database,
         config,
         consent,
+        reserved_era,
         claim,
         old_end,
         heartbeats,
@@ -201,9 +219,16 @@ async fn rebuild_from(
     let reached = reached.max().unwrap_or_default();
     let is_copy =
         life != roots.latest_body().life || roots.are_copied_to(config.bucket_lineage.get());
-    let start = match is_copy || roots.latest_body().is_of_restore() {
-        true => reached.max(old_end).era().start_of_later(host.random()),
-        false => reached,
+    let is_same_cluster = !is_copy && !roots.latest_body().is_of_restore();
+    let last_era = reached.max(old_end).era();
+    let start = match reserved_era.filter(|&reserved| reserved > last_era) {
+        Some(reserved) => reserved.start(),
+        None if !is_same_cluster => last_era.start_of_later(host.random()),
+        None if last_era == Era(0) && roots.version()? == ClusterVersion(0) => {
+            Era::of_upgrade(host.random()).start()
+        }
+        None if last_era.is_of_upgrade() => reached.max(last_era.start()),
+        None => reached,
     };
     let (claim_key, proofs) = (keys::claim(claim.generation), UploadProofs::default());
     let replayer = Arc::new(Replayer {
@@ -232,7 +257,7 @@ async fn rebuild_from(
     }
     // The bucket does not tell when the old nodes stopped serving, only that they ran until their last table.
     // A copy and a restore begin a new era, and are no outage of their own cluster.
-    if let Some(time) = last_written(&roots).filter(|_| start == reached) {
+    if let Some(time) = last_written(&roots).filter(|_| is_same_cluster) {
         let outage = ShardOutage::since(time);
         tables.extend(
             roots.all().iter().map(|root| outage_row(root.range, root.shard().epoch, outage)),
@@ -498,7 +523,7 @@ impl Replayer {
         // An owner ends a shard's earlier era before it marks the shard in the new one.
         for shards in Vec::from_iter(shards.chunk_by(|a, b| a.epoch.era() == b.epoch.era())) {
             let era = shards[0].epoch.era();
-            if era < self.era {
+            if era < self.era && !self.era.is_of_upgrade() {
                 rebuilt.end_at(BatchNo(0), Some(era), shards).await?;
             }
         }

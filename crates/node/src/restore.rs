@@ -9,14 +9,14 @@ use std::sync::Arc;
 use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::backup::{
-    Backup, BackupError, BackupProgress, BackupStore, LeftOut, fill_bucket,
+    Backup, BackupError, BackupProgress, BackupStore, LeftOut, fill_bucket, reserve_era,
 };
 use freshet_storage::wal::StoreOpener;
 use freshet_storage::{RetryingStore, Store};
 
 use crate::config::NodeConfig;
 use crate::metadata::retry_until_answered;
-use crate::rebuild::{RebuildConsent, RebuildError, rebuild};
+use crate::rebuild::{RebuildConsent, RebuildError, rebuild_in_era};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -48,6 +48,7 @@ pub async fn restore(
     let bucket = RetryingStore::new(store.clone(), host.clone());
     fill_bucket(backups, backup, left_out, &bucket, progress).await?;
     let no_log_store: StoreOpener = Arc::new(|_| unreachable!("the marker names no log bucket"));
-    Ok(rebuild(host, store, no_log_store, database, config, RebuildConsent::default(), drop)
-        .await?)
+    let era = reserve_era(backups, backup.position.era().max(left_out.latest_era)).await;
+    let consent = RebuildConsent::default();
+    Ok(rebuild_in_era(bucket, no_log_store, database, config, consent, Some(era), drop).await?)
 }

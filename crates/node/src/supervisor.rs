@@ -16,7 +16,7 @@ use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::{Fatal, Mismatch};
 use crate::listener::listen_forever;
-use crate::metadata::ReleaseCheck;
+use crate::metadata::{ReleaseCheck, begin_era_of_upgrade};
 use crate::owner::{ForkRefTask, Owner};
 use crate::relay::Relay;
 use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
@@ -223,6 +223,7 @@ impl Supervisor {
         for node in context.fatal.unwrap_or_stop(stopped).await {
             metadata.seal_with_retries(node).await;
         }
+        begin_era_of_upgrade(host, metadata, map_watcher).await;
         context.log_upgrade(&context.claims.pairing()).await;
         let epoch = context.metadata.join(member).await;
         self.relay.peers.set_own_epoch(epoch);

@@ -62,6 +62,7 @@ pub const BACKUPS: &str = "backups/";
 pub(crate) const BACKUP_SOURCE: &str = "backup-source";
 pub(crate) const BACKUP_CLAIM: &str = "backup-claim";
 pub(crate) const BACKUP_CUTS: &str = "backup-cuts/";
+pub(crate) const BACKUP_ERAS: &str = "backup-eras/";
 pub(crate) const BACKUP_HOLDS: &str = "backup-holds/";
 pub(crate) const BACKUP_PENDING: &str = "backup-pending";
 pub(crate) const BACKUP_PRUNING: &str = "backup-pruning";
@@ -263,6 +264,10 @@ pub(crate) fn is_of_backups(key: &str) -> bool {
     let hold = key.strip_prefix(BACKUP_HOLDS).and_then(|name| name.split('-').next());
     key.strip_prefix(BACKUPS).or(hold).is_some_and(|time| is_number(time, 15, 10))
         || key.strip_prefix(BACKUP_CUTS).is_some_and(|nonce| is_number(nonce, 16, 16))
+}
+
+pub(crate) fn backup_era(era: Era) -> String {
+    format!("{BACKUP_ERAS}{}", era.0)
 }
 
 /// The key of a backup whose time is a millisecond before that of the backup at `key`.

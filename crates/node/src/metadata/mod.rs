@@ -28,6 +28,6 @@ pub(crate) use clock::ClusterClock;
 pub use identity::ClusterIdentity;
 pub(crate) use identity::IfEmpty;
 pub(crate) use map_watcher::MapWatcher;
-pub(crate) use release_check::ReleaseCheck;
+pub(crate) use release_check::{ReleaseCheck, begin_era_of_upgrade};
 pub(crate) use retry::retry_until_answered;
 pub(crate) use rollback_check::RollbackCheck;

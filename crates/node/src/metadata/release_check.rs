@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use freshet_core::NodeEpoch;
-use freshet_core::cluster::{ClusterMap, SupportedVersions};
+use freshet_core::cluster::{ClusterMap, ClusterVersion, SupportedVersions};
 use freshet_core::timing::silent_after;
+use freshet_core::{Era, NodeEpoch};
 use freshet_host::Host;
 use freshet_meta::Wanted;
 use parking_lot::Mutex;
@@ -24,6 +24,26 @@ fn outdated_members(map: &ClusterMap) -> BTreeSet<NodeEpoch> {
         versions.newest < own || map.version() < own && versions.contains(map.version())
     };
     map.live().filter(|(_, member)| is_outdated(member.versions)).map(|(node, _)| node).collect()
+}
+
+/// Moves the command log of a cluster of 0.1.0, whose members must be sealed, to [a new era](Era::of_upgrade).
+pub(crate) async fn begin_era_of_upgrade(
+    host: &Host,
+    metadata: &MetadataClient,
+    map_watcher: &MapWatcher,
+) {
+    // A new cluster has no version either, until its first `Join`.
+    let is_due = |map: &ClusterMap| {
+        map.version() == ClusterVersion(0)
+            && map.position.era() == Era(0)
+            && map.shards().iter().any(|it| it.epoch.0 > 0)
+    };
+    while map_watcher.peek(is_due) {
+        let mut map = ClusterMap::clone(&map_watcher.map());
+        let end = std::mem::replace(&mut map.position, Era::of_upgrade(host.random()).start());
+        metadata.skip_log(end, &map).await;
+        map_watcher.reach_snapshot(&metadata.snapshot(&Wanted::Epochs).await).await;
+    }
 }
 
 /// The outdated members that this node has seen to be stopped. It seals no others.

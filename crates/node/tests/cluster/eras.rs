@@ -1,10 +1,11 @@
 //! A copy of a cluster accepts the offsets from before it was taken, and none that its original gave out later.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::Offset;
-use freshet_core::cluster::Command;
+use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings};
 use freshet_node::{Adoption, Fatal, LazyLineage, Mismatch, Node, RebuildError};
@@ -271,6 +272,50 @@ async fn a_ttl_counts_from_the_restore_however_old_the_backup_is() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_restore_begins_an_era_that_no_other_from_its_place_has() {
+    let rig = Rig::new();
+    let _nodes = rig.start(1).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let taken = Vec::from_iter((1..=4096).map(|era| format!("backup-eras/{era}")));
+    for key in &taken {
+        vault.rig.store.put(key, Vec::new(), Put::Overwrite).await.unwrap();
+    }
+    let own = format!("backup-eras/{}", vault.restore(&backup).await.1.era().0);
+    assert!(!taken.contains(&own) && vault.rig.keys("backup-eras/").await.contains(&own));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_begins_a_later_era_than_its_original_has_reached_by_moves() {
+    let mut rig = Rig::new();
+    let mut node = rig.start(1).await.remove(0);
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    for moves in 1..=4 {
+        drop(node);
+        (rig, node) = moved(&rig, moves).await;
+    }
+    let other = rig.empty_beside();
+    vault.restore_beside(Some(&Vault::of(&rig).source()), &backup, &other).await.unwrap();
+    assert!(other.start(1).await[0].era() > node.era());
+}
+
+#[test]
+#[should_panic(expected = "bug 463")]
+fn no_two_copies_of_one_original_begin_the_same_era() {
+    let eras = (0..5000).map(|random| ClusterMap::default().in_later_era(random).position.era());
+    assert_eq!(BTreeSet::from_iter(eras).len(), 5000, "bug 463");
+}
+
+async fn moved(rig: &Rig, moves: u32) -> (Rig, Node) {
+    let mut rig = rig.copy().await;
+    rig.config.bucket_name = format!("moved-{moves}");
+    rig.adopt_with_database_of(&rig).await.unwrap();
+    let node = rig.start(1).await.remove(0);
+    (rig, node)
+}
+
 /// The longest chain of forks, after three moves of its bucket. Returns each one's offset from before those.
 async fn moved_chain() -> (Rig, Node, Vec<Offset>) {
     let mut rig = Rig::new();
@@ -283,10 +328,7 @@ async fn moved_chain() -> (Rig, Node, Vec<Offset>) {
     }
     for moves in 1..=3 {
         drop(node);
-        rig = rig.copy().await;
-        rig.config.bucket_name = format!("moved-{moves}");
-        rig.adopt_with_database_of(&rig).await.unwrap();
-        node = rig.start(1).await.remove(0);
+        (rig, node) = moved(&rig, moves).await;
     }
     (rig, node, saved)
 }
@@ -303,7 +345,6 @@ async fn the_deepest_fork_accepts_its_ancestors_offsets_after_three_moves() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 350")]
 async fn the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix() {
     let (rig, node, saved) = moved_chain().await;
     let vault = Vault::of(&rig);
@@ -312,7 +353,7 @@ async fn the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix() {
     drop(node);
     restore(&target, (&vault, &backup), select("streams/", false)).await;
     assert_eq!(read_all(&target, &name(saved.len() - 1)).await, Ok(Vec::new()));
-    assert_eq!(refused_by_deepest(&target, &saved).await, 0, "bug 350");
+    assert_eq!(refused_by_deepest(&target, &saved).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use freshet_core::cluster::{Ownership, Shard};
-use freshet_core::{NodeEpoch, StreamId, StreamName, Timestamp, erasure_log};
+use freshet_core::{Era, NodeEpoch, StreamId, StreamName, Timestamp, erasure_log};
 use futures::{StreamExt, TryStreamExt, future};
 
 use super::ancestry::Ancestry;
@@ -29,6 +29,8 @@ const ORIGINAL_ATTEMPTS: usize = 3;
 pub struct LeftOut {
     streams: BTreeMap<StreamName, ErasedStream>,
     logs: Vec<CarriedLog>,
+    /// The last era that the original is known to have reached, as by a move.
+    pub latest_era: Era,
 }
 
 #[derive(Debug)]
@@ -61,6 +63,8 @@ impl LeftOut {
             let extend = |later| async move { log.extended(reader, &later).await };
             logs.push(reader.read_latest(store, extend).await?.unwrap_or_else(|| log.clone()));
         }
+        let era_of = |later: BackupReader| future::ok(later.latest_era());
+        let mut latest_era = reader.read_latest(store, era_of).await?.unwrap_or_default();
         if let Some(original) = original {
             let (names, erasures, earlier) = (&names, &erasures, &logs.clone());
             let read = || async move {
@@ -68,10 +72,11 @@ impl LeftOut {
                 if let Some(erasures) = erasures {
                     erasures.add_later(later).await?;
                 }
-                future::try_join_all(earlier.iter().map(|log| log.extended(reader, later))).await
+                let logs = earlier.iter().map(|log| log.extended(reader, later));
+                Ok((future::try_join_all(logs).await?, later.latest_era()))
             };
             let mut attempts = 1..ORIGINAL_ATTEMPTS;
-            logs = loop {
+            (logs, latest_era) = loop {
                 match read().await {
                     Err(error @ (BackupError::TrimmedErasures | BackupError::Format(_))) => {
                         return Err(error);
@@ -85,7 +90,7 @@ impl LeftOut {
             Some(erasures) => Self::find_streams(reader, &erasures).await?,
             None => BTreeMap::new(),
         };
-        Ok(Self { streams, logs })
+        Ok(Self { streams, logs, latest_era })
     }
 
     async fn find_streams(

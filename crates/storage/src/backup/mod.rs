@@ -13,6 +13,7 @@ mod carried_logs;
 mod copier;
 mod cut;
 mod deletions;
+mod eras;
 mod erasures;
 mod error;
 mod forks;
@@ -30,6 +31,7 @@ mod store;
 
 pub use ancestry::Ancestry;
 pub use cut::check_wals;
+pub use eras::reserve_era;
 pub use erasures::{ErasedStreams, KnownErasures};
 pub use error::BackupError;
 pub use hold::BackupHold;

@@ -108,6 +108,10 @@ impl BackupReader {
         self.eras[self.index_of(self.seed.hash(name))]
     }
 
+    pub(super) fn latest_era(&self) -> Era {
+        self.eras.iter().copied().max().unwrap_or_default()
+    }
+
     pub fn shards(&self) -> Vec<HashRange> {
         self.manifests.iter().map(|manifest| manifest.range).collect()
     }

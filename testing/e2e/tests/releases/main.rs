@@ -64,12 +64,15 @@ async fn the_next_release_backs_up_and_restores_a_cluster_without_upgrading_it()
 
 /// A rollback restores the earlier release's streams as they were, so each adoption of its archive stands for one upgrade.
 #[tokio::test]
-#[should_panic(expected = "bug 300")]
 async fn a_second_upgrade_of_a_cluster_refuses_the_offsets_of_the_first() {
+    tokio::join!(upgrade_twice("adopt-database"), upgrade_twice("rebuild --replace"));
+}
+
+async fn upgrade_twice(command: &str) {
     let upgrade = async |record: &str| {
         let mut frozen = Frozen::on_s3("67822936").await;
         let postgres = frozen.restore_dump().await;
-        frozen.run("adopt-database").await;
+        frozen.run(command).await;
         let node = frozen.start().await;
         let stored = node.post("/v1/stream/logged/json", &json!(record)).await;
         (
@@ -80,7 +83,7 @@ async fn a_second_upgrade_of_a_cluster_refuses_the_offsets_of_the_first() {
     };
     let ((saved, ..), (_, node, _stores)) = tokio::join!(upgrade("lost"), upgrade("unread"));
     let read = node.request(Method::GET, &format!("/v1/stream/logged/json?offset={saved}"));
-    assert_eq!(read.send().await.unwrap().status(), 404, "bug 300");
+    assert_eq!(read.send().await.unwrap().status(), 404);
 }
 
 async fn open_folder(release: &str) {
