@@ -193,8 +193,9 @@ async fn records_producers_forks_closings_and_deletions_are_as_they_were() {
     );
     append(node, &name(3), 41, "too late").await;
 
-    let before = contents(&*vault.rig.store).await;
+    let mut before = contents(&*vault.rig.store).await;
     let (restored_rig, restored) = vault.restore(&backup).await;
+    before.insert(format!("backup-eras/{}", restored.era().0), <_>::default());
     let all = Vec::from_iter((0..40).map(body));
     assert_eq!(read_all(&restored, &name(20)).await.unwrap(), all);
     assert_eq!(read_all(&restored, &name(0)).await, Err(Refusal::Gone));
