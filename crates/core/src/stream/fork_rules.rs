@@ -116,7 +116,7 @@ fn add_ref(
         let originals = unnamed.map(|end| end.at_most(fork_ref.records.end)).collect();
         ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched }
     };
-    if head.awaits_first_restored_record(context.era()) {
+    if head.unfinished_restore(context.era()).is_some() {
         return refuse(Refusal::Unavailable);
     }
     let point = point.unwrap_or(head.next);

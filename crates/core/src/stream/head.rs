@@ -414,6 +414,12 @@ impl StreamHead {
             || self.shared_ends(era).any(|end| end.reaches(offset))
     }
 
+    /// Whether the stream is being restored, and accepts this offset once that is finished.
+    pub(super) fn will_accept(&self, offset: Offset, era: Era) -> bool {
+        self.unfinished_restore(era).is_some()
+            && self.ends_to_copy(era).any(|end| end.reaches(offset))
+    }
+
     /// The last offset that the stream shares with each stream of its ancestry, nearest first.
     pub(super) fn shared_ends(&self, era: Era) -> impl Iterator<Item = Offset> {
         self.ends_with_limits(era).map(|(end, copied)| match copied {

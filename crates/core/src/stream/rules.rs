@@ -102,9 +102,13 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         // The offset's stream is gone, so the op must not create another.
         (_, None) if offset.is_some() => refuse(Refusal::NotFound),
         (_, Some(_))
-            if offset.into_iter().chain(end).any(|it| !head.accepts(it, context.era())) =>
+            if let Some(other) =
+                offset.into_iter().chain(end).find(|&it| !head.accepts(it, context.era())) =>
         {
-            refuse(Refusal::OtherStream)
+            match head.will_accept(other, context.era()) {
+                true => refuse(Refusal::Unavailable),
+                false => refuse(Refusal::OtherStream),
+            }
         }
         (Op::LookUp | Op::LookUpName, Some(_)) => {
             Decision::Answer(Ok(Answer::LookedUp { last_deletion: cleared(head, context) }))
