@@ -693,7 +693,14 @@ async fn an_unfinished_copy_accepts_no_other_clients_record_and_no_offset_beyond
         node.call(renamed(0), stamped(0, "another client's")).await,
         Err(Refusal::Unavailable)
     );
-    assert_eq!(accepted_up_to(node, renamed(0), end_of(node, name(0)).await).await, Some(1));
+    assert_eq!(node.fork(name(1), Fork::of(renamed(0))).await, Err(Refusal::Unavailable));
+    append(node, &name(0), 2, "after the backup").await;
+    let end = end_of(node, name(0)).await;
+    let refusals = [None, None, Some(Refusal::Unavailable), Some(Refusal::OtherStream)];
+    for (refusal, seq) in refusals.into_iter().zip(0..) {
+        let read = Op::read(end.at_most(Seq(seq)).into());
+        assert_eq!(node.call(renamed(0), read).await.err(), refusal);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -775,7 +782,7 @@ async fn a_stream_that_a_killed_overwrite_has_left_empty_is_unavailable_in_a_res
     let (_twice, node) = &second.restore(&second.take().await).await;
     assert_eq!(read_all(node, &name(0)).await, Err(Refusal::Unavailable));
     assert_eq!(node.call(name(0), stamped(0, "new")).await, Err(Refusal::Unavailable));
-    assert_eq!(node.call(name(0), saved.clone()).await, Err(Refusal::OtherStream));
+    assert_eq!(node.call(name(0), saved.clone()).await, Err(Refusal::Unavailable));
 
     restore(node, (&vault, &backup), select("streams/", true)).await;
     append(node, &name(0), 0, "new").await;
