@@ -256,8 +256,9 @@ async fn rebuild_from(
         report(format!("Recovered {done} of {wals} logs"));
     }
     // The bucket does not tell when the old nodes stopped serving, only that they ran until their last table.
-    // A copy and a restore begin a new era, and are no outage of their own cluster.
-    if let Some(time) = last_written(&roots).filter(|_| is_same_cluster) {
+    // A backup's own tables show nothing of that, since it may have been taken during the outage.
+    let backed_up = replayer.time_of_backup(&roots.all()[0]).await;
+    if let Some(time) = last_written(&roots, backed_up) {
         let outage = ShardOutage::since(time);
         tables.extend(
             roots.all().iter().map(|root| outage_row(root.range, root.shard().epoch, outage)),
@@ -325,15 +326,16 @@ async fn recover_time(
     if let Some(setting) = time_setting::read(bucket).await {
         return setting;
     }
-    let last_written = last_written(roots).unwrap_or_default();
+    let last_written = last_written(roots, None).unwrap_or_default();
     let clocks =
         [database_time, bucket.host().machine_wall()].into_iter().chain(bucket.time().await);
     TimeSetting { reached: clocks.fold(last_written, Ord::min), ..TimeSetting::default() }
 }
 
-/// When the newest table of the roots was written.
-fn last_written(roots: &Roots) -> Option<Timestamp> {
-    roots.all().iter().flat_map(|root| &root.shard().tables).map(|table| table.written).max()
+/// When the newest table of the roots was written, of those from `before` a time.
+fn last_written(roots: &Roots, before: Option<Timestamp>) -> Option<Timestamp> {
+    let times = roots.all().iter().flat_map(|root| &root.shard().tables).map(|table| table.written);
+    times.filter(|&time| before.is_none_or(|before| time < before)).max()
 }
 
 /// Fails if a later rebuild has taken the bucket, since nodes then refuse this one's database.

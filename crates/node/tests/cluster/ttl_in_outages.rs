@@ -107,6 +107,26 @@ async fn a_ttl_outlasts_an_outage_that_a_rebuild_ends() {
     assert_one_grace(&rig, &rig.start(1).await[0]).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_an_outage_that_a_whole_restore_or_the_rebuild_of_a_copy_ends() {
+    for is_restored in [false, true] {
+        let rig = Rig::new();
+        create_streams(&rig, &rig.start(1).await[0]).await;
+        rig.host.sleep(OUTAGE).await;
+        let mut other = rig.empty_beside();
+        if is_restored {
+            let vault = Vault::of(&rig);
+            vault.restore_into(&vault.take().await, &other).await.unwrap();
+        } else {
+            other = rig.copy().await;
+            other.config.bucket_name = "copy".to_owned();
+            lose_and_rebuild(&other).await;
+        }
+        rig.host.sleep(OUTAGE).await;
+        assert_one_grace(&other, &other.start(1).await[0]).await;
+    }
+}
+
 async fn is_restored_from_a_backup_in_the_grace(is_deleted: bool) -> bool {
     let rig = Rig::new();
     let node = restarted(&rig).await;
