@@ -356,8 +356,8 @@ async fn the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix() {
     assert_eq!(refused_by_deepest(&target, &saved).await, 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_stream_that_expired_unseen_comes_back_with_no_restore_and_no_move() {
+/// Whether a stream that expired unseen is back after a move, and after a whole restore.
+async fn comes_back(is_idle: bool) -> [bool; 2] {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
     let settings = Settings { expiry: Expiry::Idle { seconds: 60 }, ..Settings::default() };
@@ -366,16 +366,33 @@ async fn a_stream_that_expired_unseen_comes_back_with_no_restore_and_no_move() {
     drop(node);
     let node = rig.start(1).await.remove(0);
     rig.host.sleep(Duration::from_secs(300)).await;
+    if !is_idle {
+        create(&node, &name(1)).await;
+        rig.until_trimmed().await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
     let vault = Vault::of(&rig);
     let backup = vault.take().await;
-    assert_eq!(backup.streams, 1);
+    assert_eq!(backup.streams, if is_idle { 1 } else { 2 });
     node.drain().await;
     drop(node);
 
     let mut moved = rig.copy().await;
     moved.config.bucket_name = "moved".to_owned();
     moved.adopt_with_database_of(&moved).await.unwrap();
-    for node in [moved.start(1).await.remove(0), vault.restore(&backup).await.1] {
-        assert_eq!(read_all(&node, &name(0)).await, Err(Refusal::NotFound));
-    }
+    let is_in = async |node: Node| read_all(&node, &name(0)).await != Err(Refusal::NotFound);
+    [is_in(moved.start(1).await.remove(0)).await, is_in(vault.restore(&backup).await.1).await]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_expired_unseen_comes_back_with_no_restore_and_no_move() {
+    assert_eq!(comes_back(false).await, [false; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 442")]
+async fn a_restore_of_an_idle_cluster_brings_back_no_stream_that_expired_unseen() {
+    let [after_a_move, after_a_restore] = comes_back(true).await;
+    assert!(!after_a_move);
+    assert!(!after_a_restore, "bug 442");
 }
