@@ -8,7 +8,7 @@
 
 **The cost.** Each read with `last=N` makes a few more comparisons.
 
-**What is left.** A live read fixes its start at the relay, and so does a read of a fork's inherited records. Both still count skipped numbers.
-`a_read_of_a_forks_last_records_finds_those_that_it_inherits_before_a_skip` is expected to fail.
+**Forks and live reads** fix their start at the relay, and still counted skipped numbers. The relay now steps back through a fork's inherited records too. A tail of a stream that has skipped asks its owner for the start, with one more read of one record.
+`a_read_of_a_forks_last_records_finds_those_that_it_inherits_before_a_skip` and `a_tail_of_the_last_records_begins_before_the_skips_among_them` show those.
 
 **The test** is `the_last_records_of_a_stream_that_begins_with_a_skip_are_the_same_from_memory_and_runs`. The finder's script still counts one harm: a read of more records than the stream has gets the 410 for the skip at its start, which now points to the first record.

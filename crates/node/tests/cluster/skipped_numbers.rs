@@ -171,10 +171,31 @@ async fn the_last_records_of_a_stream_that_begins_with_a_skip_are_the_same_from_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 429")]
 async fn a_read_of_a_forks_last_records_finds_those_that_it_inherits_before_a_skip() {
     let (rig, node) = start().await;
     let node = skip_as_after_a_loss(&rig, node).await;
     node.fork(name(1), Fork::of(name(0))).await.unwrap();
-    assert_eq!(history_from(&node, &name(1), Start::Last(1)).await, ["before", SKIPPED], "bug 429");
+    assert_eq!(history_from(&node, &name(1), Start::Last(1)).await, ["before", SKIPPED]);
+
+    let mut all = vec!["before", SKIPPED];
+    for (own, counter) in ["a", "b"].into_iter().zip(0..) {
+        let next = append(&node, &name(1), counter, own).await.records.unwrap().end;
+        node.call(name(1), Op::Skip(next..next + SKIPPED_NUMBERS)).await.unwrap();
+        all.extend([own, SKIPPED]);
+    }
+    for (count, start) in [(1, 4), (2, 2), (3, 0), (9, 0)] {
+        assert_eq!(history_from(&node, &name(1), Start::Last(count)).await, all[start..]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_of_the_last_records_begins_before_the_skips_among_them() {
+    let (rig, node) = start().await;
+    append(&node, &name(0), 1, "b").await;
+    let node = skip_as_after_a_loss(&rig, node).await;
+    append(&node, &name(0), 2, "c").await;
+    for (count, start) in [(1, SKIPPED_NUMBERS + 2), (2, 1), (9, 0)] {
+        let located = node.tail(name(0), Start::Last(count)).locate().await;
+        assert_eq!(located.unwrap().unwrap().start, Seq(start));
+    }
 }

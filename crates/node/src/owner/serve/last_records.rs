@@ -25,6 +25,14 @@ impl LastRecords {
         (!selection.is_backwards()).then_some(last)
     }
 
+    /// Whether a fork has inherited some of the records. The relay then finds their start.
+    pub fn are_inherited(self, info: &Info) -> bool {
+        let inherited_end = self.fork_point.min(self.end);
+        self.count > 0
+            && skips::start_of_last(info.first..self.end, self.count, [inherited_end])
+                < inherited_end
+    }
+
     /// Moves the start of the `selection` back over the skips that are still in the stream's memory.
     pub fn pass_recent_skips(
         self,

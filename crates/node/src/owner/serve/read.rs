@@ -70,13 +70,18 @@ impl StreamReader {
             }
         };
         let last = LastRecords::of(read, &selection, &stream.head);
-        if let Some(last) = last {
+        // Counting back has ended among the fork's own skipped numbers.
+        let is_behind_skip = selection.records.start >= stream.head.fork_point()
+            && last.is_some_and(|last| last.are_inherited(&info));
+        if let Some(last) = last.filter(|_| !is_behind_skip) {
             last.pass_recent_skips(stream, &info, &mut selection);
         }
         let Range { start, end } = selection.records;
         let inherited_end = stream.head.fork_point().min(end);
-        if let Some(lineage) =
-            stream.head.lineage().filter(|_| selection.reach().start < inherited_end)
+        if let Some(lineage) = stream
+            .head
+            .lineage()
+            .filter(|_| is_behind_skip || selection.reach().start < inherited_end)
         {
             // These records are stored in the fork's ancestors, so the relay is sent there.
             let sources = lineage.locate(start..inherited_end, selection.since);

@@ -13,7 +13,9 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, Tenant};
 use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
-use freshet_core::stream::{Answer, Chunk, Info, Op, Outcome, Paging, Read, Refusal, Selection};
+use freshet_core::stream::{
+    Answer, Chunk, Info, Op, Outcome, Paging, Read, Refusal, Selection, Start, skips,
+};
 use freshet_core::{Seq, Span, StreamName};
 use freshet_host::Event;
 
@@ -123,12 +125,16 @@ impl InheritedReader {
     ) -> Outcome {
         let context = &self.calls.context;
         context.host.note(Event::InheritedRead);
-        let selection = Selection::resolve(read, &info)?;
+        let mut selection = Selection::resolve(read, &info)?;
         let backwards = selection.is_backwards();
         let mut unread = UnreadRanges { backwards, stack: Vec::new() };
         let whole = SourceRange::new(info.id, selection.records.clone(), selection.since);
-        unread.add_referral(fork.clone(), whole, sources)?;
-        let mut budget = selection.budget(context.config.chunk_bytes() / 2);
+        match sources.is_empty() {
+            true => unread.push(fork.clone(), whole),
+            false => unread.add_referral(fork.clone(), whole, sources)?,
+        }
+        let max_bytes = context.config.chunk_bytes() / 2;
+        let mut budget = selection.budget(max_bytes);
         let mut spans = Vec::<Span>::new();
         let mut permits = Vec::new();
         while let Some(UnreadRange { stream, range, prefetch }) = unread.stack.pop() {
@@ -146,6 +152,22 @@ impl InheritedReader {
                 }
                 // The client gets what has been read, and meets the failure in its next read.
                 _ if !spans.is_empty() => break,
+                // The last records begin before a skip.
+                Err(Refusal::Lost { .. })
+                    if let (Start::Last(count), false) = (read.from, backwards)
+                        && let Range { start, end } = selection.records
+                        && let Some(earlier) =
+                            skips::start_before_skip(start, info.first..end, count) =>
+                {
+                    selection.records.start = earlier;
+                    budget = selection.budget(max_bytes);
+                    unread.stack.clear();
+                    unread.push(
+                        fork.clone(),
+                        SourceRange::new(info.id, earlier..end, selection.since),
+                    );
+                    continue;
+                }
                 Err(refusal) => {
                     let missing = match refusal {
                         Refusal::NotFound => start..end,

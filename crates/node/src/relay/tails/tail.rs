@@ -5,13 +5,16 @@
 //! to reading.
 
 use std::future::poll_fn;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::Moment;
-use freshet_core::stream::{Answer, Chunk, Expiry, Info, Outcome, Read, Refusal, Start, Terms};
+use freshet_core::stream::{
+    Answer, Chunk, Expiry, Info, Op, Outcome, Paging, Read, Refusal, Start, Terms, skips,
+};
 use freshet_core::{NameHash, Offset, Seq, StreamName, StreamTag, Timestamp};
 
 use super::buffer::UpdateBuffer;
@@ -204,7 +207,7 @@ impl Tail {
         let Info { first, next, .. } = end.info;
         self.info = Some(end.info.clone());
         let start = match self.from {
-            Start::Last(count) => Seq(next.0.saturating_sub(count)).max(first),
+            Start::Last(count) => self.start_of_last(&end.info, next, count).await?,
             Start::Oldest | Start::Time(_) if first == next => next,
             from if from == Start::At(next) => next,
             _ => return Ok(None),
@@ -299,22 +302,42 @@ impl Tail {
             self.from = Start::At(first);
             return Ok(None);
         }
-        let chunk = self.chunk_or_pause(outcome).await?.map(|chunk| self.count_back(chunk));
+        let mut chunk = self.chunk_or_pause(outcome).await?;
+        if let (Some(chunk), Start::Time(_), Some(&(count @ 1.., _))) =
+            (&mut chunk, self.from, self.records_before.as_deref())
+        {
+            // Boxed, so that the other reads carry no room for it.
+            Box::pin(self.count_back(chunk, count)).await?;
+        }
         self.is_caught_up = chunk.as_ref().is_some_and(Chunk::is_up_to_date);
         Ok(chunk)
     }
 
-    /// Turns the chunk that was read from a time into an empty one, if the tail begins before that.
-    fn count_back(&mut self, chunk: Chunk) -> Chunk {
-        let (Start::Time(_), Some(&(count @ 1.., _))) = (self.from, self.records_before.as_deref())
-        else {
-            return chunk;
-        };
-        let start = Seq(chunk.start.0.saturating_sub(count));
-        let start = start.max(chunk.info.first);
+    /// Turns the chunk that was read from a time into an empty one, `count` records earlier.
+    async fn count_back(&mut self, chunk: &mut Chunk, count: u64) -> Result<(), Refusal> {
+        let start = self.start_of_last(&chunk.info, chunk.start, count).await?;
         self.backlog = start..chunk.start;
         self.from = Start::At(start);
-        Chunk { start, spans: Vec::new(), ..chunk }
+        (chunk.start, chunk.spans) = (start, Vec::new());
+        Ok(())
+    }
+
+    /// Where the last `count` records before `end` begin. If skipped numbers may lie among them, only a read can tell.
+    async fn start_of_last(&self, info: &Info, end: Seq, count: u64) -> Result<Seq, Refusal> {
+        let start = Seq(end.0.saturating_sub(count)).max(info.first);
+        if count == 0 || skips::start_before_skip(start, info.first..end, count).is_none() {
+            return Ok(start);
+        }
+        let paging =
+            Paging { before: Some(end.into()), limit: Some(NonZeroU64::MIN), ..Paging::default() };
+        let read = Read { from: Start::Last(count), stream: Some(info.id), paging: Some(paging) };
+        let call = CallKind::Do(Op::Read(read));
+        match self.subscriptions.calls.submit(self.requester, self.name.clone(), call).await {
+            Ok(Answer::Page(page)) => Ok(page.chunk.start),
+            Ok(other) => unreachable!("a read of a page was answered with {other:?}"),
+            Err(Refusal::Lost { first, .. }) => Ok(first.max(info.first)),
+            Err(refusal) => Err(refusal),
+        }
     }
 
     /// Starts a read that also subscribes. Once the tail has met a stream, it reads no other.
