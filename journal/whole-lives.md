@@ -15,6 +15,6 @@ After each step, every stream is compared with a model, and every offset that an
 With the fixes, 200 seeds passed.
 
 **What else it found.** With a `reclaim_within` of 3 s, the seed 1799000000000000040 gave a move and a restore the same era, 5007, so one took the other's offset for its own.
-That is [the known chance](eras-for-copies.md#what-is-left) of one in about 4,000 for each pair, which is still open. The setting was changed for another reason: with it, the backup's race found no WAL object left to delete in 4 of 60 seeds.
+That is [bug 463](bug-463-two-copies-draw-one-era.md). The setting was changed for another reason: with it, the backup's race found no WAL object left to delete in 4 of 60 seeds.
 
-**What it leaves out.** An upgrade needs another executable, so `chaos last-release` and the frozen archives cover that. Its accepted loss is a WAL's end, and not a damaged run. It restores no prefix.
+**What it leaves out.** Three more lives begin in 0.2.0's version, and have upgrades among their steps: a rolling restart and a finalising, which a restore of an earlier backup takes back. All of their nodes run this release's code, so `chaos last-release` and the frozen archives cover the old executable. Its accepted loss is a WAL's end, and not a damaged run. It restores no prefix.

@@ -153,7 +153,7 @@ async fn a_restore_has_a_stream_that_outlasted_an_outage_and_was_deleted_since()
 }
 
 /// Adds a member of release 0.2.0, which has no process.
-async fn join_as_earlier_release(rig: &Rig) -> NodeEpoch {
+pub async fn join_as_earlier_release(rig: &Rig) -> NodeEpoch {
     let member = Member {
         url: "earlier".into(),
         peer_address: "earlier".into(),

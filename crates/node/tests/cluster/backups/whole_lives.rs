@@ -1,5 +1,5 @@
 //! A cluster's whole life, in a seeded order: clients' changes between crashes, purges, backups, restores, moves,
-//! rebuilds and accepted losses. After each step, every record and every offset that was ever given out is
+//! rebuilds, accepted losses and upgrades. After each step, every record and every offset that was ever given out is
 //! compared with a model.
 
 mod clients;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamName;
-use freshet_core::cluster::Command;
+use freshet_core::cluster::{ClusterVersion, Command, SupportedVersions};
 use freshet_core::stream::Op;
 use freshet_core::stream::fork::Fork;
 use freshet_node::Node;
@@ -23,6 +23,7 @@ use crate::faults::Faults;
 use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, create, name, owns, soon};
 use crate::seeded::run_with_seed;
+use crate::ttl_in_outages::join_as_earlier_release;
 use crate::wal::{Harm, WalMark};
 
 const FIRST_SEED: u64 = 1_799_000_000_000_000_000;
@@ -129,20 +130,41 @@ impl Cluster {
         lose_and_rebuild(&rig).await;
         Self::start(rig).await
     }
+
+    /// Replaces one node at a time while the clients go on, and finalises. A restore may take the version back.
+    async fn upgrade(mut self, clients: &mut Clients) -> Self {
+        for _ in 0..2 {
+            self.node.leave().await;
+            self = Self::join(self.rig, self.victim).await;
+            clients.change_any_stream(&self.node).await;
+        }
+        let newest = SupportedVersions::THIS_RELEASE.newest;
+        self.node.propose(Command::RaiseVersion(newest)).await.unwrap();
+        self.rig.until("the new version", async || self.node.map().version() == newest).await;
+        self
+    }
 }
 
-async fn live_a_life() {
+async fn live_a_life(has_upgrades: bool) {
     let mut rig = churning();
     // A backup's race needs the WAL's objects to stay until the test deletes them.
     rig.config.reclaim_within = Duration::from_secs(3600);
+    if has_upgrades {
+        rig.seal(join_as_earlier_release(&rig).await).await;
+    }
     let mut cluster = Cluster::start(rig).await;
+    assert_eq!(cluster.node.map().version() == ClusterVersion::V1, has_upgrades);
     let mut clients = Clients::default();
     let mut backups = Vec::<((Vault, Backup), Model)>::new();
     for step in 0..STEPS {
         for _ in 0..CHANGES_PER_STEP {
             clients.change_any_stream(&cluster.node).await;
         }
-        let choice = below(&cluster.node, 7);
+        let choice = if has_upgrades && step == STEPS / 2 {
+            7
+        } else {
+            below(&cluster.node, 7 + usize::from(has_upgrades))
+        };
         println!("step {step} is of kind {choice}");
         match choice {
             0 => cluster = cluster.crash(&mut clients).await,
@@ -155,6 +177,7 @@ async fn live_a_life() {
                 clients.model = model.clone();
                 cluster = cluster.restore(vault, backup).await;
             }
+            7 => cluster = cluster.upgrade(&mut clients).await,
             _ => backups.push((cluster.back_up().await, clients.model.clone())),
         }
         println!("  and ends in {:?}", cluster.node.era());
@@ -164,10 +187,19 @@ async fn live_a_life() {
 }
 
 /// `FRESHET_TEST_SEED` gives it another life in place of these.
+fn live(lives: u64, has_upgrades: bool) {
+    let given = std::env::var("FRESHET_TEST_SEED").map(|it| it.parse().unwrap());
+    for seed in given.map_or(FIRST_SEED..=FIRST_SEED + lives - 1, |seed| seed..=seed) {
+        run_with_seed(seed, Box::pin(live_a_life(has_upgrades)));
+    }
+}
+
 #[test]
 fn every_record_and_offset_keeps_its_meaning_through_a_clusters_whole_life() {
-    let given = std::env::var("FRESHET_TEST_SEED").map(|it| it.parse().unwrap());
-    for seed in given.map_or(FIRST_SEED..=FIRST_SEED + 7, |seed| seed..=seed) {
-        run_with_seed(seed, Box::pin(live_a_life()));
-    }
+    live(8, false);
+}
+
+#[test]
+fn every_record_and_offset_keeps_its_meaning_through_a_life_with_upgrades() {
+    live(3, true);
 }
