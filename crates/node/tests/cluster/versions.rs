@@ -15,6 +15,7 @@ use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::rebuild::{REPLACE, try_rebuild};
 use crate::rig::*;
+use crate::ttl_in_outages::join_as_earlier_release;
 
 /// A `Join` in version 9, from before clusters had versions.
 const EARLIER_JOIN: &[u8] = b"\x09\x00\x03old\x03old\x00\x01\x20\x00\x00";
@@ -145,6 +146,19 @@ async fn a_node_does_not_finalise_the_upgrade_of_running_nodes_by_starting() {
     };
     let (started, ()) = tokio::join!(rig.try_start(), run_member);
     assert_eq!(started.err(), Some(Fatal::OtherRelease(epoch)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_bucket_of_an_idle_cluster_learns_that_its_upgrade_is_final() {
+    let rig = Rig::new();
+    rig.seal(join_as_earlier_release(&rig).await).await;
+    let node = rig.start(1).await.remove(0);
+    let vault = Vault::of(&rig);
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert_eq!(vault.take().await.version, ClusterVersion::V1);
+    node.propose(Command::RaiseVersion(ClusterVersion::V2)).await.unwrap();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(vault.take().await.version, ClusterVersion::V2);
 }
 
 /// Makes the markers of a stopped cluster say that it has this version.

@@ -120,9 +120,17 @@ impl GarbageCollector {
         // The run objects that only other nodes' markers still refer to.
         let mut held = BTreeSet::new();
         let mut retries = 0;
+        let mut version = self.context.map().version();
         loop {
             if held.is_empty() || retries == 0 {
-                self.added.notified().await;
+                // Backups and rebuilds learn of a finalised upgrade only from a marker.
+                let is_raised =
+                    self.context.map_watcher.wait_for(move |map| map.version() > version);
+                tokio::select! {
+                    biased;
+                    () = self.added.notified() => {}
+                    _ = is_raised => version = self.context.map().version(),
+                }
                 retries = HELD_OBJECT_RETRIES;
             } else {
                 retries -= 1;

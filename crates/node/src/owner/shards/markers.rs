@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use freshet_core::cluster::LogBuckets;
+use freshet_core::cluster::{ClusterVersion, LogBuckets};
 use freshet_meta::{MetadataSnapshot, Pairing};
 use freshet_storage::markers::{Adoptions, MarkerBody, MarkerReceipt, ProgressMarker};
 use futures::future::join3;
@@ -30,6 +30,7 @@ pub(crate) struct Markers {
 struct SavedMarker {
     marker: ProgressMarker,
     floor: u64,
+    version: ClusterVersion,
     adoptions: Bytes,
     /// The set of shards that the marker shows.
     set: Weak<ShardSet>,
@@ -83,7 +84,13 @@ impl Markers {
             let body = self.body(floor, &set);
             if marker.save(bucket, &body).await {
                 let adoptions = Adoptions::encode(&body.shards);
-                let saved = SavedMarker { marker, floor, adoptions, set: Arc::downgrade(&set) };
+                let saved = SavedMarker {
+                    marker,
+                    floor,
+                    version: body.version,
+                    adoptions,
+                    set: Arc::downgrade(&set),
+                };
                 let receipt = async {
                     if let Some(receipt) = MarkerReceipt::of(marker) {
                         receipt.save(bucket, body.shards.clone()).await;
@@ -153,10 +160,17 @@ impl Markers {
     }
 
     /// Whether the latest marker lacks a commit or has a lower floor, and so holds on to more objects
-    /// than a new one would.
+    /// than a new one would, or lacks the cluster's version.
     pub fn is_behind(&self) -> bool {
-        let now = (self.committer.commits(), self.committer.object_ids.floor());
-        self.latest.lock().as_ref().is_some_and(|it| (it.marker.commits, it.floor) != now)
+        let now = (
+            self.committer.commits(),
+            self.committer.object_ids.floor(),
+            self.context.map().version(),
+        );
+        self.latest
+            .lock()
+            .as_ref()
+            .is_some_and(|it| (it.marker.commits, it.floor, it.version) != now)
     }
 
     /// The next marker, with the floor and the shards for its body. They are read under one lock, so
