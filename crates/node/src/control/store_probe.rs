@@ -1,6 +1,6 @@
 //! Probes the store, to tell a node that is cut off from it from a store that is slow for all.
 //!
-//! A probe is an empty PUT and a GET among the runs, from the control pool, so it gets through when the node is short
+//! A probe is an empty PUT and a GET from the control pool, so it gets through when the node is short
 //! of CPU or the store of bandwidth. A node probes in two cases. If its own requests go unanswered, it
 //! reports itself as stalled only once the probes fail too. If another node reports a stall, this node
 //! seals it only once its own probes have shown that the store works.
@@ -202,7 +202,7 @@ impl StoreProbe {
     async fn probe_within(&self, timeout: Duration) -> bool {
         let NodeContext { host, bucket, .. } = &*self.context;
         let log_buckets = self.owner.wal.buckets.until_probed();
-        let probes = join3(bucket.probe(), bucket.probe_reads_of_runs(), log_buckets);
+        let probes = join3(bucket.probe(), bucket.probe_reads(), log_buckets);
         host.timeout(timeout, probes).await == Some((true, true, ()))
     }
 

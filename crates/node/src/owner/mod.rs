@@ -193,7 +193,7 @@ impl Owner {
         let bucket = &self.context.bucket;
         let is_writing = self.wal.rings.is_used() || !self.wal.lag().is_zero();
         let half = if is_writing { bucket.half_stalled() } else { Duration::ZERO };
-        let silence = self.silence_of_all().max(half).max(self.silence_of_runs());
+        let silence = self.silence_of_all().max(half);
         // On a slow store every request is silent for a while, each probe too. While no append waits,
         // that is no sign of a stall, or the probes would never end.
         let is_usual = self.wal.lag().is_zero() && silence < bucket.last_latency() * 2;
@@ -212,17 +212,6 @@ impl Owner {
         } else {
             bucket.stalled().max(of_wal.stalled())
         }
-    }
-
-    /// For how long the GETs of runs have had no answer, if another node might do better. Without shards that counts
-    /// only after a probation's length, so that a node which was sealed for it gets none again.
-    fn silence_of_runs(&self) -> Duration {
-        let silence = self.context.bucket.runs_stalled();
-        let counts = |map: &ClusterMap| {
-            map.live().any(|(node, _)| node != self.epoch)
-                && (silence >= PROBATION || map.shards_of(self.epoch).next().is_some())
-        };
-        if self.context.map_watcher.peek(counts) { silence } else { Duration::ZERO }
     }
 
     /// Whether work is queueing for the node's threads, its WAL, or its loads of cold streams.

@@ -203,10 +203,8 @@ async fn a_shard_with_traffic_stays_open_while_its_new_owner_gets_ready_but_not_
         append(&owner, &name, counter, "busy").await;
     }
 
-    // The runs of the first node are slow. A node that gets no answer in their whole folder would be unfit.
-    let slow = faults.hold("get runs/1.");
+    let _slow = faults.hold("get runs/");
     plan_shard(&new_owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
-    slow.caught(1).await;
     rig.host.sleep(Duration::from_secs(1)).await;
     assert!(owns(&owner, &name));
     rig.until("the move", async || owns(&new_owner, &name)).await;

@@ -537,7 +537,7 @@ async fn start_with_waiting_stream(rig: &mut Rig) -> (Pair, Hold) {
     first.leave().await;
     let pair = Pair::start(rig, 2048).await;
     pair.owner.call(name(1), Op::Inspect).await.unwrap();
-    let fetch = pair.owner_faults.hold("get runs/1.");
+    let fetch = pair.owner_faults.hold("get runs/");
     drop(pair.owner.call(name(1), by(1000, 0)));
     fetch.caught(1).await;
     (pair, fetch)

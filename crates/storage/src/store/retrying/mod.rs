@@ -70,8 +70,6 @@ struct StoreHealth {
     /// The same for GETs alone, and for PUTs alone.
     reading_since: Option<Instant>,
     writing_since: Option<Instant>,
-    /// The same for the GETs of runs alone. A denial is an answer here, since it is reported as damage.
-    reading_runs_since: Option<Instant>,
     /// Like `waiting_since`, but a 503 is no answer.
     unserved_since: Option<Instant>,
     /// How long the latest GET or PUT to be answered has taken.
@@ -103,7 +101,6 @@ impl RetryingStore {
             waiting_since: None,
             reading_since: None,
             writing_since: None,
-            reading_runs_since: None,
             unserved_since: None,
             last_latency: Duration::ZERO,
             hedge_after: timing::INITIAL_HEDGE_DELAY,
@@ -202,12 +199,6 @@ impl RetryingStore {
         since.map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
-    /// The same for all GETs of runs, without which no cold stream can be served.
-    pub fn runs_stalled(&self) -> Duration {
-        let since = self.health.lock().reading_runs_since;
-        since.map_or(Duration::ZERO, |since| self.host.now() - since)
-    }
-
     /// How long the latest GET or PUT to be answered has taken.
     pub fn last_latency(&self) -> Duration {
         self.health.lock().last_latency
@@ -252,16 +243,12 @@ impl RetryingStore {
     async fn watch_for_silence<T>(
         &self,
         request: StoreRequest,
-        reads_run: bool,
         call: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         if !matches!(request, StoreRequest::Bulk) {
             let mut health = self.health.lock();
             if let Some(since) = health.waiting_for_like(request) {
                 since.get_or_insert(self.host.now());
-            }
-            if reads_run {
-                health.reading_runs_since.get_or_insert(self.host.now());
             }
             health.waiting_since.get_or_insert(self.host.now());
             health.unserved_since.get_or_insert(self.host.now());
@@ -279,9 +266,6 @@ impl RetryingStore {
         health.waiting_since = is_silence.then(|| health.waiting_since.unwrap_or(now));
         if let Some(since) = health.waiting_for_like(request) {
             *since = is_silence.then(|| since.unwrap_or(now));
-        }
-        if reads_run && (!is_silence || matches!(result, Err(StoreError::Denied(_)))) {
-            health.reading_runs_since = None;
         }
         if !has_failed && !matches!(request, StoreRequest::Bulk) {
             health.last_latency = now - sent;

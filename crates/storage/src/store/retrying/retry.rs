@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
-use crate::{Store, StoreError, keys, timing};
+use crate::{Store, StoreError, timing};
 
 /// The most attempts in flight for one request. Beyond it the second oldest is dropped, since on a
 /// slow store the oldest is the nearest to finishing.
@@ -54,13 +54,10 @@ impl RetryingStore {
         let mut pause = future::ready(()).boxed();
         let mut attempts = Vec::new();
         let mut repeats = 0;
-        let reads_run = matches!(request, StoreRequest::Get(_) | StoreRequest::GetUpTo(_))
-            && key.starts_with(keys::RUNS);
         loop {
             let (tell_overdue, overdue) = oneshot::channel();
             let attempt = self.clone().attempt(
                 request,
-                reads_run,
                 since,
                 repeats,
                 call(self.store.clone()),
@@ -103,7 +100,6 @@ impl RetryingStore {
     async fn attempt<T>(
         self,
         request: StoreRequest,
-        reads_run: bool,
         since: Instant,
         repeats: u32,
         call: impl Future<Output = Result<T, StoreError>>,
@@ -122,7 +118,7 @@ impl RetryingStore {
             let _ = tell_overdue.send(());
             future::pending().await
         };
-        let call = self.watch_for_silence(request, reads_run, call);
+        let call = self.watch_for_silence(request, call);
         let result = select(pin!(call), pin!(watch)).await.factor_first().0;
         permit.finish(result.as_ref().err());
         if hedge_after.is_some_and(|delay| self.host.now() - sent < delay) {

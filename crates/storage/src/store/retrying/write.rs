@@ -183,7 +183,7 @@ impl RetryingStore {
                 .await
                 .map(drop)
         };
-        self.probe_with(StoreRequest::Put(0), false, put).await
+        self.probe_with(StoreRequest::Put(0), put).await
     }
 
     /// Tests in the same way whether the store answers reads, if only that an object is missing. The key
@@ -191,32 +191,24 @@ impl RetryingStore {
     pub async fn probe_reads(&self) -> bool {
         let key = || keys::probe(self.host.now().0.as_millis() as u64);
         let get = async || self.store.get(&key(), None).await.map(drop);
-        self.probe_with(StoreRequest::Get(0), false, get).await
-    }
-
-    /// The same for a key among the runs, which may be out of reach while other folders answer.
-    pub async fn probe_reads_of_runs(&self) -> bool {
-        let key = || keys::absent_run(self.host.now().0.as_millis() as u64);
-        let get = async || self.store.get(&key(), None).await.map(drop);
-        self.probe_with(StoreRequest::Get(0), true, get).await
+        self.probe_with(StoreRequest::Get(0), get).await
     }
 
     /// The same for the first byte of `key`, which must not hold an empty object.
     pub(crate) async fn probe_key(&self, key: &str) -> bool {
         let get = async || self.store.get(key, Some(0..1)).await.map(drop);
-        self.probe_with(StoreRequest::Get(1), false, get).await
+        self.probe_with(StoreRequest::Get(1), get).await
     }
 
     async fn probe_with<F: Future<Output = Result<(), StoreError>>>(
         &self,
         request: StoreRequest,
-        reads_run: bool,
         call: impl Fn() -> F,
     ) -> bool {
         let is_served = |result: Result<(), StoreError>| !result.is_err_and(|it| it.is_failure());
         let mut attempts = FuturesUnordered::new();
         for _ in 0..timing::PROBE_ATTEMPTS {
-            attempts.push(self.watch_for_silence(request, reads_run, call()).map(is_served));
+            attempts.push(self.watch_for_silence(request, call()).map(is_served));
             if self.host.timeout(timing::PROBE_TIMEOUT, attempts.next()).await == Some(Some(true)) {
                 return true;
             }
