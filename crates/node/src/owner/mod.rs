@@ -42,7 +42,6 @@ use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::{Acknowledger, SealWatch, WalBuffer};
 use crate::context::NodeContext;
 use crate::third_bucket;
-use crate::timing::control::PROBATION;
 use crate::timing::owner::BEHIND_AFTER_LAG;
 
 /// The number of concurrent cold loads above which they queue for the store.
