@@ -74,3 +74,7 @@ Laps can also begin when a producer's appends pass each other in different nodes
 **The bug is still open.** The review of `72a49042` held a node short of CPU for 45 s. Its goodput fell from 19,000 appends a second to about 1,000, and stayed there.
 `an_overload_of_producers_with_many_appends_in_flight_ends_once_its_cause_has` shows such a collapse on a paused clock, and is expected to fail. There the queue fills the memory for requests, some appends get 429,
 and their successors then go round with 409. With five appends in flight the same node recovers, and so it did with memory for the whole queue. The test's producers use HTTP/1.1 and large records, and repeat each append by itself.
+
+**An attempt that is not merged.** Four things put appends out of order. Uploads that the busy node polls seldom are evicted as stalled. A wait for memory ends after 8 s, though it is one for CPU. An append whose body comes a queue after its head
+ends `unknown`. And once the receive queues overflow, the age of the rest is unknown. Mending the first three, and pausing refused producers for up to 300 s by `Retry-After`, passed that test, and drained a model with pooled HTTP/2 connections.
+In that model, pauses of at most 30 s failed, and so did letting connections pass each other. A real node did not recover in two runs, but other programs left it only half of its core, so they decide nothing.
