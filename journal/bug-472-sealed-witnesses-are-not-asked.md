@@ -7,3 +7,5 @@
 **The cause.** A recovery asks only live nodes. A sealed process still remembers, but is skipped, and is the youngest once it has joined again.
 
 **A way to fix it,** untried: ask sealed members too, and have a process report a gap if it holds a statement beyond a committed end.
+
+**The test** is expected to fail: `a_peer_that_has_been_sealed_too_still_tells_of_forgotten_writes`.

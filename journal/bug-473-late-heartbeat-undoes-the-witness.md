@@ -7,3 +7,5 @@
 **The cause.** A heartbeat overwrites its node's row without a condition.
 
 **A way to fix it,** untried: have the statement refuse a report that is older than the stored one.
+
+**The test** is expected to fail: `a_late_heartbeat_does_not_make_the_database_forget_a_later_one`.

@@ -229,3 +229,36 @@ async fn an_append_that_has_gone_to_a_replica_is_reported_as_missing_from_the_or
     drop(writer);
     assert_reported(&rig.try_start().await.unwrap(), &stream).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 472")]
+async fn a_peer_that_has_been_sealed_too_still_tells_of_forgotten_writes() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (peer, peers_faults) = rig.start_faulty().await;
+    let (writer, faults) = rig.start_faulty().await;
+    let stream = name_at(&writer);
+    create(&writer, &stream).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let mark = WalMark::now(&*rig.store, writer.epoch().unwrap()).await;
+    let _cut_off = (peers_faults.hold("sql"), faults.hold("sql"), faults.hold("put progress/"));
+    append(&writer, &stream, 0, "paid").await;
+    drop(writer);
+    mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+    rig.seal(peer.epoch().unwrap()).await;
+    let read = read_all(&rig.try_start().await.unwrap(), &stream).await;
+    assert_ne!(read, Ok(Vec::new()), "bug 472");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 473")]
+async fn a_late_heartbeat_does_not_make_the_database_forget_a_later_one() {
+    let Scene { rig, writer, stream, mark, .. } = start(0).await;
+    let late = rig.database.read_heartbeats().await.unwrap().remove(0);
+    append(&writer, &stream, 0, "paid").await;
+    drop(writer);
+    mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+    rig.database.write_heartbeat(late.node, late.report).await.unwrap();
+    let read = read_all(&rig.try_start().await.unwrap(), &stream).await;
+    assert_ne!(read, Ok(Vec::new()), "bug 473");
+}
