@@ -193,7 +193,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 ### The WAL and its recovery
 
 - [Bug 7](bug-07-long-gaps.md): a long gap in a WAL passed for its end. In a ring, lost objects show as missing keys.
-- [Bug 25](bug-25-lost-end-of-a-wal.md): the loss of a WAL's end went unnoticed. Two objects now hold each batch. If the store forgets both writes, nothing can tell.
+- [Bug 25](bug-25-lost-end-of-a-wal.md): the loss of a WAL's end went unnoticed. Two objects hold each batch, and a witness knows of it. A batch without a witness stays open.
 - [Bug 54](bug-54-failover-after-an-outage.md): a recovery commits the dead node's uncommitted checkpoints instead of replaying their batches.
 - [Bug 73](bug-73-last-log-bucket.md): a WAL's end is fixed only after the last bucket has had a second to answer.
 - [Bug 15](bug-15-emptied-log-buckets.md): a node looks for its cookies before it adopts, and a recovery reads emptied buckets too.
@@ -471,23 +471,23 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Fixed or found since 0.2.0
 
-- [Bug 7](bug-07-silence-of-a-listing-or-a-bucket.md), open: both cases have expected failures, and need a witness.
+- [Bug 7](bug-07-silence-of-a-listing-or-a-bucket.md): a witness covers a slow bucket, and a lone node waits for its listing. A batch without a witness stays open.
 - [Bug 295](bug-295-joined-runs.md): ranks come from one function, and a shard is sorted before it is served.
 - [Bug 296](bug-296-offsets-of-no-stream.md): an acknowledgement names its stream, and a forgotten tag fits none.
 - [Bug 297](bug-297-appends-returned-numbers.md): every append returns the server's offset.
 - [Bug 298](bug-298-tails-resumed-by-number.md): tails resume by offset.
 - [Bug 299](bug-299-rebuild-after-a-killed-restore.md): the restore's marker, and not the command, begins the era.
-- [Bug 300](bug-300-offsets-after-a-rollback.md), open: an upgrade from 0.1.0 begins no era.
+- [Bug 300](bug-300-offsets-after-a-rollback.md): an upgrade from 0.1.0 begins an era, which consumers count as none.
 - [Bug 301](bug-301-release-check-in-an-outage.md): an old node's silence counts only while the database answers.
-- [Bug 302](bug-302-resume-discards-later-wals.md), open: later WALs need their holes marked.
-- [Bug 303](bug-303-spared-stream-called-erased.md), open: a prefix's mark covers the streams that its erasure spares.
+- [Bug 302](bug-302-resume-discards-later-wals.md): runs in a gap's place join the later WALs to what precedes it.
+- [Bug 303](bug-303-spared-stream-called-erased.md): an erasure logs the streams that it has spared.
 - [Bug 304](bug-304-missing-data.md): the package, the image and the chart create a cluster once, and an empty `freshet-data/` is refused. Open for a bare node on PostgreSQL.
 - [Bug 305](bug-305-era-ended-over-damage.md): a shard stays closed until its era can end.
 - [Bug 306](bug-306-old-export-began-again.md): an export leaves a file that 0.1.0 refuses.
 - [Bug 307](bug-307-batches-with-one-copy.md): every object carries the batch before it, and only two copies make a batch durable.
 - [Bug 308](bug-308-no-answer-taken-for-absence.md): surveys wait for every key, and each WAL is audited by itself.
-- [Bug 309](bug-309-forgotten-write-beside-a-lost-key.md), open: it needs a witness.
-- [Bug 310](bug-310-two-lost-unused-keys.md), open: the stop is safe, and says that no record is known to be lost.
+- [Bug 309](bug-309-forgotten-write-beside-a-lost-key.md): a witness has it reported. A batch without a witness stays open.
+- [Bug 310](bug-310-two-lost-unused-keys.md), open: nothing can tell unused keys from lost records, and the status says so.
 - [Bug 311](bug-311-ttl-ends-in-an-outage.md): each shard keeps its outages, and a TTL that lapses in one gets a grace.
 - [Bug 312](bug-312-nginx-logs-tokens.md): nginx keeps no error log for Freshet, and has a format without queries.
 - [Bug 313](bug-313-repeated-put-records-no-key.md): any caller's `PUT` gives a key to a subscription that has none.
@@ -511,15 +511,15 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 331](bug-331-stored-hid-a-models-error.md): an `error` chunk is a failure, and comes last.
 - [Bug 332](bug-332-page-hung-on-open-tokens.md): the token stream is ended on every path.
 - [Bug 333](bug-333-narrow-uplink.md): large calls that have timed out go again one at a time.
-- [Bug 334](bug-334-new-append-says-not-found.md): open, since the fix that was tried undid erasures.
+- [Bug 334](bug-334-new-append-says-not-found.md): a client tells its producers of its own deletions.
 - [Bug 335](bug-335-events-garbled-text.md): a character goes with the record that completes it. A change from a plain read is still open.
 - [Bug 336](bug-336-one-stream-ends-every-follow.md): after the patience, a stream's transient error ends that stream alone.
 - [Bug 337](bug-337-silent-token-function.md): the waiters share a failed renewal.
 - [Bug 338](bug-338-fork-without-keep-last.md): the header is read.
 - [Bug 339](bug-339-move-during-a-database-outage.md): open, with a test that is expected to fail.
 - [Bug 340](bug-340-fences-starve-the-command-log.md): a node sets one fence at a time, for up to 32 prefixes, with tenants in turn.
-- [Bug 341](bug-341-long-wal-and-slow-listings.md): open, with a test that is expected to fail.
-- [Bug 342](bug-342-third-failover-and-slow-listings.md): open, with a test that is expected to fail.
+- [Bug 341](bug-341-long-wal-and-slow-listings.md): only a replay's commit waits for listings.
+- [Bug 342](bug-342-third-failover-and-slow-listings.md): an adoption is complete once its runs are uploaded.
 - [Bug 343](bug-343-hung-session-renewal.md): sessions of S3 Express are renewed early and in the background.
 - [Bug 344](bug-344-memory-of-erasures.md): a request for many streams reserves their memory first.
 - [Bug 345](bug-345-conflict-taken-for-exists.md): a 409 is retried, and a refused PUT counts as a taken key only after a read.
@@ -534,17 +534,17 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 354](bug-354-encoded-prefixes.md): a new prefix that would be percent-encoded is refused.
 - [Bug 355](bug-355-months-taken-for-minutes.md): a prune refuses a bare `m`.
 - [Bug 356](bug-356-denial-taken-for-loss.md): a denied read is a read without an answer, and nothing denied is given up.
-- [Bug 357](bug-357-repair-overwrote-fences.md), partly open: operators copy only what is missing, and a retried replay fences again.
-- [Bug 358](bug-358-writer-without-news.md), open: a trial has a writer without news test conditions before it acknowledges.
-- [Bug 359](bug-359-listing-of-short-pages.md), open: a proof must see the store's own pages.
-- [Bug 360](bug-360-restart-kept-a-lost-cookie.md), partly open: a restart waits 3 s for a new cookie.
-- [Bug 361](bug-361-restores-undo-erasures.md), open: four ways in which a restore undoes an erasure or a revocation.
+- [Bug 357](bug-357-repair-overwrote-fences.md): operators copy only what is missing, a retried replay fences again, and a cut-off writer looks for its seal.
+- [Bug 358](bug-358-writer-without-news.md): a writer without news tests conditions, and looks for its seal, before it acknowledges.
+- [Bug 359](bug-359-listing-of-short-pages.md): a proof judges each answer by itself, and repeats a listing whose pages cannot overlap.
+- [Bug 360](bug-360-restart-kept-a-lost-cookie.md), partly open: a node joins again once a borrowed cookie turns out lost.
+- [Bug 361](bug-361-restores-undo-erasures.md): a whole restore reads the original's bucket, and the cluster's own logs never go back.
 - [Bug 362](bug-362-old-versions-of-a-wals-end.md): `progress/` is searched too.
 - [Bug 363](bug-363-erased-names-in-sqlite.md): each purge vacuums the file and empties its write-ahead file.
 - [Bug 364](bug-364-session-token-in-the-log.md): a store's error keeps only its code and its message.
 - [Bug 365](bug-365-purge-of-a-large-bucket.md): each page of versions is retried by itself.
 - [Bug 366](bug-366-purge-waits-for-repaired-damage.md): each request for a purge has the damage checked again.
-- [Bug 367](bug-367-records-after-a-failover-outlast-their-retention.md), open: they wait behind a renewed record, for at most 10 s.
+- [Bug 367](bug-367-records-after-a-failover-outlast-their-retention.md): a write ends the head start of replayed records, unless they are another producer's.
 - [Bug 368](bug-368-ttl-waits-for-the-database.md): a lone node waits for no relay.
 - [Bug 369](bug-369-fractional-expiry.md): `exp` is read as `iat` is.
 - [Bug 370, at the server](bug-370-requests-held-in-a-pause.md): a node that wakes from a long pause refuses the changes that it held.
@@ -580,7 +580,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 399](bug-399-fork-retry-undoes-an-erasure.md): a fork in doubt takes no newer deletion.
 - [Bug 400](bug-400-flush-passes-append-all.md): an array is queued at once, and a flush waits for any synchronous iterable.
 - [Bug 401](bug-401-reload-erased-approvals.md): decisions are put back before a page's copy is posted.
-- [Bug 402](bug-402-removing-one-expiry-removes-the-other.md), open: the change has no way to name a kind.
+- [Bug 402](bug-402-removing-one-expiry-removes-the-other.md): a removal names its kind of expiry.
 - [Bug 403](bug-403-older-state-exported-twice.md): an export refuses files beyond its state's count.
 - [Bug 404](bug-404-tail-drops-its-start.md): a stream without a start gets the tail's, and `on_end` is awaited.
 - [Bug 405](bug-405-overwrite-repeated-from-a-newer-backup.md): after a skip, an `--overwrite` takes another backup only with `--at`.
@@ -616,14 +616,44 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 435](bug-435-history-hid-a-tools-failure.md): a turn's own outcome wins.
 - [Bug 436](bug-436-two-readers-ran-a-tool-twice.md): an answer's readers share the list of given calls.
 - [Bug 437](bug-437-resume-ended-a-waiting-call.md): a given call is replayed as waiting, and not run.
-- [Bug 438](bug-438-upgrade-revives-expired-streams.md), open: a node of 0.2.0 does not end the outage that a newer node has left.
+- [Bug 438](bug-438-upgrade-revives-expired-streams.md): an outage is void once release 0.2.0 has owned its shard.
 - [Bug 439](bug-439-reopened-queue-undoes-an-erasure.md): the fix of bug 334 is undone.
 - [Bug 440](bug-440-late-first-use-in-a-child.md): a thread takes the place of a finalizer that comes too late.
 - [Bug 441](bug-441-cancelled-reads-pile-up.md): abandoned requests are bounded, and end after a second.
 - [Bug 442](bug-442-rebuild-ends-ttls.md): a rebuild notes an outage from the last table on; still open for `restore --prefix`.
-- [Bug 443](bug-443-late-first-value.md): open, since nothing tells a purged name from an unused one.
-- [Bug 444](bug-444-denied-wal-object.md), open: the tools retry a denied WAL object for ever.
+- [Bug 443](bug-443-late-first-value.md): an `appendAll` that waits creates its stream first.
+- [Bug 444](bug-444-denied-wal-object.md), ruled out: the tools give up on a denied WAL object after a minute.
 - [Bug 445](bug-445-patient-appends-on-a-narrow-store.md), open: two copies on a very narrow store outlast a call's deadline.
-- [Bug 446](bug-446-abandoned-requests-leak.md), open: a late cancellation can still lose a connection.
+- [Bug 446](bug-446-abandoned-requests-leak.md): httpx is cancelled only while it sends or receives.
 - [Bug 447](bug-447-write-error-drops-answers.md): a write to a closed connection is dropped, so that its answers are still read.
-- [Bug 448](bug-448-chat-example-young-node.md): the chat example repeats an admin request that gets a 503.
+- [Bug 448](bug-448-chat-example-young-node.md): the chat example waits out a young node's 503.
+- [Bug 451](bug-451-events-since-garbled-a-character.md): a tail skips early records only until it has given one.
+- [Bug 452](bug-452-append-heeded-an-ignored-signal.md): an ignored signal stays ignored.
+- [Bug 453](bug-453-append-ran-on-after-a-signal.md): after a signal, `append` reads only what was waiting.
+- [Bug 454](bug-454-timeout-killed-append.md): two signals within 500 ms are one.
+- [Bug 459](bug-459-stopped-shard-silenced-subscriptions.md): subscriptions go on without a stopped shard.
+- [Bug 460](bug-460-export-renews-a-forks-ttl.md): an export's read renews a fork's TTL; open.
+- [Bug 461](bug-461-slow-feed-gave-up.md): any new change renews a feed's patience.
+- [Two leads that are no bugs](leads-of-the-clients.md): a webhook's offset behind a trim, and DuckDB on an export's folder.
+- [Bug 475](bug-475-chat-pages-reordered-a-question.md): a replay begins before any stored copy of a question that was posted again.
+- [Bug 449](bug-449-ttl-ends-while-the-store-throttles.md): a shard is out while its WAL or its loads wait, for whatever reason.
+- [Bug 450](bug-450-shortened-retention-destroys-records-early.md): a change of the retention keeps each cohort's beginning.
+- [Bugs 456 and 457](bug-456-ttl-ends-while-a-run-is-damaged.md): a shard is out while damage hides its heads.
+- [Bug 466](bug-466-woken-node-refuses-tokens.md): a woken node that cannot take tokens is not ready.
+- [Bug 470](bug-470-late-sweep-skips-shards.md): every shard is due after a whole period.
+- [Bug 474](bug-474-retention-that-an-earlier-release-lengthened.md): open. A cohort does not say which release has made it.
+- [Bug 458](bug-458-coordinator-with-503s.md): for a coordinator without shards, a 503 is silence.
+- [Bug 467](bug-467-poison-for-every-reader.md): open; a batch that crashes every reader is retried for each shard.
+- [Bug 464](bug-464-relays-sealed-every-writer.md): a node that has lost every owner and cannot take shards is blamed itself.
+- [Bug 463](bug-463-two-copies-draw-one-era.md): a restore reserves its era. Copies that share no store can still meet.
+- [Bug 455](bug-455-restore-ends-ttls-in-an-outage.md): every restored or rebuilt cluster begins in an outage.
+- [Bug 465](bug-465-partial-copy-forked.md): forks and later offsets wait until a stream is restored.
+- [Bug 469](bug-469-idle-bucket-keeps-its-version.md): a rise of the cluster's version is marked at once.
+- [Loosened tests](loosened-tests.md): an independent check of 14 rows of the inventory. Five are strict again, six were as strict, and three stay open.
+- [Bug 477](bug-477-proxy-held-a-starting-node.md): on a starved machine, the lab's proxy kept a cluster from starting.
+- [A witness outside the store](witness-outside-the-store.md): the database or a peer knows of each batch before it is acknowledged. The model rules out telling it beside the PUTs.
+- [Bug 462](bug-462-writer-waits-for-an-emptied-buckets-key.md): a write waits for no key of a lost bucket, and appends behind empty batches count as lag.
+- [Bug 472](bug-472-sealed-witnesses-are-not-asked.md), open: a recovery asks only live witnesses.
+- [Bug 473](bug-473-late-heartbeat-undoes-the-witness.md), open: a late heartbeat replaces a newer one.
+- [Bug 476](bug-476-restart-waits-for-slow-listings.md), open: a restart of all nodes waits for every page of a listing.
+- [Bug 468](bug-468-lowest-lag-limit.md): the least that a lagging WAL accepts allows for two copies.

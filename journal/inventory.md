@@ -5,76 +5,76 @@ A row is open until it has been fixed, ruled out, or shown to be harmless.
 
 | Row | Recorded in | Verdict | Reason |
 |---|---|---|---|
-| l-1 | journal/bug-25, journal/unsettled-fault-tests | Open | Not examined yet |
-| l-2 | journal/listing-a-sealed-ring, journal/bug-73 | Open | Bug 7, with two expected failures |
+| l-1 | journal/bug-25, journal/unsettled-fault-tests | Open | Bug 25: fixed wherever a witness survives; journal/witness-outside-the-store has the proof for the rest |
+| l-2 | journal/listing-a-sealed-ring, journal/bug-73 | Open | Bug 7: fixed wherever a witness survives |
 | l-3 | journal/listing-a-sealed-ring | Fixed | Bug 308 |
-| l-4 | journal/listing-a-sealed-ring | Open | Bug 7, with two expected failures |
-| l-5 | docs/commit-protocol, journal/sealing-model | Open | Bug 309, with an expected failure for one bucket; the model's counterexamples show the rest |
-| l-6 | docs/commit-protocol | Open | Bug 309, with an expected failure for one bucket; the model's counterexamples show the rest |
-| l-7 | journal/listing-a-sealed-ring, journal/sealing-a-ring | Open | Not looked at; most need the witness |
+| l-4 | journal/listing-a-sealed-ring | Fixed | Bug 7: a peer names the ring, or the recovery waits for the listing |
+| l-5 | docs/commit-protocol, journal/sealing-model | Open | Bug 309: fixed wherever a witness survives |
+| l-6 | docs/commit-protocol | Open | Fixed wherever a witness survives, as the model shows; the rest is bug 25's |
+| l-7 | journal/listing-a-sealed-ring, journal/sealing-a-ring | Open | A witness needs no listing's times, and refuses a sealed writer; the rest is bug 25's. No test of its own |
 | l-8 | journal/bug-277, docs/promises | Fixed | Bug 307 |
-| l-9 | journal/bug-26 | Open | Not looked at; most need the witness |
+| l-9 | journal/bug-26 | Open | Bug 26: its journal entry shows that nothing can prevent it. A recovery now reports the loss |
 | l-10 | journal/bug-12, journal/bug-40 | Open | Not examined yet |
-| l-11 | journal/the-target-on-many-machines, journal/ttl-and-tails | Fixed | Bug 311. Not seen by an owner: refusals at a relay or by a tenant's limit. |
-| l-12 | journal/bug-27-tailed-stream | Open | Not examined yet |
+| l-11 | journal/the-target-on-many-machines, journal/ttl-and-tails | Open | Bug 311 is fixed, but for requests that a relay or a tenant's limit refuses. |
+| l-12 | journal/bug-27-tailed-stream | Open | Bug 27. A connected reader now counts, unless its socket is full. One behind a proxy does not. |
 | l-13 | journal/ttl-and-tails | Fixed | Bug 315 |
-| l-14 | journal/bug-23 | Open | Not dealt with |
-| l-15 | journal/bug-01 | Open | Not examined yet |
+| l-14 | journal/bug-23 | Chosen | A retention counts from when its record is durable. A retry can come at any later time. |
+| l-15 | journal/bug-01 | Open | Bug 1. To count a reboot as a step needs a list of steps first. |
 | l-16 | journal/bug-94 | Open | Not examined yet |
-| l-17 | journal/proving-uploads, journal/bug-154 | Open | Bug 359 |
-| l-18 | journal/bug-13, docs/commit-protocol, docs/stores | Open | Bug 358; a fix has been tried |
+| l-17 | journal/proving-uploads, journal/bug-154 | Fixed | Bug 359 |
+| l-18 | journal/bug-13, docs/commit-protocol, docs/stores | Fixed | Bug 358 |
 | l-19 | journal/conditional-replacement | Open | Not examined yet |
-| l-20 | journal/bug-82, journal/bug-115, docs/erasure | Open | A node refuses what it held through a pause of 8 s (370). Shorter pauses and proxies' queues remain for plain HTTP. |
-| l-21 | docs/recovering | Open | Bug 302 |
+| l-20 | journal/bug-82, journal/bug-115, docs/erasure | Chosen | A node refuses a deletion that it may have held through any pause that it notices (370). One that a proxy has held is byte for byte a new request, so only `Freshet-Last-Deletion` can guard it. Freshet's clients send that. |
+| l-21 | docs/recovering | Fixed | Bug 302 |
 | l-22 | journal/bug-20 | Fixed | Bug 347. Left: a fork that is both created and orphaned after a backup's last round but one. |
-| l-23 | journal/chats, docs/chats | Open | Unchanged: a dead route's partial answer still needs a page to rescue it. |
-| l-24 | journal/bug-45, docs/feed | Open | Not examined yet |
-| l-25 | docs/protocol, journal/benchmark-runs | Open | Not examined yet |
+| l-23 | journal/chats, docs/chats | Chosen | Tokens are kept for an hour by design, and no promise has an unfinished answer in the chat. Only a writer can store it there, and the route is dead. A page that shows it rescues it, and `tokenTtlSeconds` sets the hour. |
+| l-24 | journal/bug-45, docs/feed | Chosen | A pipe tells what was read, and not what was done with it. A program that must lose nothing commits for itself, with `work`. |
+| l-25 | docs/protocol, journal/benchmark-runs | Chosen | Those producers drop what the server has refused, and it had acknowledged none of it. The conformance run shows that the documented recipes lose nothing through refusals and a kill. |
 | l-26 | docs/log-buckets | Open | Not examined yet |
 | w-1 | journal/bug-231, docs/clients | Fixed | Bug 297, in all clients. A caller's own numbers and 0.1.0's offsets still fit any stream. |
-| w-2 | journal/bug-208, journal/eras-for-copies, journal/bug-279 | Open | Not examined yet |
+| w-2 | journal/bug-208, journal/eras-for-copies, journal/bug-279 | Open | Bug 208, with an expected failure. No further fix tried. |
 | w-3 | docs/promises, journal/bug-02, journal/restored-logs, journal/database-failover, journal/marks-off-the-failover | Open | Not examined yet |
 | w-4 | journal/bug-27-missing-volume | Open | Fixed for an empty `freshet-data/`, the package, the image and the chart (bug 304). Open, with an expected failure, for a bare node on PostgreSQL. |
-| w-5 | journal/bug-271, journal/bug-225 | Open | Bug 303, with an expected failure. No fix tried. |
-| w-6 | journal/eras-for-copies | Open | Seen once in [the test of whole lives](whole-lives.md) |
-| w-7 | journal/bug-290 | Open | Unchanged. It can now also end an `appendAll` that waits over five minutes for the first value of a new stream (320). |
-| w-8 | journal/bug-211 | Open | Not examined yet |
-| w-9 | journal/bug-01 | Open | Not examined yet |
+| w-5 | journal/bug-271, journal/bug-225 | Fixed | Bug 303. Streams under an erasure that failed still count as erased, by choice. |
+| w-6 | journal/eras-for-copies | Open | Bug 463. Fixed for whole restores, with an expected failure for other copies. |
+| w-7 | journal/bug-290 | Chosen | No bounded memory of deletions can answer exactly, and a purge must forget names. The refusal stores nothing, and the clients look up again. An `appendAll` that waits now creates its stream first (443). |
+| w-8 | journal/bug-211 | Open | Bug 211, the safe side of bug 1. Two fresh seeds were traced to it. |
+| w-9 | journal/bug-01 | Chosen | By reading: a cluster whose time is past a fixed expiry would expire the restored stream at once. The command names the stream, which stays in the backup. |
 | w-10 | docs/recovering | Open | Not examined yet |
-| w-11 | docs/clients | Open | Not examined yet |
+| w-11 | docs/clients | Chosen | A repeat without producer headers is byte for byte a new append. A later stream of a name is another stream, and `Freshet-Last-Deletion` keeps a retry out of it. Freshet's clients send both. |
 | w-12 | journal/bug-270 | Fixed | Bug 348. The empty stream answers 503 until the next run fills it. |
 | w-13 | docs/feed | Chosen | A worker may outlast its lease. The cookbook's loader now withstands that (bug 323), and the other recipes were read for it. |
-| w-14 | journal/bug-199 | Open | Not examined yet |
-| w-15 | journal/bug-247, journal/bug-248, docs/protocol | Open | Not examined yet |
+| w-14 | journal/bug-199 | Chosen | A feed promises to miss nothing, and may repeat. One page bounds the repeat, and a record's number tells it. |
+| w-15 | journal/bug-247, journal/bug-248, docs/protocol | Chosen | The stored bytes are exact. A double is the language's number, the protocol demands that unknown parameters are ignored, HTTP lets a server ignore those headers, and no event of text can carry a CR. |
 | w-16 | journal/bug-253, journal/last-seeds | Open | Not examined yet |
-| w-17 | journal/bug-224, docs/feed | Open | Repeated records are fixed (bug 306). The omitted deletion was not looked at. |
-| w-18 | journal/bug-292, journal/promise-check | Open | Not examined yet |
+| w-17 | journal/bug-224, docs/feed | Chosen | Repeated records are fixed (306). 0.1.0's state has no names, so a deletion that the feed has forgotten cannot be looked up. docs/feed.md says so, and a new export has no such gap. |
+| w-18 | journal/bug-292, journal/promise-check | Chosen | `unknown` is never false. By the code, a fork is Rust's only change without a body, and it is repeated. The fenced holder's case was not repeated, and its retry gets the certain 403. |
 | w-19 | journal/feeding-a-warehouse, docs/tenants | Open | Not examined yet |
-| s-1 | docs/backups, journal/bug-225, journal/bug-271 | Open | Bug 361, with an expected failure for one of its four ways. No fix tried. |
-| s-2 | journal/rerunning-the-reproducers, docs/erasure | Open | 362 and 365 are fixed. The late upload is bug 314. |
-| s-3 | journal/bug-207 | Open | Not examined yet |
+| s-1 | docs/backups, journal/bug-225, journal/bug-271 | Fixed | Bug 361. Where no record is at hand, the operator must give `--without-original`. |
+| s-2 | journal/rerunning-the-reproducers, docs/erasure | Open | 362 and 365 are fixed. The late upload is bug 314, whose fix has had a trial. |
+| s-3 | journal/bug-207 | Open | Bug 207 is fixed for a move, and open for a restore. |
 | s-4 | journal/bug-107 | Open | Not examined yet |
 | s-5 | journal/bug-234 | Chosen | 313 is fixed. A provider's routine rotation cannot be told from a leak; a revocation ends those subscriptions. |
-| s-6 | journal/bug-290 | Open | Not examined yet |
+| s-6 | journal/bug-290 | Chosen | A late append without a condition looks like a new one, which must succeed. Conditional appends are fenced. |
 | s-7 | docs/tenants, journal/bug-36, docs/recovering | Open | Fixed for a paused node (417), not for one that is cut off |
 | s-8 | journal/bug-235, journal/promise-check | Open | Not examined yet |
-| s-9 | journal/bug-239, journal/bug-237 | Open | Not examined yet |
-| s-10 | docs/clients, journal/client-batches-and-routes | Open | Not examined yet |
+| s-9 | journal/bug-239, journal/bug-237 | Chosen | An operator may have chosen those modes, and a fork holds its own writer's records. |
+| s-10 | docs/clients, journal/client-batches-and-routes | Chosen | Every client now checks an address before it gives that a token (318, 319). Over plain HTTP an impostor can relay any check to a real node, so only TLS stops one. |
 | s-11 | docs/promises, docs/recovering | Open | Not examined yet |
 | s-12 | docs/security, journal/bug-31, journal/panics | Open | Not examined yet |
 | s-13 | docs/erasure, journal/bug-225, docs/security | Open | Not examined yet |
 | c-1 | journal/real-faults | Open | Bug 339, now with an expected failure. |
-| c-2 | journal/serving-before-the-checkpoint | Open | Not examined yet |
-| c-3 | journal/quarantine | Open | Not examined yet |
-| c-4 | journal/packs, journal/a-year-of-history, journal/growth, journal/tokens | Open | Not examined yet |
-| c-5 | docs/commit-protocol | Open | Bug 310; the stop is safe |
-| c-6 | docs/recovering, journal/listing-a-sealed-ring | Open | Not examined yet |
-| c-7 | journal/bug-245, docs/erasure | Open | Not examined yet |
-| c-8 | journal/bug-259 | Open | Not examined yet |
-| c-9 | journal/bug-201, journal/bug-215 | Open | Not examined yet |
-| c-10 | journal/bug-246, journal/feeding-a-warehouse | Open | Not examined yet |
-| c-11 | journal/copies | Open | Not examined yet |
-| c-12 | journal/bug-244, journal/credentials-and-full-disks | Open | Not examined yet |
+| c-2 | journal/serving-before-the-checkpoint | Open | Bug 467, with an expected failure: 53 deaths |
+| c-3 | journal/quarantine | Open | By reading. No such data is known, and tables are checksummed and fuzzed. To declare each read in SQL first would stop reads in an outage of the database |
+| c-4 | journal/packs, journal/a-year-of-history, journal/growth, journal/tokens | Open | Not measured. The compaction's part is a known issue |
+| c-5 | docs/commit-protocol | Open | Bug 310: its journal entry shows that the stop cannot be avoided |
+| c-6 | docs/recovering, journal/listing-a-sealed-ring | Open | Bug 56's floor: an object that answers 500 may come back, so only an operator can give it up. The status names it after 10 s, and a salvage ends with nothing lost |
+| c-7 | journal/bug-245, docs/erasure | Chosen | By reading. Each 503 ends with its cause, and an erasure that went ahead could miss forks. Restarts that outrun one shard's walk are such a cause |
+| c-8 | journal/bug-259 | Chosen | Such a runtime drops a request's calls when it ends, and a shared producer's records must wait for those to keep their order. Nothing is acknowledged falsely. A producer in each request works. It was not run again. |
+| c-9 | journal/bug-201, journal/bug-215 | Chosen | A wake's 256 links bound a subscription's state. A worker that acknowledges none of them is given no more, and nothing is missed. No time is promised on a store that slow. It was not run again. |
+| c-10 | journal/bug-246, journal/feeding-a-warehouse | Fixed | The doubling pauses end it: `a_worker_whose_share_is_due_waits_for_its_changes_before_it_takes_more`. A worker that never commits a change keeps its share, since two would otherwise handle one stream. |
+| c-11 | journal/copies | Fixed | The stop is right, since a wrong bucket looks the same. A test shows that `rebuild --replace` ends it with nothing lost, and the error now says so |
+| c-12 | journal/bug-244, journal/credentials-and-full-disks | Chosen | By reading. A prune must write its note before it deletes, or a running backup loses objects. It works once any file has been removed |
 | u-1 | journal/bug-62 | Open | Not examined yet |
 | u-2 | journal/promise-check, journal/starved-uploads | Open | Bug 260, now with an expected failure. |
 | u-3 | journal/bug-81 | Open | Not examined yet |
@@ -95,7 +95,7 @@ A row is open until it has been fixed, ruled out, or shown to be harmless.
 | u-18 | docs/promises, journal/a-thousand-nodes | Open | Not examined yet |
 | u-19 | docs/promises | Open | Not examined yet |
 | u-20 | docs/batch, journal/benchmark-runs | Open | Not examined yet |
-| u-21 | journal/pacing-that-never-ended | Open | Not examined yet |
+| u-21 | journal/pacing-that-never-ended | Open | Goes with bug 260, whose attempted fix is not merged |
 | x-1 | docs/benchmarks, journal/benchmark-runs | Open | Bug 394: untraced, no test. |
 | x-2 | journal/the-target-on-many-machines | Open | Not examined yet |
 | x-3 | journal/rerunning-the-reproducers | Open | Not examined yet |
@@ -109,34 +109,34 @@ A row is open until it has been fixed, ruled out, or shown to be harmless.
 | x-11 |  | Open | Not examined yet |
 | x-12 | journal/rebuild, journal/damaged-logs | Open | Not examined yet |
 | x-13 | journal/promise-check, journal/store-congestion, journal/admission, journal/many-nodes-at-once | Open | Not examined yet |
-| x-14 | journal/promise-check | Open | Not examined yet |
+| x-14 | journal/promise-check | Fixed | Bug 469 |
 | x-15 |  | Open | Not examined yet |
 | x-16 | docs/stores, journal/cluster-version | Open | Not examined yet |
 | x-17 |  | Open | Not examined yet |
 | t-1 | 361a2123, 5f3c6333 | Fixed | No short read is allowed, at both distances, for 500 and 403 |
-| t-2 | 5f3c6333 | Open | Not looked at; most need the witness |
-| t-3 | 2d625348 | Open | Not looked at; most need the witness |
+| t-2 | 5f3c6333 | Open | A lost key with late blanks holds again, with a witness. An emptied bucket runs with a window of 2 and one batch; two batches are an ignored test, which has not been run |
+| t-3 | 2d625348 | Fixed | Both faults are injected, and an open slot needs a harmed WAL or a silent key |
 | t-4 | 0dfade82 | Fixed | No wait before copies are counted, and they are counted during the spell too |
 | t-5 | df51865c | Fixed | No wait before copies are counted, and they are counted during the spell too |
 | t-6 | 4e44ab00, 682577e1 | Fixed | A second test demands the promised 10 s, and is expected to fail. |
 | t-7 | 66cd5717 | Fixed | The test is back, and passes. |
 | t-8 | 6d3d40b3, 7b4e8594 | Fixed | The wider case has tests again: serve/missing_data.rs, one of them an expected failure. |
-| t-9 | 85cb41db, d51c0d23 | Open | Not examined yet |
-| t-10 | 361a2123, 382acad7 | Open | Not looked at; most need the witness |
-| t-11 | 361a2123 | Open | Not looked at; most need the witness |
-| t-12 | c091a3ad | Open | Not examined yet |
-| t-13 | ba2e2c8f | Open | Not examined yet |
-| t-14 | 05cdcbac, 82719519 | Open | Not examined yet |
-| t-15 | ac018eea | Open | Not examined yet |
-| t-16 | 5bf766f4, ea6f14de, 7a656ade | Open | Not examined yet |
-| t-17 | dfeafb47 | Open | Not examined yet |
-| t-18 | fa9658cc, d51c0d23 | Open | Not examined yet |
-| t-19 | e70fe71b | Open | Not examined yet |
-| t-20 | dc56a9ef | Open | Not examined yet |
-| t-21 | b0d10802; 441946b3; 2ffeb37e | Open | Not examined yet |
-| t-22 | a9295bc2 | Open | Not examined yet |
-| t-23 | a87a300a, 6cfe6982, d8a4e2a0 | Open | Not examined yet |
-| t-24 | 0dfade82; 92814e16; f98561df | Open | Not examined yet |
-| t-25 | e984f00d; 0b5d893f | Open | Not examined yet |
-| t-26 | 1dd8ab47; 9d57bfed | Open | Not examined yet |
-| t-27 | - | Open | Not examined yet |
+| t-9 | 85cb41db, d51c0d23 | Open | Bug 294. Both strict tests remain, as expected failures on fixed seeds. |
+| t-10 | 361a2123, 382acad7 | Open | Strict again wherever a witness answers; the rest is bug 25's |
+| t-11 | 361a2123 | Fixed | A test swaps the bucket for reads and fences again |
+| t-12 | c091a3ad | Fixed | `failure-at-peak --variant store-cut --log-stores 3` has the fault. |
+| t-13 | ba2e2c8f | Fixed | The old test pinned a delay that rings do not need. Its stand-in allows 2,400 PUTs, and not 6,000. |
+| t-14 | 05cdcbac, 82719519 | Fixed | 340 ms is demanded again, of the mean of three runs. |
+| t-15 | ac018eea | Chosen | A replayed record must outlast its retry: see bug 367. The model of expiry has the strict bound for later records. |
+| t-16 | 5bf766f4, ea6f14de, 7a656ade | Chosen | The simulation's streams have several producers, for which bug 367 shows that no rule is on time. |
+| t-17 | dfeafb47 | Open | Bug 367's fix allows stricter checks of later records. They have not been made. |
+| t-18 | fa9658cc, d51c0d23 | Ruled out | As strict: a busier seed must meet every limit. The earlier loosenings are bug 71's expected failures. |
+| t-19 | e70fe71b | Ruled out | The same load and limits. A store that takes seconds is bug 136. |
+| t-20 | dc56a9ef | Ruled out | As strict: the request only chooses a victim. |
+| t-21 | b0d10802; 441946b3; 2ffeb37e | Ruled out | All three rules were wrong, and their replacements are sound. |
+| t-22 | a9295bc2 | Fixed | A test demands under 11 PUTs a second after the first lap. Blanks and second objects are a chosen cost. |
+| t-23 | a87a300a, 6cfe6982, d8a4e2a0 | Open | The collapse is bug 260. No test starts all replays at once on cold caches. |
+| t-24 | 0dfade82; 92814e16; f98561df | Ruled out | All three set-ups were wrong, and the assertions are the same. |
+| t-25 | e984f00d; 0b5d893f | Fixed | The test asserts its fault again, and 10 s. The skipped reply passes only between peers. |
+| t-26 | 1dd8ab47; 9d57bfed | Ruled out | Both were put back, and are as strict. |
+| t-27 | - | Open | Bug 477, now fixed, is one cause of the peak tests' failures. The other three tests stay unexplained. |
