@@ -151,7 +151,7 @@ impl LogStores {
     }
 
     /// The key of a deleted or replaced object with records that the main store or a log bucket still keeps, or the
-    /// URL of [an original's WALs](old_logs).
+    /// URL of an original's WALs.
     /// A log bucket that has been cleared may be gone for good, so it is asked only for a while.
     pub async fn find_old_version(&self, map: &ClusterMap) -> Option<String> {
         let find = async |store: &RetryingStore| {
