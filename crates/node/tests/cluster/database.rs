@@ -101,15 +101,21 @@ async fn an_owner_that_dies_with_uncommitted_checkpoints_loses_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_failover_after_an_outage_of_the_database_takes_under_ten_seconds() {
-    assert_prompt_failover_after_an_outage(false).await;
+    assert_prompt_failover_after_an_outage(false, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_failover_after_an_outage_that_a_peer_has_outlasted_needs_no_listing() {
-    assert_prompt_failover_after_an_outage(true).await;
+    assert_prompt_failover_after_an_outage(true, true).await;
 }
 
-async fn assert_prompt_failover_after_an_outage(has_peer: bool) {
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 476")]
+async fn a_lone_nodes_failover_after_an_outage_needs_no_listing() {
+    assert_prompt_failover_after_an_outage(false, true).await;
+}
+
+async fn assert_prompt_failover_after_an_outage(has_peer: bool, listings_hang: bool) {
     let mut rig = Rig::new();
     rig.config.memory_bytes = 64 << 20;
     let (node, faults) = rig.start_faulty().await;
@@ -134,10 +140,12 @@ async fn assert_prompt_failover_after_an_outage(has_peer: bool) {
     let slow = Faults::new(rig.store.clone(), rig.database.clone());
     slow.delay_reads(Duration::from_millis(150));
     rig.host.sleep(Duration::from_secs(300)).await;
-    let listings = has_peer.then(|| slow.hold("list log/"));
+    let listings = listings_hang.then(|| slow.hold("list log/"));
     let new_owner = rig.try_start_with(slow.clone(), slow).await.unwrap();
     let since = rig.host.now();
-    rig.until("the failover", async || new_owner.gauges().shards > 0).await;
+    let awaited =
+        if listings_hang { "a failover without listings (bug 476)" } else { "the failover" };
+    rig.until(awaited, async || new_owner.gauges().shards > 0).await;
     let outage = rig.host.now() - since;
     assert!(outage < Duration::from_secs(10), "{outage:?}");
     drop(listings);
