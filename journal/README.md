@@ -657,3 +657,5 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 473](bug-473-late-heartbeat-undoes-the-witness.md), open: a late heartbeat replaces a newer one.
 - [Bug 476](bug-476-restart-waits-for-slow-listings.md), open: a restart of all nodes waits for every page of a listing.
 - [Bug 468](bug-468-lowest-lag-limit.md): the least that a lagging WAL accepts allows for two copies.
+- [Bug 457](bug-457-ttl-ends-while-a-run-is-missing.md): a missing run counts as an outage, like a damaged one.
+- [Bug 471](bug-471-slow-runs-sealed-writers.md): the first fix of bug 426 sealed healthy writers, and was undone.

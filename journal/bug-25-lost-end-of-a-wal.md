@@ -81,3 +81,5 @@ The trial found the proof sound only if no other node survives, since a writer c
 The changed tests were judged as strict as before, but for a drill that kept its receipts, and now deletes them. No test throttles receipts.
 
 The console's test expected a busy writer to cost $650 a month. With receipts that is $1,100, and the test now expects that, within the same $150.
+
+**A later independent check.** The last writes were forgotten with the database up, cut off, down or crashed, in three zones, beside 0.2.0, and just after finalising. All were reported. A sealed witness (472) or a late heartbeat (473) still hides the loss.

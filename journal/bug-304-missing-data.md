@@ -22,3 +22,5 @@ so `a_node_whose_postgresql_database_and_bucket_are_both_lost_creates_no_cluster
 To demand `init` there too is one line in `ServeFlags::config`. It would break every script that begins a production cluster as 0.2.0's manual says.
 
 Without any flag, a node also begins a cluster if `freshet-data/` is missing altogether. That is the README's first start.
+
+**A later independent check.** An empty folder, an empty database file, a lost bucket, another cluster's bucket and the backups' place were all refused, also after init. But init with a used database and a mistyped store succeeds, and names that store. No chart or image was run.

@@ -10,3 +10,5 @@ The owner then ends its epoch, and the next one replays the WAL, which the map s
 **The test** is `a_wal_that_its_new_owner_cannot_hold_in_memory_is_served_in_time_while_listings_are_slow`. With listings of 15 s, its failover took 109 s before the fix.
 
 **The cost.** Where the store's address leads to two buckets, a long replay can cost its new owner a failover.
+
+**A later independent check.** Its script passes twice, but barely: 9.5 and 9.8 s, with a debug build on a busy machine.

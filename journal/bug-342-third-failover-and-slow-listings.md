@@ -10,3 +10,5 @@ Reporting it at the opening would be too early: data that crashes the upload wou
 **The test** is `a_shards_third_failover_is_in_time_while_listings_are_slow`. With listings of 15 s, its failovers took 1.9, 1.9 and 33 s before the fix.
 
 **The cost.** While listings hang, a shard gains one WAL to replay with each death of its owner.
+
+**A later independent check.** Three failovers in a row took about 3 s each, with slow listings.

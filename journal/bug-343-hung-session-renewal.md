@@ -13,3 +13,5 @@ and goes on with the old session until that is 280 s old. An unanswered request 
 
 **Azure and Google Cloud** had their tokens renewed under the same lock, four or five minutes before they expire. [`tokens.rs`](../crates/storage/src/store/backend/tokens.rs) now asks the library in the background every 5 s,
 and requests use its last token for up to 200 s meanwhile. The test is in `crates/storage/tests/providers/tokens.rs`. Neither provider itself was run.
+
+**A later independent check.** The review's script with two nodes and one hung renewal: no append failed, and the longest took 1.2 s.

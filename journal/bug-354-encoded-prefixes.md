@@ -11,3 +11,5 @@ A node does not check its log buckets: no other program reads them, and it must 
 **The test** is `a_prefix_that_would_be_encoded_is_refused_unless_it_is_in_use`, which fails without the fix. The review's script `export_goes_to_another_prefix.py` finds no harm.
 
 **The cost.** With such a prefix, a process lists one page as it starts, and fails if the store does not answer for 60 s.
+
+**A later independent check.** A cluster and backups that 0.2.0 began under encoded prefixes went through a rolling upgrade, a backup, a prune, an erasure and a purge. New prefixes with a percent sign or a carriage return were refused.

@@ -16,3 +16,5 @@ Nothing in the WAL's keys can withstand that. The writer has then been without n
 `a_repair_that_outlasts_the_replay_lets_no_sealed_writer_acknowledge`, which fails without the look for the notice.
 
 **An independent trial** of the second fencing alone. The script still lost acknowledged appends three times of three. Copying only the lost keys, as the manual now says, lost none.
+
+**A later independent check.** Its script showed no harm in six runs.

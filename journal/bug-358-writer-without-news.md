@@ -14,3 +14,5 @@ for a test of conditions and a look for the notice, or for the database. The not
 **What it leaves.** A writer that is replaced, and whose store begins to ignore conditions, all within 1.8 s of its last news, is stopped only by the timer. So is one that is cut from the database, if the notice of its seal was never stored.
 
 **The test** is `a_replaced_writer_that_has_been_cut_off_acknowledges_nothing_before_it_has_checked`, which fails without the fix.
+
+**A later independent check.** A replaced owner acknowledged nothing in four runs, two of them beside 0.2.0. Appends outlasted an outage of the database with one log bucket down, or with a store of 2 s, where they took about half as long again.

@@ -10,3 +10,5 @@
 The review's script `purge_overlooks_old_versions_of_a_wals_end.py` gives 0.
 
 **An independent trial** of the first fix. Read only. The script needs SeaweedFS, which was not in the checkout.
+
+**A later independent check.** The review's script on SeaweedFS: the purge stayed unconfirmed while only an old version of a WAL's end held the erased record.

@@ -10,3 +10,5 @@
 The review's script `purge_of_a_large_bucket_is_never_confirmed.py` gives 0.
 
 **An independent trial** of the first fix. Read only.
+
+**A later independent check.** The review's script: with 1% of listings failing, one walk read all 1,000 pages, and the purge was confirmed after 64 s.

@@ -9,3 +9,5 @@
 **The tests** are `a_profiles_endpoint_for_s3_comes_before_its_general_one` and `a_request_names_its_bucket_in_the_virtual_hosted_style_too`. The review's script `profile_endpoint_of_s3_is_ignored.py` finds no harm.
 
 **The cost.** A cluster whose data is at the ignored place is refused, for lack of its claim, until the settings name that place.
+
+**A later independent check.** A backup followed its profile's endpoint for S3, and not the general one. The virtual-hosted style at an IP address kept the bucket's name. Host names were not tried.

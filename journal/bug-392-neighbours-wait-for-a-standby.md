@@ -8,3 +8,5 @@
 An existing database gets the new function when a node or a command first reads its identity. Either release works with either function, so the schema's version stays.
 
 **The test** is `another_applications_wait_for_the_standby_stops_no_write`. It also puts the old rule back, sees a write fail, and has the function replaced. The review's script `neighbours_commit_stops_all_failovers.py` finds no harm.
+
+**A later independent check.** With the waiting commit in Freshet's own database, and a node killed, no append waited over 0.9 s.

@@ -14,3 +14,7 @@ One unreachable owner during an outage of the database is not enough: that owner
 
 **A majority that is cut off** stayed ready too. So a third case was added: a node is isolated if it reaches neither the database, nor the store, nor some owner, however many peers it still has.
 Its test fails without that. A majority that still reaches the store learns of its seals there, and its test passed as it was.
+
+**A later independent check.** Two standbys of five nodes, cut off together, failed readiness within 8 s and came back. An outage of the database, alone or with a paused owner, made no other node unready.
+
+**A later independent check.** With a zone, its peer links or one link cut, the node was never ready, its tails ended within 4 s, and nothing was late or expired.

@@ -7,3 +7,7 @@
 **The fix.** The limit is the least of the machine's memory and the limits of the process's group and its ancestors.
 
 **The test** is `the_limits_of_a_service_and_of_the_groups_above_it_count`, of the new function, on a folder that stands for the groups. It was not run under systemd.
+
+**A later independent check.** Read only. No memory limit was set up.
+
+**A later independent check.** Not tried: the machine has no memory limit, and its control groups were left alone. Reading the fix found nothing.

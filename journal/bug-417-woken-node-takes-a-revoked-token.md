@@ -14,3 +14,5 @@
 The finder's script gives 0.
 
 **An independent trial** of the first fix. Read only.
+
+**A later independent check.** After a pause, a retired key was refused. Tokens worked on a lone node without its database, and with the settings' shard stopped or resumed. If that shard is away, a woken node refuses its own healthy streams, and stays ready (466).

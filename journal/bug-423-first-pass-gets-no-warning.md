@@ -10,3 +10,5 @@
 The finder's script gives 0.
 
 **An independent trial** of the first fix. Read only.
+
+**A later independent check.** The finder's script: the follower was warned of forgotten deletions.

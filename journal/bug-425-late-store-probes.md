@@ -13,3 +13,7 @@ and the observer's patient probes up to 600 ms after the report, because both lo
 | After | 8.5 s | 9.69 s | 0 |
 
 **The test** is unchanged. A slower store still misses the promise, which is [bug 136](bug-136-slow-store.md).
+
+**A later independent check.** On a store of 0.7 s, one of three nodes was cut from it. In three runs its streams were away for 6.9, 7.0 and 8.7 s.
+
+**A later independent check.** On a store of 0.65 to 0.7 s, a writer was cut from the store three times. Its stream took appends again after 7.9, 9.3 and 8.7 s. It held.

@@ -13,3 +13,5 @@ But an independent test then slowed those GETs by 0 to 4 s for all nodes, or hun
 That fault is likelier than this bug's, so the fix was undone. Another try needs a much longer silence, and a series of prompt first attempts by the sealer over the same time.
 
 **Not tried yet.** Having another node read the keys that a heartbeat reports as failing, as is done for a stuck WAL, and sealing the node if that succeeds. Without such a comparison, a run that no node can read would send its shards round for ever.
+
+**A later independent check.** Under the fix that has since been undone, its case was served in 3.1 s. But reads of runs that are unevenly slow for all nodes got healthy writers sealed (471).

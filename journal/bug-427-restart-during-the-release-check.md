@@ -9,3 +9,7 @@
 **Fix.** A node seals only the members that it has itself watched. After each wait it reads the map again, and watches any further outdated member too.
 
 **Test.** `a_node_of_an_earlier_release_that_restarts_during_the_check_is_not_sealed`.
+
+**A later independent check.** A node of 0.1.0 was started four times while two new nodes waited. Both were refused, and the old node and its backup went on working. Init beside it did no harm.
+
+**A later independent check.** A node of 0.1.0 was started, killed and started again during a new node's check. The new node was refused, and the old one went on serving. It held.

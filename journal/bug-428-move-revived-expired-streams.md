@@ -9,3 +9,7 @@
 **The cost.** If the backup's machine had a fast clock, a TTL that would have ended within that error is not renewed.
 
 **The test** is `a_stream_that_expired_unseen_comes_back_with_no_restore_and_no_move`. The finder's script finds no harm.
+
+**A later independent check.** The finder's script finds no harm with a move or a restore. But a whole restore loses streams whose TTL lapsed between the nodes' stop and the last backup (455).
+
+**A later independent check.** Fifty streams that had expired while out of memory stayed gone after a move, and after a whole restore. Only the finder's cases were repeated.

@@ -12,3 +12,5 @@
 `a_read_of_a_forks_last_records_finds_those_that_it_inherits_before_a_skip` and `a_tail_of_the_last_records_begins_before_the_skips_among_them` show those.
 
 **The test** is `the_last_records_of_a_stream_that_begins_with_a_skip_are_the_same_from_memory_and_runs`. The finder's script still counts one harm: a read of more records than the stream has gets the 410 for the skip at its start, which now points to the first record.
+
+**A later independent check.** After two resumes, trimming to the last N records was right for 160 streams, forks and restored copies, with records in every combination of the three spans. The finder's script shows only the admitted 410.

@@ -10,3 +10,5 @@ And after a move of the bucket, the stream answered 200 and took appends.
 **The second gap.** At the end of an era, an unfinished copy now keeps its originals twice: cut to what has been copied, and whole with a *pending* tag. The latter count only as far as the restore has got, as all originals do in the copy's own era.
 So the stream stays unavailable, and accepts its original's offsets once it is finished. No text can have a pending tag, so 0.2.0 passes over those, and no format changes.
 `a_stream_that_a_killed_overwrite_has_left_empty_is_unavailable_in_a_restored_cluster_too` shows it.
+
+**A later independent check.** After a killed overwrite, claims on the empty copies did not keep the next run from finishing. But a partly copied stream can still be forked short, and refuses its saved offsets with 404 (465).

@@ -9,3 +9,7 @@
 **The cost.** Release 0.2.0 applied those erasures by itself, as far as its look-ups found their rows. Applying them after the repair would spare the operator that step, and has not been tried.
 
 **The test** is `a_restore_does_not_pass_over_the_erasures_in_a_later_backup_with_joined_runs`. The finder's script meets the refusal.
+
+**A later independent check.** The finder's script: the restore is refused, with its advice.
+
+**A later independent check.** The finder's case was repeated. The restore refused, and named `--include-erased`, where 0.2.0 applied the erasures by itself.

@@ -7,3 +7,7 @@
 **The fix.** A client's tombstone comes first. That costs nothing.
 
 **The test** is `only_a_backups_tombstone_gives_way_and_only_to_later_records`. The finder's script finds no harm.
+
+**A later independent check.** The finder's script, with erasures: all six forks stayed away after the repair.
+
+**A later independent check.** Six left-out forks were appended to and then erased under 0.2.0. All stayed gone after the upgrade's repair. This was a variant in the finder's script.

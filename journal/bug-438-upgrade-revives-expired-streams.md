@@ -16,3 +16,5 @@ An outage without an end is void if such an epoch is later than its own. A shard
 If the new owner dies within half a second of the adoption, and its successor joins later, the outage counts after all. That keeps streams for one more TTL.
 
 **The tests** are `the_time_for_which_an_earlier_release_has_served_a_shard_is_no_outage`, and `a_ttl_outlasts_a_stop_before_an_upgrade_is_finalised` for the other side.
+
+**A later independent check.** No expired stream came back and no live one went, in seven upgrades with a trial node, in which old nodes were stopped or killed before or after the new ones joined.

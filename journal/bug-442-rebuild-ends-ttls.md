@@ -19,3 +19,5 @@ No reader of the bucket alone can be right in both. A rebuild and a whole restor
 A fix needs a sign of life that idle nodes write to the bucket, and the outages in the markers. The first would break the promise that an idle cluster writes nothing.
 
 **The tests** are `a_ttl_outlasts_an_outage_that_a_rebuild_ends` and `a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup`. `a_restore_has_a_stream_that_outlasted_an_outage_and_was_deleted_since` and `a_restore_of_an_idle_cluster_brings_back_no_stream_that_expired_unseen` are expected to fail.
+
+**A later independent check.** Expired streams that had been erased or deleted stayed away after a rebuild, and unseen ones came back, as admitted. A rebuild of a copied bucket still ends TTLs (455), and so does a damaged run (456).

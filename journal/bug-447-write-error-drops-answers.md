@@ -11,3 +11,7 @@
 **Its cost.** None.
 
 **The test** is `writes_to_a_closed_connection_cost_no_answer_that_has_arrived`, beside the one above.
+
+**A later independent check.** One append command stored 11,181 records once and in order, while its stream's owner was stopped four times and killed once.
+
+**A later independent check.** `freshet append` and `freshet tail` ran through 48 cuts of their connections, four stops and two kills. All 4,800 records were stored and read once, in order. The exact race was not forced.

@@ -13,3 +13,5 @@ A stop that hangs would look alike, but cannot have been the cause. CI's last cl
 the page took at least 1.8 s to load, and a question with its stop 1 s more. Nor did any of 48 stops hang.
 
 **The test** is "the page can ask a question though the nodes were not ready for its first request". It forces the 503, and without the fix fails as CI did.
+
+**A later independent check.** Right after each of four starts, and throughout two kills and replacements of a node, all 279 requests to pin or show the nodes got 200. No browser was used.

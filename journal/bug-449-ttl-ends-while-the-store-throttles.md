@@ -10,3 +10,5 @@ A recovery begins the outage at the lag in the last heartbeat.
 **The cost.** On a store that takes over 2 s for each write, no TTL of a busy shard ends. A load of a head reads the clock twice more.
 
 **The tests** are `a_ttl_outlasts_a_time_in_which_the_wal_takes_no_write` and `the_ttl_of_a_cold_stream_outlasts_a_time_in_which_the_store_throttles_its_loads`.
+
+**A later independent check.** No TTL ended while the store throttled, answered 503 until a restart, or had two log buckets hung.

@@ -13,3 +13,5 @@ A change of the retention never moves a beginning back, and a write that takes o
 **What is left.** Release 0.2.0 did not keep the invariant. If it lengthened a first retention, or took over 10 s for a write, and this release shortens that retention, those records can count from their timestamps ([bug 474](bug-474-retention-that-an-earlier-release-lengthened.md)).
 
 **The tests** are `a_first_retention_counts_from_its_change_however_it_is_corrected` and `a_shortened_retention_counts_from_when_a_slow_write_became_durable`.
+
+**A later independent check.** Both cases pass. About 1,300 random changes of retention, through a kill and a stop, trimmed nothing early, but some records stayed up to 48 s too long. A retention that 0.2.0 has lengthened still ends early (474).

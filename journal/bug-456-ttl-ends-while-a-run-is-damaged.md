@@ -9,3 +9,5 @@
 **The cost.** No TTL of that shard ends meanwhile, and the owner notices a repair only at its next retry or purge. Healthy calls cost no more.
 
 **The test** is `a_ttl_outlasts_a_time_in_which_its_run_is_missing`.
+
+**A later independent check.** Its script passes, and the streams also survive a kill or a stop of their owner during the damage. The cost is real: after one failed read, the shard's sound streams outlasted a TTL of 8 s by 37 s.

@@ -9,3 +9,5 @@
 **The tests** are the two `..._holds_up_no_purge` in `crates/node/tests/cluster/partitions.rs`. Both fail without the fix.
 
 **The cost.** One probe for each sweep while a log bucket is down.
+
+**A later independent check.** With 503s, and with hung log buckets, the purge ended and no deleted record was left after a minute.
