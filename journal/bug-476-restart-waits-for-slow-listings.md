@@ -7,3 +7,5 @@
 **The cause.** After any stop of over 2 s, only the listing can confirm a WAL's end, and a full ring has two pages.
 
 **A way to fix it,** untried: the keys of unnamed rings sort after the last named ring, so one page from there would do.
+
+**The test** is expected to fail: `a_lone_nodes_failover_after_an_outage_needs_no_listing`. Its listing never answers.
