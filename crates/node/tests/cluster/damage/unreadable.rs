@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::Command;
+use freshet_core::cluster::{Command, Damage};
 use freshet_core::stream::{Answer, Append, Create, Op, ProducerId, Refusal, Stamp};
 use freshet_core::{Bodies, Seq};
 use freshet_storage::StoreError;
@@ -109,10 +109,16 @@ async fn a_salvage_gives_up_an_unreadable_object_only_once_it_is_deleted_and_not
     let before = scene.shard();
     scene.node.propose(Command::AcceptLoss(before.id())).await.unwrap();
     scene.rig.until("a new epoch", async || scene.shard().epoch > before.epoch).await;
-    scene.until_reported(&format!("{key} cannot be read")).await;
+    let unreadable = format!("{key} cannot be read");
+    scene.until_reported(&unreadable).await;
+    // The next epoch soon tries a compaction, which would rewrite the object if it could read it.
+    let is_retried =
+        |damage: Box<_>| matches!(*damage, Damage::Found(why) if why.starts_with(&unreadable));
+    scene.rig.until("a retry", async || scene.shard().damage.is_some_and(is_retried)).await;
     faults.mend_reads();
     assert_eq!(scene.history(0).await, ["old"]);
 
+    assert!(scene.manifest().await.tables().any(|table| table.object_key() == key));
     scene.rig.store.delete(&[key]).await.unwrap();
     scene.accept_loss().await;
     assert_eq!(read_all(&scene.node, &scene.names[0]).await, Err(Refusal::NotFound));
