@@ -148,7 +148,7 @@ export class FreshetChatTransport<
     const posted = Promise.resolve(chat.stopping).then(async () => {
       await this.#dropNeedlessRescues(options.chatId, messages.at(-1));
       const { stream, turn: number, tokens } = await this.#post({ ...options, messages });
-      confirm();
+      confirm(number);
       chat.unread = { number, tokens, posted: messages.at(-1)! };
       return { stream, turn: chat.unread };
     });
@@ -181,11 +181,14 @@ export class FreshetChatTransport<
   async #post(options: Omit<SendOptions<Message>, "abortSignal">): Promise<TurnAddress> {
     const last: PostedMessage<Message> | undefined = options.messages.at(-1);
     const continued = last && continuedBy(last);
+    const history = () => new ChatHistory<Message>(this.#client, this.#streamOf(options.chatId));
+    // The page may have messages from elsewhere, and the chat those of other pages.
+    if (last?.drops)
+      last.drops = [...new Set([...last.drops, ...(await history().idsBehind(last.id))])];
     for (let posts = 0; posts < MAX_POSTS; posts++) {
       if (continued) {
-        const history = new ChatHistory<Message>(this.#client, this.#streamOf(options.chatId));
         const followed = this.#stateOf(options.chatId).unfinished.get(continued.id);
-        last.ifNext = await history.checkContinuation(continued, followed);
+        last.ifNext = await history().checkContinuation(continued, followed);
       }
       const response = await super.sendMessages({ ...options, abortSignal: undefined });
       const address: TurnAddress = await new Response(response as ReadableStream).json();

@@ -12,9 +12,9 @@ import {
   type ChatRecord,
   continuedBy,
   isOvertaken,
-  isSameMessage,
   type MessageRecord,
   type PostedMessage,
+  requestsOf,
   type Rescue,
   type TokenRecord,
   tokenStream,
@@ -72,7 +72,7 @@ export class ChatHistory<Message extends UIMessage> {
 
   /** The turns whose messages have been read, with their answers if `messagesBefore` has assembled them. */
   turns(): Turn<Message>[] {
-    return groupTurns([...this.#pages].reverse().flat());
+    return inPostedOrder(groupTurns([...this.#pages].reverse().flat()));
   }
 
   /** The newest `count` messages that are not among the `given`, and back to a user's. An unfinished last answer is left out. */
@@ -91,6 +91,16 @@ export class ChatHistory<Message extends UIMessage> {
         return { messages: messages.slice(start), hasOlder: start > 0, turns };
       }
       if (mustRead) records *= 4;
+    }
+  }
+
+  /** The IDs of the messages behind the one with `id`, if the chat has that. */
+  async idsBehind(id: string): Promise<string[]> {
+    for (let count = FIRST_SEARCH_RECORDS; ; count *= 8) {
+      const { messages, hasOlder } = await this.messagesBefore(new Set(), count);
+      const ids = messages.map((it) => it.id);
+      if (ids.includes(id)) return ids.slice(ids.indexOf(id) + 1);
+      if (!hasOlder) return [];
     }
   }
 
@@ -118,7 +128,8 @@ export class ChatHistory<Message extends UIMessage> {
       if (isOutdated || isBeingContinued) {
         throw new Error("This answer has gone on since the page read it. Load the chat again.");
       }
-      if (pendingApprovals(copy).some((id) => used.has(id))) {
+      // A chat that has lost the answer, by an erasure or to age, has also lost what has run.
+      if (pendingApprovals(copy).some((id) => !stored || used.has(id))) {
         throw new Error(
           "An approved call of this answer may have run already. Ask a new question.",
         );
@@ -209,8 +220,9 @@ export function groupTurns<Message extends UIMessage>(
       else begun.get(number)?.pieces.push(value.piece);
       const { head, pieces = [] } = begun.get(number) ?? {};
       if (!head || pieces.length < (head.pieces ?? 0) || isOvertaken(head, seq)) continue;
-      const { message, follows, tokens } = head;
-      const posted = head.pieces ? JSON.parse(pieces.join("")) : { follows, ...message };
+      const { message, follows, requests, drops, afterTurn, tokens } = head;
+      const beside = { follows, requests, drops, afterTurn };
+      const posted = head.pieces ? JSON.parse(pieces.join("")) : { ...beside, ...message };
       turns.set(number, { number, offset, posted, tokens, chunks: [], isDone: false });
       continue;
     }
@@ -224,15 +236,28 @@ export function groupTurns<Message extends UIMessage>(
   return [...turns.values()];
 }
 
+/** Moves each turn that a slow route has stored late before the first turn that follows it. */
+function inPostedOrder<Message extends UIMessage>(turns: Turn<Message>[]): Turn<Message>[] {
+  const byRequest = new Map<string, Turn<Message>>();
+  for (const turn of [...turns].reverse())
+    for (const request of requestsOf(turn.posted)) byRequest.set(request, turn);
+  const followed = ({ posted }: Turn<Message>) =>
+    (posted.follows ?? []).flatMap(requestsOf).flatMap((it) => byRequest.get(it) ?? []);
+  return [...new Set(turns.flatMap((turn) => [...followed(turn), turn]))];
+}
+
 /** The place of the earliest turn at which a replay may begin, though older turns have not been read. */
 function earliestStart(turns: Turn<UIMessage>[]): number {
   /** The messages that the later turns refer to, and that have originated in none of them. */
   const referred = new Set<string>();
+  const oldest = turns.reduce((least, { number }) => Math.min(least, number), Infinity);
   let start = turns.length;
   for (let place = turns.length - 1; place >= 0; place--) {
     const { posted, answer, tokens } = turns[place]!;
     // Releases without token streams did not mark an edit, so any such turn may refer to any message.
     if (!tokens) break;
+    // This turn may have been stored late, behind an unread one that follows it.
+    if ((posted.afterTurn ?? oldest) < oldest) break;
     if (answer) referred.delete(answer.id);
     if (posted.repeats || posted.continues || posted.role === "assistant") referred.add(posted.id);
     else referred.delete(posted.id);
@@ -259,13 +284,23 @@ function replay<Message extends UIMessage>(turns: Turn<Message>[]): Message[] {
   // Whatever a page has posted, a call keeps the furthest state that it has been stored in.
   const update = (copy: Message, dropsRest = false) =>
     put(withCallsOf(copy, callsOf(find(copy.id))), dropsRest);
+  // Where a message's place cannot tell what to drop, since its post has failed or its first version has
+  // expired, only what its page has dropped goes, and nothing that the chat has gone on from.
+  const dropNamed = ({ id, drops = [] }: PostedMessage<Message>) => {
+    const isDropped = (last?: Message) => last && last.id !== id && drops.includes(last.id);
+    while (isDropped(messages.at(-1))) places.delete(messages.pop()!.id);
+  };
+  const applied = new Set<string>();
   for (const { posted, answer } of turns) {
     const message = withoutMarks(posted);
     for (const earlier of posted.follows ?? []) {
       // If only the response to its request was lost, the message is here, and keeps its answer.
-      if (earlier.regenerates || !isSameMessage(earlier, find(earlier.id)))
-        update(withoutMarks(earlier), true);
+      if (requestsOf(earlier).every((it) => applied.has(it))) continue;
+      dropNamed(earlier);
+      if (earlier.repeats || !find(earlier.id)) update(withoutMarks(earlier));
     }
+    for (const it of [...(posted.follows ?? []), posted].flatMap(requestsOf)) applied.add(it);
+    dropNamed(posted);
     for (const copy of [posted.amends ?? []].flat()) {
       const stored = find(copy.id);
       if (stored) put(withCallsOf(stored, callsOf(copy)));

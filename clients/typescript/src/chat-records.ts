@@ -23,8 +23,11 @@ export type ChatRecord =
 export interface MessageRecord {
   message: UIMessage;
   tokens?: string;
-  /** The mark of this name. It stands beside the message, since pages of 0.2.0 would keep it as a part of that. */
+  /** The marks of these names. They stand beside the message, since pages of 0.2.0 would keep them as parts of that. */
   follows?: PostedMessage<UIMessage>[];
+  requests?: string[];
+  drops?: string[];
+  afterTurn?: number;
   /** The mark of this name, if the route has heeded it: see `isOvertaken`. */
   ifNext?: number;
   /** The message and its marks were too large for a record. Their JSON follows in this many pieces, and the turn counts once all are there. */
@@ -66,12 +69,18 @@ export type PostedMessage<Message> = Message & {
   repeats?: true;
   /** Marks a message behind which the page has dropped all, to regenerate that. */
   regenerates?: true;
+  /** Tells an edit or a regeneration from the message's other posts. In `follows`, it names each post that has failed. */
+  requests?: string[];
+  /** The IDs of the messages that the page has dropped for an edit or a regeneration. */
+  drops?: string[];
   /** The earlier answer that the page continues, instead of replying to this message. */
   continues?: Message;
   /** The answers that the page has not seen finished. If their writers have died, these outlast the tokens. */
   rescues?: Rescue<Message>[];
   /** The earlier messages whose own requests have failed, so that the chat may lack them. */
   follows?: PostedMessage<Message>[];
+  /** The newest turn that the page had loaded or posted, or -1. If this one is stored late, a later one may follow it. */
+  afterTurn?: number;
   /** Where the chat ended when the page found its copy of the continued answer up to date. */
   ifNext?: number;
 };
@@ -86,8 +95,15 @@ export function tokenStream(chat: string, tokens: string): string {
 }
 
 export function withoutMarks<Message extends UIMessage>(posted: PostedMessage<Message>): Message {
-  const { amends, repeats, regenerates, continues, rescues, follows, ifNext, ...message } = posted;
+  const { amends, repeats, regenerates, continues, rescues, ...rest } = posted;
+  const { follows, requests, drops, afterTurn, ifNext, ...message } =
+    rest as PostedMessage<Message>;
   return message as Message;
+}
+
+/** A message's first post is named by the message's ID. */
+export function requestsOf(posted: PostedMessage<UIMessage>): string[] {
+  return posted.requests ?? (posted.repeats ? [] : [posted.id]);
 }
 
 export function isSameMessage(one: UIMessage, other: UIMessage | undefined): boolean {

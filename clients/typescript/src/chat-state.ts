@@ -3,7 +3,7 @@
 // The SDK shows a transport the page's messages only when it posts them. So the transport notes what it has
 // loaded and read, and marks each posted message with whatever else the chat needs in order to agree with the page.
 
-import type { ChatTransport, UIMessage } from "ai";
+import { type ChatTransport, generateId, type UIMessage } from "ai";
 
 import {
   type Call,
@@ -14,7 +14,13 @@ import {
   withOpenCallsHidden,
 } from "./chat-calls.js";
 import type { Turn } from "./chat-history.js";
-import { continuedBy, isSameMessage, type PostedMessage, withoutMarks } from "./chat-records.js";
+import {
+  continuedBy,
+  isSameMessage,
+  type PostedMessage,
+  requestsOf,
+  withoutMarks,
+} from "./chat-records.js";
 
 export type SendOptions<Message extends UIMessage> = Parameters<
   ChatTransport<Message>["sendMessages"]
@@ -40,10 +46,12 @@ export class ChatState<Message extends UIMessage> {
   #unconfirmed: PostedMessage<Message>[] = [];
   /** False while the page has only messages from elsewhere, as when a server has rendered it. */
   #knowsPage = false;
+  #newestTurn: number | undefined;
 
   /** Begins again, for a page that has loaded the chat up to `newest`. */
   reset(newest: Turn<Message> | undefined): void {
     this.unread = newest?.isDone ? undefined : newest;
+    this.#newestTurn = newest?.number ?? -1;
     this.unfinished.clear();
     this.#storedCalls.clear();
     this.#unconfirmed = [];
@@ -92,12 +100,16 @@ export class ChatState<Message extends UIMessage> {
     const messages = options.messages.map((it) => this.#restore(withoutMarks(it)));
     if (messages.length === 0) return { messages, confirm() {} };
     const earlier = messages.slice(0, -1);
-    const last: PostedMessage<Message> = { ...messages.at(-1)! };
+    const last: PostedMessage<Message> = { ...messages.at(-1)!, afterTurn: this.#newestTurn };
     const isRegeneration = trigger === "regenerate-message";
     if (isRegeneration || messageId !== undefined) last.repeats = true;
     if (isRegeneration) last.regenerates = true;
     const continues = earlier.find(({ id }) => id === messageId);
     if (!isRegeneration && continues?.role === "assistant") last.continues = continues;
+    if (last.repeats && !continuedBy(last)) {
+      last.requests = [generateId()];
+      last.drops = this.#droppedBehind(last, messages);
+    }
 
     // A route runs the approved calls of the last message, even if the turn is about another.
     const continuesLast = continuedBy(last)?.id === last.id;
@@ -112,15 +124,20 @@ export class ChatState<Message extends UIMessage> {
       return tokens ? { tokens, answer } : [];
     });
     if (rescues.length > 0) last.rescues = rescues;
-    const follows = earlier.flatMap((it) => this.#asUnconfirmed(it) ?? []);
+    const follows = messages.flatMap((it) => this.#asUnconfirmed(it, messages) ?? []);
     if (follows.length > 0) last.follows = follows;
 
     // An answer that the page does not show would now be resumed behind the wrong message.
     if (!rescues.some(({ tokens }) => tokens === this.unread?.tokens)) this.unread = undefined;
     this.#unconfirmed.push(last);
     this.#knowsPage = true;
-    const confirm = () => {
+    const confirm = (turn: number) => {
+      this.#newestTurn = turn;
       this.#unconfirmed.splice(0, this.#unconfirmed.indexOf(last) + 1);
+      for (const id of [...follows, last].flatMap((it) => it.drops ?? [])) {
+        this.#storedCalls.delete(id);
+        this.unfinished.delete(id);
+      }
       for (const message of messages) this.noteStored(message);
       for (const { answer } of rescues) this.unfinished.delete(answer.id);
     };
@@ -141,11 +158,24 @@ export class ChatState<Message extends UIMessage> {
     return calls.filter(({ toolCallId }) => ids.has(toolCallId));
   }
 
+  /** The IDs of the messages that may have been behind `message`, and are no longer `shown`. */
+  #droppedBehind(message: Message, shown: Message[]): string[] {
+    const first = this.#unconfirmed.findIndex((it) => it.id === message.id && !it.repeats);
+    const stored = first < 0 ? [...this.#storedCalls.keys(), ...this.unfinished.keys()] : [];
+    const had = new Set([...stored, ...this.#unconfirmed.slice(first + 1).map(({ id }) => id)]);
+    for (const { id } of shown) had.delete(id);
+    return [...had];
+  }
+
   /** `message` with the marks of its failed requests, if it had any. What a failed continuation had to store is amended. */
-  #asUnconfirmed(message: Message): PostedMessage<Message> | undefined {
+  #asUnconfirmed(message: Message, shown: Message[]): PostedMessage<Message> | undefined {
     const posts = this.#unconfirmed.filter((it) => it.id === message.id && !continuedBy(it));
     if (posts.length === 0) return undefined;
-    const repeats = posts.some((it) => it.repeats) || undefined;
-    return { ...message, repeats, regenerates: posts.some((it) => it.regenerates) || undefined };
+    return {
+      ...message,
+      requests: posts.flatMap(requestsOf),
+      repeats: posts.some((it) => it.repeats && !it.regenerates) || undefined,
+      drops: posts.some((it) => it.repeats) ? this.#droppedBehind(message, shown) : undefined,
+    };
   }
 }

@@ -252,7 +252,8 @@ class TurnWriter {
     tokens: string,
   ): Promise<Pick<TurnAddress, "turn" | "isOvertaken">> {
     const { producer, stream, answer } = this.#options;
-    const { follows, ifNext, ...message } = posted;
+    const { follows, requests, drops, afterTurn, ifNext, ...message } = posted;
+    const beside = { follows, requests, drops, afterTurn };
     // Chunks that are given directly are being made already, so their turn must count.
     const head = { tokens, ifNext: typeof answer === "function" ? ifNext : undefined };
     const store = async (record: MessageRecord, pieces: string[] = []) => {
@@ -264,13 +265,13 @@ class TurnWriter {
       return { turn, isOvertaken: isOvertaken(record, rest.at(-1) ?? turn) || undefined };
     };
     try {
-      return await store({ message, follows, ...head });
+      return await store({ message, ...beside, ...head });
     } catch (error) {
       if (!hasCode(error, "invalid")) throw error;
     }
     // A user's message must fit in a record. An answer need not, nor what the marks bring along.
     const alone = withoutMarks(posted.role === "assistant" ? { ...posted, parts: [] } : posted);
-    const pieces = JSON.stringify({ ...message, follows }).match(PIECE)!;
+    const pieces = JSON.stringify({ ...message, ...beside }).match(PIECE)!;
     return store({ message: alone, pieces: pieces.length, ...head }, pieces);
   }
 

@@ -253,6 +253,18 @@ const CASES = {
     }
   },
 
+  async "an approval runs nothing once its chat is gone"(app) {
+    const [chat, behind] = [await askToPay(app), await app.open()];
+    await decide(chat, "pay", true);
+    await chat.sendMessage();
+    await Promise.all(app.outcomes);
+    await app.client.delete(app.stream);
+    await decide(behind, "pay", true);
+    await behind.sendMessage();
+    assert.deepEqual([await app.history(), app.payments], [[], ["pay"]]);
+    assert.match(behind.error.message, /may have run already/);
+  },
+
   async "a question or an edit whose request has failed is stored with the next"(app) {
     const failing = (url, init) =>
       JSON.parse(init.body).fails ? new Response("down", { status: 502 }) : app.route(url, init);

@@ -1,0 +1,120 @@
+// A request that fails or comes late drops no turn from the history, and what an edit has dropped stays away.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { startCluster } from "../../../testing/clients/rig.js";
+import { App, gist } from "./chat-rig.js";
+
+const [UNSENT, UNANSWERED, LATE] = ["unsent", "unanswered", "late"].map((fault) => ({
+  body: { fault },
+}));
+
+/** A page whose requests fail as their options say. Its `late` ones reach the route when they are called. */
+async function openFaulty(app) {
+  const late = [];
+  const fetch = async (url, init) => {
+    const { fault } = JSON.parse(init.body);
+    if (!fault) return app.route(url, init);
+    if (fault === "unanswered") await app.route(url, init).then(() => app.outcomes.at(-1));
+    if (fault === "late") late.push(() => app.route(url, init));
+    return new Response(fault, { status: 504 });
+  };
+  return { chat: await app.open({ fetch }), late };
+}
+
+async function ask(chat, ...texts) {
+  for (const text of texts) await chat.sendMessage({ text });
+}
+
+async function assertHistory(app, expected) {
+  assert.equal(gist(await app.history()).join(" "), expected);
+  assert.equal(gist(await app.historyInPages()).join(" "), expected);
+}
+
+const CASES = {
+  async "a failed regeneration drops nothing that another tab has gone on from"(app) {
+    const { chat } = await openFaulty(app);
+    await ask(chat, "A");
+    await chat.regenerate(UNSENT);
+    await ask(await app.open(), "B", "C");
+    await ask(chat, "D");
+    await assertHistory(app, "A ok B ok C ok D ok");
+  },
+
+  async "a failed regeneration drops nothing that its page has put back"(app) {
+    const { chat } = await openFaulty(app);
+    await ask(chat, "A", "B");
+    const shown = [...chat.messages];
+    await chat.regenerate({ messageId: shown[1].id, ...UNSENT });
+    chat.messages = shown;
+    await ask(chat, "C");
+    await assertHistory(app, "A ok B ok C ok");
+  },
+
+  async "a question or an edit whose response was lost undoes no later edit"(app) {
+    const { chat } = await openFaulty(app);
+    for (const next of ["C", "D"]) {
+      await chat.sendMessage({ text: "typo", messageId: chat.messages[0]?.id }, UNANSWERED);
+      const other = await app.open();
+      await other.sendMessage({ text: "A", messageId: other.messages[0].id });
+      await ask(other, "B");
+      await ask(chat, next);
+      await assertHistory(app, `A ok B ok ${next} ok`);
+    }
+  },
+
+  async "the retry of a failed question drops nothing that its page has only hidden"(app) {
+    const { chat } = await openFaulty(app);
+    await ask(chat, "A");
+    await chat.sendMessage({ text: "B" }, UNSENT);
+    chat.messages = chat.messages.slice(-1);
+    await chat.regenerate();
+    await assertHistory(app, "A ok B ok");
+  },
+
+  async "a question that is stored late takes its place before the later turns"(app) {
+    const { chat, late } = await openFaulty(app);
+    await ask(chat, "A");
+    await chat.sendMessage({ text: "B" }, LATE);
+    await ask(chat, "C", "D");
+    await late[0]();
+    await assertHistory(app, "A ok B ok C ok D ok");
+  },
+
+  async "an edit that is stored late drops only what came before it was posted"(app) {
+    const { chat, late } = await openFaulty(app);
+    await ask(chat, "typo", "dropped");
+    await chat.sendMessage({ text: "A", messageId: chat.messages[0].id }, LATE);
+    await ask(chat, "B", "C");
+    await late[0]();
+    await assertHistory(app, "A ok B ok C ok");
+  },
+
+  async "a question that is stored after its own retry drops nothing"(app) {
+    const { chat, late } = await openFaulty(app);
+    await chat.sendMessage({ text: "A" }, LATE);
+    await chat.regenerate();
+    await ask(chat, "B");
+    await late[0]();
+    await assertHistory(app, "A ok B ok");
+  },
+
+  async "what an edit has dropped stays away once the question's first version is gone"(app) {
+    const chat = await app.open();
+    await ask(chat, "typo", "dropped");
+    await ask(await app.open(), "unseen");
+    await chat.sendMessage({ text: "A", messageId: chat.messages[0].id });
+    await assertHistory(app, "A ok");
+    await app.client.trim(app.stream, { before: 2 });
+    assert.equal((await app.client.page(app.stream)).records[0].seq, 2);
+    await assertHistory(app, "A ok");
+  },
+};
+
+test("failed and late posts", { timeout: 120_000, concurrency: 4 }, async (t) => {
+  const cluster = await startCluster(t);
+  await Promise.all(
+    Object.entries(CASES).map(([name, run]) => t.test(name, () => run(new App(cluster)))),
+  );
+});
