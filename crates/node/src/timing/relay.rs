@@ -70,6 +70,8 @@ pub(crate) const LIST_RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) const LIST_LINK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a feed checks its polls' links, and sends again the polls that were refused.
 pub(crate) const FEED_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a subscription's feed tries a damaged shard again. Each try spoils one poll of that shard's owner.
+pub(crate) const FEED_DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// How long pauses of a feed may keep an owner from being heard, before it is polled ahead of the others.
 pub(crate) const FEED_OWNER_NEGLECT: Duration = Duration::from_secs(2);
 /// How long the others then wait for it at most. An owner without changes answers in half of that.

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use freshet_core::stream::{Append, ContentType, Create, Op};
+use freshet_core::stream::{Append, ContentType, Create, Op, Refusal};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_http::{AllowedHosts, AllowedOrigins, Port, WebhookTargets};
 use freshet_meta::{Database, Pairing};
 use freshet_node::{Adoption, CopyConsent, Node, StreamSelection, adopt};
+use freshet_storage::Put;
 use futures::future::{join, join_all};
 use hyper::Request;
 use serde_json::{Value, json};
@@ -381,4 +382,37 @@ async fn a_stopped_shard_holds_up_no_wake_for_a_stream_of_another() {
         rig.host.timeout(Duration::from_secs(90), dispatch(&node)).await;
         assert!(is_pending(&stopped).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_run_holds_up_no_wake_for_a_stream_of_another_shard() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let shard = |name: &StreamName| node.map().shard_of(node.seed().hash(name)).id();
+    let sound = [name(0), wake_stream(), StreamName::new(STATE).unwrap()].map(|it| shard(&it));
+    let damaged = (1..).map(name).find(|it| !sound.contains(&shard(it))).unwrap();
+    create(&node, &damaged).await;
+    append(&node, &damaged, 0, "old").await;
+    rig.until_trimmed().await;
+    subscribe(&node).await;
+    rig.until_trimmed().await;
+    let earlier = rig.keys("runs/").await;
+    append(&node, &damaged, 1, "job").await;
+    rig.until_trimmed().await;
+    drop(node);
+    let key = rig.keys("runs/").await.into_iter().find(|it| !earlier.contains(it)).unwrap();
+    let run = rig.store.get(&key, None).await.unwrap();
+    rig.store.delete(std::slice::from_ref(&key)).await.unwrap();
+
+    let node = rig.start(1).await.remove(0);
+    assert!(matches!(read_all(&node, &damaged).await, Err(Refusal::Damaged(_))));
+    append(&node, &name(0), 0, "job").await;
+    rig.host.timeout(Duration::from_secs(20), dispatch(&node)).await;
+    assert_eq!(read_all(&node, &wake_stream()).await.unwrap().len(), 1);
+
+    rig.store.put(&key, vec![run], Put::Overwrite).await.unwrap();
+    rig.host.timeout(Duration::from_secs(90), dispatch(&node)).await;
+    let states = read_all(&node, &StreamName::new(STATE).unwrap()).await.unwrap();
+    let saved: Value = serde_json::from_str(states.last().unwrap()).unwrap();
+    assert_eq!(saved["links"][damaged.as_str()]["tail"], 2);
 }

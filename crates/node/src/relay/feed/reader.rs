@@ -21,7 +21,7 @@ use crate::admission::Requester;
 use crate::context::NodeContext;
 use crate::peer::feed_cursor::{FeedCursor, FeedPoll};
 use crate::relay::peers::PeerLink;
-use crate::timing::relay::{FEED_CHECK_INTERVAL, FEED_POLL_DEADLINE};
+use crate::timing::relay::{FEED_CHECK_INTERVAL, FEED_DAMAGE_RETRY_INTERVAL, FEED_POLL_DEADLINE};
 
 /// The responses to a feed's polls add up to about this many chunks, unless it has very many owners.
 const CHUNKS_IN_FLIGHT: usize = 4;
@@ -46,6 +46,8 @@ pub struct Feed {
     /// Whether the feed is to begin now, and some owner has yet to say when that is.
     is_finding_start: bool,
     waits_out_outages: bool,
+    /// Until then, such a feed leaves out the shards that the map shows as damaged.
+    avoids_damage_until: Instant,
 }
 
 struct OpenPoll {
@@ -105,6 +107,7 @@ impl Feed {
             checked: Default::default(),
             is_finding_start,
             waits_out_outages: false,
+            avoids_damage_until: Instant::default(),
         };
         let now = host.now();
         let finding = host.timeout(requester.deadline(now) - now, feed.find_start());
@@ -121,7 +124,7 @@ impl Feed {
         Ok(())
     }
 
-    /// Makes the feed go on with the other shards while some are stopped or quarantined, for a reader that
+    /// Makes the feed go on with the other shards while some are stopped, quarantined or damaged, for a reader that
     /// has nobody to tell of that. Those shards' changes come once they are served again.
     pub fn waiting_out_outages(mut self) -> Self {
         self.waits_out_outages = true;
@@ -226,6 +229,11 @@ impl Feed {
                 if matches!(refusal, Refusal::Overloaded(_)) {
                     self.turns.note_refusal(owner);
                 }
+                if self.waits_out_outages && matches!(refusal, Refusal::Damaged(_)) {
+                    // The refusal does not name the shard, but its owner reports that to the map.
+                    self.avoids_damage_until = host.now() + FEED_DAMAGE_RETRY_INTERVAL;
+                    return Ok(None);
+                }
                 let is_passing = matches!(refusal, Refusal::Unavailable | Refusal::Overloaded(_));
                 if is_passing { Ok(None) } else { Err(refusal) }
             }
@@ -240,10 +248,13 @@ impl Feed {
         let mut outage = None;
         // The cursors that wait for something else than a newer map.
         let mut set_aside = Vec::new();
+        let avoids_damage = self.client.context.host.now() < self.avoids_damage_until;
         let last_hash = |hashes: HashRange| map.shard_of(hashes.start).range.last;
         for cursor in std::mem::take(&mut self.idle).into_iter().flat_map(|it| it.cut(last_hash)) {
             let shard = map.shard_of(cursor.hashes.start);
-            if self.waits_out_outages && map.outage(shard).is_some() {
+            if self.waits_out_outages && map.outage(shard).is_some()
+                || avoids_damage && shard.damage.is_some()
+            {
                 set_aside.push(cursor);
                 continue;
             }
