@@ -18,6 +18,9 @@ const DIGITS: usize = 16;
 const TAG_UNIT: u64 = 10_000;
 /// A stream's tag has twelve digits. That package adds in floating point, so the half must stay below 2^53.
 const TAGS: Range<u64> = 100_000_000_000..900_000_000_000;
+/// The first of the ignored digits.
+const MARK_PLACE: usize = 2 * DIGITS - 3;
+const MARK: u8 = b'5';
 const PENDING: u64 = 1_000_000_000_000;
 
 /// A hash of a stream's ID that fits in an offset.
@@ -91,6 +94,17 @@ impl Offset {
             }
         }
         text
+    }
+
+    /// The text for a reader of events who is within a character there. It parses as the plain text does.
+    pub fn to_marked_ascii(self) -> [u8; 2 * DIGITS + 1] {
+        let mut text = self.to_ascii();
+        text[MARK_PLACE] = MARK;
+        text
+    }
+
+    pub fn is_marked(text: &str) -> bool {
+        text.as_bytes().get(MARK_PLACE) == Some(&MARK)
     }
 
     /// The text, unless the offset names no stream, as from a node of 0.2.0 that sends no tags.

@@ -15,7 +15,7 @@ const MAX_LEAP: u64 = MAX_CURSOR_LEAP_S / CURSOR_INTERVAL_S;
 /// Ends the cursor of a reader that joins the bytes of its responses, and so may have a part of a character.
 /// No event of text can carry the rest of that character, so this reader's events are in base64.
 pub const BYTEWISE_MARK: &str = "b";
-/// The cursor of a plain read that ends within a character. Only a reader that knows the protocol sends it back.
+/// The cursor of a plain read that ends within a character, or is not in UTF-8. Only a reader that knows the protocol sends it back.
 pub const FIRST_BYTEWISE: &str = "0b";
 
 /// The cursor that a client has sent back.

@@ -15,6 +15,8 @@ pub const NOW: Start = Start::Last(0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadQuery {
     pub from: Start,
+    /// Whether `from` is an offset that an event has given within a character.
+    pub is_within_character: bool,
     pub live: Option<LiveMode>,
     pub format: ReadFormat,
     /// A long-poll has only a limit.
@@ -32,12 +34,14 @@ pub enum LiveMode {
 impl ReadQuery {
     pub fn parse(query: &str) -> Result<Self, ApiError> {
         let mut from = None;
+        let mut is_within_character = false;
         let mut live = None;
         let mut cursor = EchoedCursor::default();
         let mut paging = None::<Paging>;
         let mut format = ReadFormat::Plain;
         for pair in query.split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
+            is_within_character |= key == "offset" && Offset::is_marked(value);
             let repeated = match key {
                 "offset" | "last" | "since" => from.replace(start(key, value)?).is_some(),
                 "live" => live.replace(mode(value)?).is_some(),
@@ -80,7 +84,7 @@ impl ReadQuery {
                 ));
             }
         }
-        Ok(Self { from, live, format, paging, cursor })
+        Ok(Self { from, is_within_character, live, format, paging, cursor })
     }
 }
 

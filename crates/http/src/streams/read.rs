@@ -11,9 +11,10 @@ use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
 use http::request::Parts;
 use tokio::time::Instant;
 
+use super::cursor;
 use super::format::ReadFormat;
 use super::query::{LiveMode, NOW, ReadQuery};
-use super::{cursor, sse};
+use super::sse::{self, UnfinishedCharacter};
 use crate::auth::Access;
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
@@ -64,7 +65,7 @@ impl ReadRequest {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        let ReadQuery { from, paging, format, cursor, .. } = self.query;
+        let ReadQuery { from, paging, format, .. } = self.query;
         if from == Start::Oldest && self.resumes.is_none() && paging.is_none_or(|it| !it.backwards)
         {
             context.admit_replay()?;
@@ -78,12 +79,16 @@ impl ReadRequest {
                 let read = Op::Read(Read { from, stream: None, paging });
                 let (outcome, tag) = streams.call(name.clone(), read).tagged().await;
                 let response = match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
-                    Answer::Read(chunk) => self.render(chunk, None, node.host(), context).await,
+                    Answer::Read(chunk) => {
+                        let held = self.held_before(&chunk, &name, node, context).await?;
+                        self.render(chunk, held, None, node.host(), context).await
+                    }
                     Answer::Page(mut page) => {
                         if format == ReadFormat::Records {
                             records::shorten_page(&mut page);
                         }
-                        self.render(page.chunk, Some(page.more), node.host(), context).await
+                        let held = self.held_before(&page.chunk, &name, node, context).await?;
+                        self.render(page.chunk, held, Some(page.more), node.host(), context).await
                     }
                     _ => Err(ApiError::unexpected_answer()),
                 };
@@ -98,9 +103,9 @@ impl ReadRequest {
             tail.resume_at(offset);
         }
         match mode {
-            LiveMode::LongPoll => self.respond_to_poll(tail, access, node.host(), context).await,
+            LiveMode::LongPoll => self.respond_to_poll(tail, access, node, context).await,
             LiveMode::Sse => {
-                sse::respond(tail, format, self.quirks, cursor, access, node, context).await
+                sse::respond(tail, &self.query, self.quirks, access, node, context).await
             }
         }
     }
@@ -109,9 +114,10 @@ impl ReadRequest {
         &self,
         mut tail: Tail,
         access: &Access,
-        host: &Host,
+        node: &Node,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
+        let host = node.host();
         let response = loop {
             let chunk = tokio::select! {
                 biased;
@@ -120,19 +126,58 @@ impl ReadRequest {
             };
             let mut chunk = chunk.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))?;
             if chunk.spans.is_empty() {
-                break position_headers(StatusCode::NO_CONTENT, &chunk)
+                break self
+                    .position_headers(StatusCode::NO_CONTENT, &chunk)
                     .static_header(CACHE_CONTROL, "no-store");
             }
             let start = chunk.start;
             let limit = self.query.paging.and_then(|paging| paging.limit);
             records::truncate(&mut chunk, limit.map_or(u64::MAX, u64::from));
-            let response = self.render(chunk, None, host, context).await;
+            let held = self.held_before(&chunk, tail.name(), node, context).await?;
+            let response = self.render(chunk, held, None, host, context).await;
             if response.is_ok() || !context.wait_for_room().await {
                 break response?;
             }
             tail.continue_at(start);
         };
         Ok(response.number(STREAM_CURSOR, cursor::after(self.query.cursor, host)))
+    }
+
+    /// What the events have held back from a reader who now goes on with `chunk`.
+    async fn held_before(
+        &self,
+        chunk: &Chunk,
+        name: &StreamName,
+        node: &Node,
+        context: &RequestContext,
+    ) -> Result<UnfinishedCharacter, ApiError> {
+        if !self.query.is_within_character
+            || has_no_news(chunk)
+            || !self.query.format.content_type(chunk).is_text()
+        {
+            return Ok(UnfinishedCharacter::default());
+        }
+        let read = async {
+            let from = chunk.info.offset(chunk.start).into();
+            let mut tail = node.streams(context.requester()).tail(name.clone(), from);
+            let held = UnfinishedCharacter::before(chunk, &mut tail).await;
+            held.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))
+        };
+        // Boxed, so that the other reads carry no room for it.
+        Box::pin(read).await
+    }
+
+    /// A response with the headers that give the reader's position after this chunk.
+    fn position_headers(&self, status: StatusCode, chunk: &Chunk) -> ResponseBuilder {
+        let next = chunk.next_offset();
+        let is_marked = self.query.is_within_character && has_no_news(chunk);
+        ResponseBuilder::for_read(status)
+            .text(
+                STREAM_NEXT_OFFSET,
+                if is_marked { next.to_marked_ascii() } else { next.to_ascii() },
+            )
+            .flag(STREAM_UP_TO_DATE, chunk.is_up_to_date())
+            .flag(STREAM_CLOSED, chunk.is_final())
     }
 
     /// Builds the response for a chunk, or a 304. A page also says whether there is `more`.
@@ -142,6 +187,7 @@ impl ReadRequest {
     async fn render(
         &self,
         mut chunk: Chunk,
+        held: UnfinishedCharacter,
         more: Option<bool>,
         host: &Host,
         context: &RequestContext,
@@ -155,7 +201,7 @@ impl ReadRequest {
         let tag = (from != NOW).then(|| entity_tag(&chunk, more));
         let is_cached = tag.as_ref().is_some_and(|tag| self.has_cached(tag));
 
-        let response = position_headers(
+        let response = self.position_headers(
             if is_cached { StatusCode::NOT_MODIFIED } else { StatusCode::OK },
             &chunk,
         );
@@ -165,10 +211,11 @@ impl ReadRequest {
                 .offset(FRESHET_PAGE_OFFSET, chunk.info.offset(chunk.start)),
             None => response,
         };
-        let is_cut = live.is_none()
-            && format.content_type(&chunk).is_text()
-            && sse::UnfinishedCharacter::may_end(&chunk);
-        let response = if is_cut {
+        let content_type = format.content_type(&chunk);
+        let needs_bytes = live.is_none()
+            && content_type.is_text()
+            && (UnfinishedCharacter::may_end(&chunk) || sse::other_charset(content_type).is_some());
+        let response = if needs_bytes {
             response.static_header(STREAM_CURSOR, cursor::FIRST_BYTEWISE)
         } else {
             response
@@ -190,10 +237,14 @@ impl ReadRequest {
             .content_type(format.content_type(&chunk))
             .number(FRESHET_FIRST_SEQ, chunk.start.0)
             .number(FRESHET_RECORD_COUNT, chunk.end() - chunk.start);
-        if format == ReadFormat::Plain && !compresses && records::are_large(&chunk) {
+        if format == ReadFormat::Plain
+            && !compresses
+            && held.is_empty()
+            && records::are_large(&chunk)
+        {
             return Ok(response.content(ResponseBody::Vectored(records::share(&chunk).into())));
         }
-        let body = format.body(&chunk);
+        let body = held.continued_by(format.body(&chunk));
         drop(chunk);
         // Boxed, so that a reader who waits does not carry room for this.
         Ok(if compresses {
@@ -215,7 +266,7 @@ impl ReadRequest {
 async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, Refusal> {
     let deadline = Instant::now() + LONG_POLL_TIMEOUT;
     let mut chunk = tail.next().await?;
-    while chunk.spans.is_empty() && !chunk.is_final() {
+    while has_no_news(&chunk) {
         tokio::select! {
             biased;
             next = tail.next() => chunk = next?,
@@ -225,12 +276,8 @@ async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, R
     Ok(chunk)
 }
 
-/// A response with the headers that give the reader's position after this chunk.
-fn position_headers(status: StatusCode, chunk: &Chunk) -> ResponseBuilder {
-    ResponseBuilder::for_read(status)
-        .offset(STREAM_NEXT_OFFSET, chunk.next_offset())
-        .flag(STREAM_UP_TO_DATE, chunk.is_up_to_date())
-        .flag(STREAM_CLOSED, chunk.is_final())
+fn has_no_news(chunk: &Chunk) -> bool {
+    chunk.spans.is_empty() && !chunk.is_final()
 }
 
 /// The `ETag` of a chunk. It covers the headers too, since a 304 cannot remove a cached

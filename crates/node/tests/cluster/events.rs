@@ -149,3 +149,75 @@ async fn a_reader_that_begins_at_a_time_within_a_character_gets_all_of_that() {
     let path = format!("/v1/stream/{}?live=sse&since={since}", name(0));
     assert_eq!(Vec::from_iter(data_of(&text_of(get(node, &path).await).await)), ["€b"]);
 }
+
+/// The events that a live reader gets for these records, which come one by one. The stream stays open.
+async fn live_events(rig: &Rig, node: &Node, records: &[&[u8]]) -> String {
+    create_text(node).await;
+    let live = listen(node, ("accept", "*/*")).await;
+    for record in records {
+        append_text(node, record, false).await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    text_of(live).await
+}
+
+fn last_offset_of(events: &str) -> &str {
+    events.rsplit("\"streamNextOffset\":\"").next().unwrap().split('"').next().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_read_from_an_events_offset_within_a_character_gets_all_of_that() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let text = "ja ✅ ok".as_bytes();
+    let events = live_events(&rig, node, &[&text[..4], &text[4..5]]).await;
+    assert_eq!(String::from_iter(data_of(&events)), "ja ");
+    let read = async |offset: &str, mode: &str| {
+        get(node, &format!("/v1/stream/{}?offset={offset}{mode}", name(0))).await
+    };
+    let events = text_of(read(last_offset_of(&events), "&live=sse").await).await;
+    let mut offset = last_offset_of(&events).to_owned();
+    let modes = ["", "&limit=5", "&live=long-poll"];
+    for mode in modes {
+        let empty = read(&offset, mode).await;
+        offset = empty.headers()["stream-next-offset"].to_str().unwrap().to_owned();
+        assert_eq!(text_of(empty).await, "");
+    }
+    append_text(node, &text[5..], false).await;
+    for mode in modes {
+        assert_eq!(text_of(read(&offset, mode).await).await, "✅ ok");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crlf_that_records_share_is_one_line_break_wherever_its_reader_reconnects() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let lines_of = |events: &str| -> String {
+        let data = events.split("event: data\ndata:").skip(1);
+        data.map(|rest| rest.split("\n\n").next().unwrap().replace("data:", "")).collect()
+    };
+    let events = live_events(&rig, node, &[b"a\r", b"\nb\r", b"\r", b"\n", b"\nc"]).await;
+    let mut had = String::new();
+    for pair in events.split("id:").skip(1) {
+        had += &lines_of(pair);
+        let rest = text_of(listen(node, ("last-event-id", pair.lines().next().unwrap())).await);
+        assert_eq!(had.clone() + &lines_of(&rest.await), "a\nb\n\n\nc");
+    }
+    assert_eq!(had, "a\nb\n\n\nc");
+}
+
+#[tokio::test(start_paused = true)]
+async fn text_in_another_charset_arrives_whole_and_with_that_charsets_name() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let content_type = "text/plain; charset=\"ISO-8859-1\"";
+    batch(node, json!([{ "create": { "stream": name(0), "content_type": content_type } }])).await;
+    append_text(node, b"caf\xe9", false).await;
+    let response = listen(node, ("accept", "*/*")).await;
+    assert_eq!(response.headers()["content-type"], "text/event-stream; charset=iso-8859-1");
+    let events = response.collect().await.unwrap().to_bytes();
+    assert!(events.split(|&byte| byte == b'\n').any(|line| line == b"data:caf\xe9"));
+    let read = get(node, &format!("/v1/stream/{}", name(0))).await;
+    assert_eq!(read.headers()["stream-cursor"], "0b");
+}

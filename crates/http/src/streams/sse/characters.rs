@@ -2,14 +2,31 @@
 //!
 //! A character that several records share is sent with the record that completes it. That depends
 //! only on the stream, so a reader that reconnects between those records still gets it once.
+//! A CRLF counts as a character too, but is sent with its CR, which may be a line break by itself.
 
 use bytes::Bytes;
+use encoding_rs::{Encoding, UTF_8};
 use freshet_core::Seq;
-use freshet_core::stream::{Chunk, Refusal};
+use freshet_core::stream::{Chunk, ContentType, Refusal};
 use freshet_node::Tail;
 
 /// The most bytes that an unfinished character of UTF-8 has.
 const MAX_BYTES: usize = 3;
+
+/// The charset that a type of text names, unless that is UTF-8.
+pub fn other_charset(content_type: &ContentType) -> Option<String> {
+    if !content_type.is_text() || !content_type.as_str().contains(';') {
+        return None;
+    }
+    let parsed: mime::Mime = content_type.as_str().parse().ok()?;
+    let charset = parsed.get_param(mime::CHARSET)?.as_str();
+    (Encoding::for_label(charset.as_bytes()) != Some(UTF_8)).then(|| charset.to_owned())
+}
+
+/// Whether the ASCII of the events' framing can stand between text in this charset, as it cannot in UTF-16.
+pub fn fits_in_events(charset: &str) -> bool {
+    Encoding::for_label(charset.as_bytes()).is_none_or(Encoding::is_ascii_compatible)
+}
 
 /// The first bytes of a character, whose last byte is in a later record.
 #[derive(Default)]
@@ -17,13 +34,18 @@ pub struct UnfinishedCharacter(Vec<u8>);
 
 impl UnfinishedCharacter {
     pub fn may_precede(chunk: &Chunk) -> bool {
-        chunk.bodies().flatten().next().is_some_and(|&byte| is_continuation(byte))
+        chunk.bodies().flatten().next().is_some_and(|&byte| is_continuation(byte) || byte == b'\n')
     }
 
     pub fn may_end(chunk: &Chunk) -> bool {
         let last = chunk.spans.last().and_then(|span| span.bodies.records().last());
         let last = last.and_then(|record| last_character(record.body).utf8_chunks().last());
-        !chunk.is_final() && last.is_some_and(|it| !it.invalid().is_empty())
+        !chunk.is_final()
+            && last.is_some_and(|it| !it.invalid().is_empty() || it.valid().ends_with('\r'))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Reads what the records before `chunk` have left unfinished, and puts `tail` behind `chunk` again.
@@ -48,10 +70,23 @@ impl UnfinishedCharacter {
         Ok(unfinished)
     }
 
+    /// What a reader of events lacks, up to the end of `text`.
+    pub fn continued_by(self, text: Bytes) -> Bytes {
+        match &self.0[..] {
+            b"" => text,
+            b"\r" => text.slice(usize::from(text.starts_with(b"\n"))..),
+            held => [held, &text].concat().into(),
+        }
+    }
+
     /// The characters that `text` completes. The rest is held back, unless the stream ends here.
-    pub fn whole_characters(&mut self, mut text: Bytes, is_final: bool) -> Bytes {
-        if !self.0.is_empty() {
-            text = [&std::mem::take(&mut self.0), &text[..]].concat().into();
+    pub fn whole_characters(&mut self, text: Bytes, is_final: bool) -> Bytes {
+        if text.is_empty() && !is_final {
+            return text;
+        }
+        let mut text = std::mem::take(self).continued_by(text);
+        if !is_final && text.ends_with(b"\r") {
+            self.0.push(b'\r');
         }
         let mut last_bytes = text.len().saturating_sub(MAX_BYTES)..text.len();
         if !is_final

@@ -16,6 +16,7 @@ pub struct EventPair {
     pub payload: Bytes,
     pub stream: StreamId,
     pub next: Offset,
+    pub is_within_character: bool,
     pub is_up_to_date: bool,
     pub is_final: bool,
 }
@@ -36,6 +37,7 @@ pub fn divide(
             payload,
             stream: part.info.id,
             next: part.next_offset(),
+            is_within_character: unfinished.as_ref().is_some_and(|it| !it.is_empty()),
             is_up_to_date,
             is_final,
         }

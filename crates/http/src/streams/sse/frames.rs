@@ -129,7 +129,9 @@ impl Iterator for EventFrames {
 
 fn write_control(pair: &EventPair, style: EventStyle, out: &mut Vec<u8>) {
     out.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
-    out.extend_from_slice(&pair.next.to_ascii());
+    let next =
+        if pair.is_within_character { pair.next.to_marked_ascii() } else { pair.next.to_ascii() };
+    out.extend_from_slice(&next);
     if pair.is_final {
         out.extend_from_slice(b"\",\"streamClosed\":true");
     } else {

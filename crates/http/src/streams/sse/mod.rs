@@ -18,12 +18,13 @@ use http::StatusCode;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use tokio::time::Instant;
 
-pub use self::characters::UnfinishedCharacter;
+use self::characters::fits_in_events;
+pub use self::characters::{UnfinishedCharacter, other_charset};
 pub use self::event_id::last_event_id;
 use self::frames::{EventFrames, EventStyle};
 pub use self::quirks::ReaderQuirks;
-use super::cursor::{self, EchoedCursor};
-use super::format::ReadFormat;
+use super::cursor;
+use super::query::ReadQuery;
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::header::STREAM_SSE_DATA_ENCODING;
@@ -35,13 +36,13 @@ use crate::transport::{RequestContext, only_when_woken};
 /// lifetime is over.
 pub async fn respond(
     tail: Tail,
-    format: ReadFormat,
+    query: &ReadQuery,
     quirks: ReaderQuirks,
-    echoed_cursor: EchoedCursor,
     access: &Access,
     node: &Node,
     context: &Arc<RequestContext>,
 ) -> Result<ResponseBuilder, ApiError> {
+    let ReadQuery { format, cursor: echoed_cursor, is_within_character, .. } = *query;
     let host = node.host();
     let cursor = cursor::after(echoed_cursor, host);
     // Boxed, since it is moved for each event.
@@ -50,10 +51,11 @@ pub async fn respond(
         access: access.clone(),
         context: context.clone(),
         style: EventStyle { format, cursor, is_bytewise: echoed_cursor.is_bytewise },
+        begins_within_character: is_within_character,
         unfinished: None,
         ended: false,
     });
-    let (opening, is_text, has_ttl) = loop {
+    let (opening, is_text, charset, has_ttl) = loop {
         let first = tokio::select! {
             biased;
             error = access.invalidated() => return Err(error),
@@ -61,8 +63,10 @@ pub async fn respond(
         };
         let first = first.map_err(|refusal| ApiError::Refused(refusal, reader.tail.tag()))?;
         let has_ttl = matches!(first.info.settings.expiry, Expiry::Idle { .. });
+        let charset = other_charset(format.content_type(&first));
+        reader.style.is_bytewise |= charset.as_deref().is_some_and(|it| !fits_in_events(it));
         let refusal = match reader.frames(&first) {
-            Ok(opening) => break (opening, reader.style.is_textual(&first), has_ttl),
+            Ok(opening) => break (opening, reader.style.is_textual(&first), charset, has_ttl),
             Err(refusal) => refusal,
         };
         reader.tail.continue_at(first.start);
@@ -72,10 +76,16 @@ pub async fn respond(
             return Err(refusal.into());
         }
     };
-    let content_type =
-        if quirks.needs_charset { "text/event-stream; charset=utf-8" } else { "text/event-stream" };
-    let mut response =
-        ResponseBuilder::new(StatusCode::OK).static_header(CONTENT_TYPE, content_type);
+    let response = ResponseBuilder::new(StatusCode::OK);
+    let mut response = match charset.filter(|_| is_text) {
+        Some(charset) => {
+            response.text(CONTENT_TYPE, format!("text/event-stream; charset={charset}"))
+        }
+        None if quirks.needs_charset => {
+            response.static_header(CONTENT_TYPE, "text/event-stream; charset=utf-8")
+        }
+        None => response.static_header(CONTENT_TYPE, "text/event-stream"),
+    };
     if !is_text {
         response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
     }
@@ -140,7 +150,8 @@ struct SseReader {
     access: Access,
     context: Arc<RequestContext>,
     style: EventStyle,
-    /// Only a reader of plain text has this, from its first record on.
+    begins_within_character: bool,
+    /// Only a reader of plain UTF-8 has this, once it is within a character or has got a record.
     unfinished: Option<UnfinishedCharacter>,
     /// Whether the response is over, because the stream has ended.
     ended: bool,
@@ -168,11 +179,14 @@ impl SseReader {
             self.tail.continue_at(chunk.end());
         }
         if self.unfinished.is_none()
-            && !chunk.spans.is_empty()
+            && (self.begins_within_character || !chunk.spans.is_empty())
             && !self.style.is_bytewise
             && self.style.format.content_type(&chunk).is_text()
+            && other_charset(self.style.format.content_type(&chunk)).is_none()
         {
-            self.unfinished = Some(if UnfinishedCharacter::may_precede(&chunk) {
+            let reads_back =
+                self.begins_within_character || UnfinishedCharacter::may_precede(&chunk);
+            self.unfinished = Some(if reads_back {
                 // Boxed, so that a waiting reader carries no room for this rare read.
                 Box::pin(UnfinishedCharacter::before(&chunk, &mut self.tail)).await?
             } else {
