@@ -11,7 +11,7 @@
 2. A refused append comes back at the end of the queue, behind its producer's later appends. Each of those is refused in turn, and so the stream goes round in laps of which only
    one is stored. The waste makes the queue longer, and the longer queue makes more laps.
 
-**Fix.** The node no longer refuses an append for a gap that its own queue may explain. The append [*falls back*](../crates/http/src/transport/gap_wait.rs) into the queue, and is submitted again in its turn.
+**Fix.** The node no longer refuses an append for a gap that its own queue may explain. The append *fell back* into the queue, and was submitted again in its turn. (It now [waits at its owner](../crates/http/src/transport/gap_wait.rs) for the same time.)
 
 - The first time, it takes the place that its arrival gives it. That removes the first half.
 - After that it goes to the end of the queue, where a retry of its predecessor would be. So one failed append starts no laps. It is refused when a whole queue has gone by without progress.
@@ -65,16 +65,45 @@ One node of one thread and 400 MiB, without tokens, was held to a quarter of a c
 
 In all four runs with the fix, the backlog was gone 24 s after the cause. The pauses added nothing to it, and were not kept.
 
+## After 45 s
+
+The review of `72a49042` held a node short of CPU for 45 s. Its goodput fell from 19,000 appends a second to about 1,000, and stayed there. Six things put appends out of order, and nothing ever put them back.
+The first three were found by logging a real node's pools and queues. A model on a paused clock had shown only the others.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A new connection's first token raised the limit of the poll that read it. So a piece of each new connection passed the whole queue, and held memory for that long: 2.4 MB for each second of queue. | That poll reads no more. | `a_new_connections_first_token_lets_no_backlog_pass_its_tenants_queue` |
+| Once such appends had filled the memory for requests, all connections left the queue for CPU, and took turns at memory. The node then had no order at all, and did not even see a queue. | They wait for memory oldest first, and that wait counts as the queue. | `backlogs_that_wait_for_memory_are_read_oldest_first` |
+| The receive queues were full after 15 s. What stayed in the sockets was dated by when it was read, up to a whole queue late. The collapse came when the queue's front reached those requests. | It is dated by its first bytes, and the connection is [retired](../crates/http/src/transport/receive_queue.rs) before younger requests join it. | `backlogs_that_have_stayed_in_their_sockets_are_read_oldest_first`, `a_retired_connection_is_answered_and_keeps_its_tails_unless_memory_is_short` |
+| An upload that the busy node polled seldom counted as stalled, and was evicted. | While its tenant's queue is long, any byte is progress. | `an_overload_of_producers_with_many_appends_in_flight_ends_once_its_cause_has` |
+| A wait for memory ended after 8 s, though the requests that held it were only waiting for CPU. | It goes on while older work is in that queue. | The same |
+| An append whose body came a whole queue after its head had 1.5 s left, and ended `unknown` at its gap. | Its time counts from its submission. | The same |
+
+Order can still be lost, as when a connection breaks. Only the client has the memory to sort its backlog, and it does so when it stops sending. So after 20 s of overload, a refused producer is [paused](../crates/admission/src/pauses.rs)
+by a 429, for at least the length of the queue, and its later appends are refused unread. The test is `producers_whose_appends_a_long_overload_has_shuffled_work_off_their_backlog`.
+
+These are single runs of the review's script `storm.py --rate 19000 --clients patient --hold 45`, on one release node of one thread. That load took about 90% of its core. Each row includes those above it, unless it says otherwise.
+
+| | Stored a second, 10 s after the cause | 50 s after |
+|---|---|---|
+| `72a49042` | 1,000 | 800 (at 40 s) |
+| The last three fixes, pauses, and dating by the first bytes | 1,300 | 1,100, since no pause ever began |
+| The wait for memory in order | 5,200 | 6,200 |
+| A new connection does not pass | 4,900 | 4,100 |
+| No pause is shorter than the queue | 2,200 | 20,000. At 18,000 a second it collapsed again 65 s after the cause. |
+| The same without the dating | 2,100 | 12,700, and 5,600 soon after |
+| Instead, a connection that brings an append before its predecessor rests until that has been read (not kept) | 3,900 | 11,900 |
+| Retiring, but a socket that runs empty loses its date (not kept) | 2,900 | 21,900 |
+| **Retiring,** at 18,000 a second | 23,800 | 15,700, as connections were evicted |
+| **A retired connection with only tails left is closed if memory is short** | 21,400 | 21,700 |
+
+With all of them the node stored 18,800 or more in every 5 s of the two minutes after the cause, and the script gives `harm: 0`. At 16,000 a second, its queue was gone 85 s after the cause.
+
+**The cost.** Behind a long queue, a client with a large backlog opens about one connection a second, and its tails may have to resume. A paused producer can be told to wait for minutes, and its tenant's small connections wait in line meanwhile.
+npm's producer loses records on a 429, so only a gap of five or more gets one, which takes a `maxInFlight` above its default. An append with a producer pays a few more atomic operations.
+
 ## What is left
 
-No queue of over 30 s was measured, since the lab's patient clients then take themselves to be stuck. A node with tokens was not measured either. There a new connection has no tenant yet, so it did not wait in this way.
+The backlog drains only with the CPU that the load leaves. After 45 s at a third of a core, a load of 90% needs minutes.
 
-Laps can also begin when a producer's appends pass each other in different nodes' queues. Only a producer that goes on sending while it retries stays in them. With five appends in flight, as npm's has, the node recovers.
-
-**The bug is still open.** The review of `72a49042` held a node short of CPU for 45 s. Its goodput fell from 19,000 appends a second to about 1,000, and stayed there.
-`an_overload_of_producers_with_many_appends_in_flight_ends_once_its_cause_has` shows such a collapse on a paused clock, and is expected to fail. There the queue fills the memory for requests, some appends get 429,
-and their successors then go round with 409. With five appends in flight the same node recovers, and so it did with memory for the whole queue. The test's producers use HTTP/1.1 and large records, and repeat each append by itself.
-
-**An attempt that is not merged.** Four things put appends out of order. Uploads that the busy node polls seldom are evicted as stalled. A wait for memory ends after 8 s, though it is one for CPU. An append whose body comes a queue after its head
-ends `unknown`. And once the receive queues overflow, the age of the rest is unknown. Mending the first three, and pausing refused producers for up to 300 s by `Retry-After`, passed that test, and drained a model with pooled HTTP/2 connections.
-In that model, pauses of at most 30 s failed, and so did letting connections pass each other. A real node did not recover in two runs, but other programs left it only half of its core, so they decide nothing.
+A client that ignores `Retry-After` is never paused, so its laps go on if they begin. Batch calls are not paused either.

@@ -51,4 +51,29 @@ the simulation, where a refusal costs a far smaller part of an append.
 [A `Retry-After` that grows](refusals-feed-themselves.md#at-the-target-load) has made real clusters worse. Still untried: to make refusals wait only once an overload has
 outlasted its new requests, and to remember a tenant's impatience across its connections.
 
-**At `ac9b6553`** the test's first seed still fails: the backlog grows from 15,030 to 20,378 in the 15 s after the burst.
+## Clients that heed `Retry-After`
+
+Refusing a backlog of B requests every T seconds takes B/T refusals a second. It drains only if those cost less than the spare CPU, so T must grow with B. The earlier trial's 20 s was too little for its backlog.
+After 20 s of overload, `Retry-After` is now drawn from [the same horizon](bug-260-waiting-clients.md#after-45-s) as a producer's pause, which grows with the refused work. A burst or a failover is treated as before.
+
+That alone did not help a real node, for two more reasons:
+
+| Cause | Fix | Test |
+|---|---|---|
+| After each `GOAWAY` the client counted as patient again, and behind a queue of 8 s its cancellations were excused. So the node refused hardly anything, and served duplicates. | In a lasting overload, a cancelled backlog is always discarded, and a connection that opens just after that counts as giving up. | `only_in_a_lasting_overload_does_an_abandoned_connections_replacement_count_as_impatient` |
+| Refusals were made oldest first, 4 to 6 s late, when no client was left to read them. | While a tenant is being paused, its clients that give up are read newest first, and refused until their queue is short. | `clients_that_give_up_are_served_newest_first_while_their_tenant_is_being_paused` |
+
+These are single runs of the review's script `storm.py --rate 19000 --clients impatient --hold 45`, on one release node. The script's own verdict counts duplicates as goodput, so it passed the second row too.
+
+| | New appends stored a second, 10 s after the cause | 50 s after |
+|---|---|---|
+| `72a49042` | 8,600 | 2,900 |
+| The long `Retry-After` | 7,400 | 3,700 |
+| And the first fix | 2,400 | 900 |
+| **And the second** | 25,400 | 27,700 |
+
+The test of the whole is `producers_that_time_out_and_heed_retry_after_work_off_their_backlog`. The cost is that a stream can wait for minutes after a long overload, and that a patient client which connects
+during its tenant's retry storm can be refused, unless it sends `Prefer: wait=30`.
+
+**The floor.** The simulation's clients come back after 1.1 to 2 s whatever they are told, so its test is still expected to fail. Even a refusal that is withheld until their timeout gives them a T of 4.5 s. A real refusal costs 0.4 of an append,
+so at 60% of the capacity no order of work drains more than 4.5 s of it, and the test's burst leaves over 20 s.

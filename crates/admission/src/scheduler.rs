@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::timing::SERVICE_RATE_WINDOW;
-use crate::{Claim, FairQueue, Flow, MemoryPermit, MemoryPool, Patience, Tenant};
+use crate::{Claim, FairQueue, Flow, MemoryPermit, MemoryPool, Patience, ProducerPauses, Tenant};
 
 /// Estimates of CPU time in microseconds. Only their proportions need be right.
 pub mod cost {
@@ -62,6 +62,7 @@ pub struct Scheduler {
     inner: Arc<SchedulerInner>,
     /// Counts each tenant's requests that are ahead. Its limit is for each tenant, and not for all.
     ahead: Arc<MemoryPool>,
+    pub pauses: ProducerPauses,
     _refillers: Vec<Task<()>>,
 }
 
@@ -82,12 +83,14 @@ pub struct Backlog {
     pub since: Instant,
     /// About how many requests it is.
     pub requests: usize,
+    /// Whether it is the rest of work that has begun, such as the bodies of requests whose heads have been read.
+    pub has_begun: bool,
 }
 
 impl Backlog {
     /// The backlog of a request that waits by itself.
     pub fn single(since: Instant) -> Self {
-        Self { since, requests: SINGLE_REQUEST_BACKLOG }
+        Self { since, requests: SINGLE_REQUEST_BACKLOG, has_begun: false }
     }
 }
 
@@ -102,6 +105,9 @@ enum Discipline {
     SmallestFirst,
     /// Batch calls, which are so long that requests behind them would hardly move.
     LongWork,
+    /// Takes the place of `SmallestFirst` for clients that give up, while their tenant is being paused. A refusal
+    /// pauses only a client that is still there to read it.
+    NewestFirst,
 }
 
 impl Discipline {
@@ -113,6 +119,8 @@ impl Discipline {
             // Whatever passes lengthens the longest wait.
             Self::SmallestFirst => 1,
             Self::LongWork => 4,
+            // The oldest requests of these clients have mostly been cancelled.
+            Self::NewestFirst => 48,
         };
         Flow { tenant, class: 2 * self as u8 + patience as u8, weight }
     }
@@ -170,6 +178,7 @@ impl Scheduler {
         let refiller = |_| host.spawn(ThreadPool::Requests, inner.clone().refill_forever());
         Self {
             ahead: MemoryPool::new(MAX_AHEAD_PER_THREAD * threads),
+            pauses: ProducerPauses::new(host),
             _refillers: (0..threads).map(refiller).collect(),
             inner,
         }
@@ -183,6 +192,11 @@ impl Scheduler {
     /// The predicted time for which new [long work](Self::begin_long_work) would wait for CPU.
     pub fn delay_of_long_work(&self, tenant: Tenant, patience: Patience) -> Duration {
         self.inner.delay(Discipline::LongWork.flow(tenant, patience))
+    }
+
+    /// How long it takes to serve one of several flows work of this `cost`.
+    pub(crate) fn time_for(&self, cost: u32) -> Duration {
+        self.inner.service.lock().time_for(cost.into())
     }
 
     /// For how long the queue has had waiters without a break.
@@ -215,15 +229,19 @@ impl Scheduler {
         if self.may_pass(tenant) {
             let by_size = wait(Discipline::SmallestFirst, backlog.requests as u64);
             select(by_age, by_size).await.factor_first().0.spend();
+        } else if patience == Patience::GivesUp && self.pauses.expects_producers(tenant) {
+            let rank = if backlog.has_begun { 0 } else { u64::MAX - rank_by_age(backlog.since) };
+            select(by_age, wait(Discipline::NewestFirst, rank)).await.factor_first().0.spend();
         } else {
             by_age.await.spend();
         }
         self.inner.refill_if_low();
     }
 
-    /// Whether the tenant's small backlogs may be served before its older ones.
+    /// Whether the tenant's small backlogs may be served before its older ones. A producer that has paused sends
+    /// its whole backlog at once, on several connections, and passing would shuffle that again.
     pub fn may_pass(&self, tenant: Tenant) -> bool {
-        self.ahead.held_by(tenant) <= self.ahead.limit()
+        self.ahead.held_by(tenant) <= self.ahead.limit() && !self.pauses.expects_producers(tenant)
     }
 
     /// Counts a request that has passed older work, and may depend on it, until the result is dropped.
@@ -232,17 +250,9 @@ impl Scheduler {
     }
 
     /// When the oldest work arrived that waits in this tenant's queue.
-    pub fn oldest_arrival(&self, tenant: Tenant, patience: Patience) -> Option<Instant> {
+    pub(crate) fn oldest_arrival(&self, tenant: Tenant, patience: Patience) -> Option<Instant> {
         let rank = self.inner.queue.first_rank(Discipline::OldestFirst.flow(tenant, patience))?;
         Some(Instant(Duration::from_nanos(rank)))
-    }
-
-    /// Waits until all of the tenant's work has begun that has `arrived` by this time.
-    pub async fn fall_back(&self, tenant: Tenant, patience: Patience, arrived: Instant) {
-        let (flow, cost) = (Discipline::OldestFirst.flow(tenant, patience), cost::REQUEST);
-        let claim = Claim { flow, rank: rank_by_age(arrived), cost, remaining_cost: cost.into() };
-        self.inner.queue.claim(claim).await.spend();
-        self.inner.refill_if_low();
     }
 
     /// Takes `cost` of CPU time if that needs no wait, and returns whether it did.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::Patience::{self, GivesUp, Waits};
-use freshet_admission::{Admission, Backlog, ClientMemory, Tenant};
+use freshet_admission::{Admission, Backlog, ClientMemory, Overload, Tenant};
 use freshet_host::{Host, RealMachine};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::task::JoinSet;
@@ -108,7 +108,7 @@ async fn a_connection_with_few_requests_passes_its_tenants_flood_which_goes_olde
     let (node, _clock) = start();
     let wait = async |(since_ms, requests): (u64, usize)| {
         let since = freshet_host::Instant(Duration::from_millis(since_ms));
-        let backlog = Backlog { since, requests };
+        let backlog = Backlog { since, requests, has_begun: false };
         node.scheduler.acquire_cpu_for(Tenant::DEFAULT, Waits, backlog, 10 * COST).await;
         since_ms
     };
@@ -119,4 +119,20 @@ async fn a_connection_with_few_requests_passes_its_tenants_flood_which_goes_olde
     assert!(order[..2].contains(&99), "{order:?}");
     order.retain(|&since_ms| since_ms != 99);
     assert_eq!(order, [0, 1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_give_up_are_served_newest_first_while_their_tenant_is_being_paused() {
+    let (node, _clock) = start();
+    let overload = Overload { cpu_time: ROUND, queue: ROUND, lasted: Duration::from_secs(30) };
+    assert!(node.scheduler.pauses.draw(Tenant::DEFAULT, overload).is_some());
+    let wait = async |since_ms| {
+        let backlog = Backlog::single(freshet_host::Instant(Duration::from_millis(since_ms)));
+        node.scheduler.acquire_cpu_for(Tenant::DEFAULT, GivesUp, backlog, 10 * COST).await;
+        since_ms
+    };
+    assert!(node.scheduler.try_acquire_cpu(10 * COST));
+    let order = FuturesUnordered::from_iter((0..100).map(wait)).collect::<Vec<_>>().await;
+    let newest = order[..20].iter().filter(|&&since_ms| since_ms >= 80).count();
+    assert!((15..20).contains(&newest), "{order:?}");
 }

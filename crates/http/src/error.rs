@@ -25,6 +25,8 @@ pub enum ApiError {
     Refused(Refusal, StreamTag),
     /// The token's subject has reached its limit on this `unit`, and would have had to wait so long.
     OverLimit { unit: &'static str, wait: Duration },
+    /// An overload has put a producer's appends out of order, and the producer is to send none for this long.
+    Paused { shortage: Shortage, pause: Duration },
 }
 
 impl ApiError {
@@ -114,6 +116,15 @@ impl From<ApiError> for ResponseBuilder {
                     .static_header(FRESHET_OUTCOME, "refused")
                     .static_header(FRESHET_REFUSAL_REASON, "limit");
                 (response, format!("the token's subject is at its limit on {unit}"))
+            }
+            ApiError::Paused { shortage, pause } => {
+                freshet_metrics::count_refusal(&Refusal::Overloaded(shortage));
+                let response = ResponseBuilder::new(StatusCode::TOO_MANY_REQUESTS)
+                    .number(RETRY_AFTER, pause.as_secs_f64().ceil() as u64)
+                    .static_header(FRESHET_OUTCOME, "refused")
+                    .static_header(FRESHET_REFUSAL_REASON, shortage.name());
+                let advice = "the node is overloaded; pause this producer, then send its appends again in order";
+                (response, advice.to_owned())
             }
             ApiError::Refused(refusal, tag) => {
                 let reason = freshet_metrics::count_refusal(&refusal);

@@ -269,6 +269,13 @@ const _: () = assert!(
     HTTP1_SHUTDOWN_GRACE.as_millis() + PATIENT_FROM_S as u128 * 1000 < SHUTDOWN_TIMEOUT.as_millis()
 );
 
-/// A queue for CPU from this length on can part a producer's appends by more than their owner waits. It is half of
-/// that wait, since a retry needs time for its way too.
-pub const LONG_CPU_WAIT: Duration = Duration::from_secs(1);
+/// The least time between two submissions of an append that waits for its predecessor behind a long queue. It is as
+/// long as its owner waits.
+pub const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// For how long requests may gather in a socket that the node has no memory to read, before its connection is retired.
+/// They all count as equally old, so this is the most by which one passes its producer's earlier appends.
+pub const LONGEST_OVERFLOW: Duration = Duration::from_secs(1);
+
+/// No connection is retired behind a shorter queue. An append that passes all of such a queue can wait at its owner.
+pub const QUEUE_THAT_RETIRES: Duration = Duration::from_secs(4);

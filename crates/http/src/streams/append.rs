@@ -12,7 +12,7 @@ use crate::error::ApiError;
 use crate::header::*;
 use crate::records;
 use crate::response::ResponseBuilder;
-use crate::transport::{GapWait, RequestContext, Upload};
+use crate::transport::{GapWait, ProducerTurn, RequestContext, Upload};
 
 /// The parsed headers of an append.
 pub struct AppendRequest {
@@ -64,8 +64,28 @@ impl AppendRequest {
 
     /// Reads the body, appends its records, and responds once they are durable.
     pub async fn respond(
-        mut self,
+        self,
         name: StreamName,
+        upload: Upload,
+        access: &Access,
+        node: &Node,
+        context: &RequestContext,
+    ) -> Result<ResponseBuilder, ApiError> {
+        let bytes = upload.declared_bytes().unwrap_or(0) as usize;
+        let turn =
+            self.append.stamp.as_ref().map(|it| ProducerTurn::new(context, &name, it, bytes));
+        if let Some(Err(paused)) = turn.as_ref().map(ProducerTurn::check) {
+            return Err(upload.refuse(paused).await);
+        }
+        match (self.submit(&name, upload, access, node, context).await, turn) {
+            (Err(error), Some(turn)) => Err(turn.pause_for(error)),
+            (outcome, _) => outcome,
+        }
+    }
+
+    async fn submit(
+        mut self,
+        name: &StreamName,
         upload: Upload,
         access: &Access,
         node: &Node,
@@ -76,20 +96,20 @@ impl AppendRequest {
             .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
         let mut op = Op::Append(append);
-        access.confine_producer(&name, &mut op);
-        let mut requester = context.requester();
+        access.confine_producer(name, &mut op);
         let mut gap_wait = producer_epoch.map(|_| GapWait::new(context));
+        let mut requester = gap_wait.as_ref().map_or(context.requester(), GapWait::first_requester);
         let (outcome, tag) = loop {
             let mut call =
                 node.streams(requester).call_conditional(name.clone(), op.clone(), terms.clone());
             let (outcome, tag) = call.tagged().await;
-            let (Err(Refusal::ProducerGap { expected, .. }), Some(wait)) =
+            let (Err(Refusal::ProducerGap { expected, received }), Some(wait)) =
                 (&outcome, &mut gap_wait)
             else {
                 break (outcome, tag);
             };
             // Boxed, so that an append that does not wait carries no room for it.
-            let Some(next) = Box::pin(wait.fall_back(*expected)).await else {
+            let Some(next) = Box::pin(wait.next_requester(*expected, *received)).await else {
                 break (outcome, tag);
             };
             access.check_unexpired()?;

@@ -64,8 +64,8 @@ struct RequestMemory {
     /// tail or a response instead.
     request: Option<MemoryPermit>,
     /// The memory of the request's tails, in the pool for connections and in the second count of
-    /// single tails.
-    tails: Option<(Arc<EvictableMemory>, MemoryPermit)>,
+    /// single tails, and its place among the connection's requests that tail.
+    tails: Option<(Arc<EvictableMemory>, MemoryPermit, Arc<()>)>,
     /// The size of the response for which [`RequestContext::room_for`] last found no memory.
     wanted_bytes: Option<usize>,
     /// The memory that [`RequestContext::wait_for_room`] then obtained for that response.
@@ -84,15 +84,10 @@ impl RequestContext {
         let shown = if open.is_alone { Patience::Waits } else { open.patience };
         let patience = declared.unwrap_or(shown);
         let reset = reset();
-        if patience == Patience::GivesUp {
-            // Over HTTP/2 the wait is over by now, and over HTTP/1.1 it is still to come.
-            let wait = match reset {
-                Some(_) => open.unread_for,
-                None => open.connection.admission.scheduler.delay(tenant, patience),
-            };
-            if let Some(retry_after_s) = patience.refusal_for_cpu(wait) {
-                return Err((open, retry_after_s));
-            }
+        if patience == Patience::GivesUp
+            && let Some(retry_after_s) = refusal_of_impatient(&open, tenant, reset.is_some())
+        {
+            return Err((open, retry_after_s));
         }
         let requester =
             Requester { patience, arrived: Some(open.connection.now()), ..tenant.into() };
@@ -229,13 +224,36 @@ impl RequestContext {
     }
 
     /// Waits for memory, for as long as the client's patience allows.
-    pub(super) fn take(
+    ///
+    /// Requests that queue for CPU hold memory. Behind a long queue, this wait is therefore one for CPU, which has no
+    /// limit for a client that waits. A refusal would put the retry behind its producer's later appends.
+    pub(super) async fn take(
         &self,
         pool: &ClientPool,
         bytes: usize,
         priority: Priority,
-    ) -> impl Future<Output = Result<MemoryPermit, Refusal>> {
-        self.take_within(self.requester.patience.longest_wait(), pool, bytes, priority)
+    ) -> Result<MemoryPermit, Refusal> {
+        let patience = self.requester.patience;
+        let out_of_patience = move || async move {
+            loop {
+                self.admission().host.sleep(patience.longest_wait()).await;
+                if patience == Patience::GivesUp || !self.is_behind_long_queue() {
+                    return;
+                }
+            }
+        };
+        self.take_until(out_of_patience, pool, bytes, priority).await
+    }
+
+    /// When the oldest work arrived that waits for CPU in this request's queue.
+    pub(super) fn oldest_arrival(&self) -> Option<freshet_host::Instant> {
+        let Requester { tenant, patience, .. } = self.requester;
+        self.admission().oldest_arrival(tenant, patience)
+    }
+
+    /// Whether work that arrived before this request still waits for CPU.
+    fn is_behind_long_queue(&self) -> bool {
+        self.oldest_arrival().is_some_and(|oldest| oldest < self.received_at())
     }
 
     pub(super) async fn take_within(
@@ -245,14 +263,29 @@ impl RequestContext {
         bytes: usize,
         priority: Priority,
     ) -> Result<MemoryPermit, Refusal> {
+        self.take_until(|| self.admission().host.sleep(limit), pool, bytes, priority).await
+    }
+
+    async fn take_until<F: Future<Output = ()>>(
+        &self,
+        end: impl FnOnce() -> F,
+        pool: &ClientPool,
+        bytes: usize,
+        priority: Priority,
+    ) -> Result<MemoryPermit, Refusal> {
         let tenant = self.requester.tenant;
         if let Some(permit) = pool.try_take(tenant, bytes, priority) {
             return Ok(permit);
         }
         // Boxed, so that a request that does not wait carries no room for it.
-        let taking =
-            Box::pin(self.admission().host.timeout(limit, pool.take(tenant, bytes, priority)));
-        taking.await.flatten().ok_or(NO_MEMORY)
+        let taking = Box::pin(async move {
+            tokio::select! {
+                biased;
+                permit = pool.take(tenant, bytes, priority) => permit,
+                () = end() => None,
+            }
+        });
+        taking.await.ok_or(NO_MEMORY)
     }
 
     /// Allows `pool` to reclaim `memory` by ending this request.
@@ -295,7 +328,8 @@ impl RequestContext {
             _ => self.take_within(TAIL_MEMORY_WAIT, pool, bytes, priority::TAIL).await?,
         };
         let counted = single_tails.charge(tenant, if streams == 1 { bytes } else { 0 });
-        let tails = Some((self.hold(pool, memory), counted));
+        let tails =
+            Some((self.hold(pool, memory), counted, self.connection().tailing_requests.clone()));
         *self.memory.lock() = RequestMemory { tails, ..RequestMemory::default() };
         Ok(())
     }
@@ -410,6 +444,26 @@ impl RequestContext {
         evictable.begin_transfer();
         Some(evictable)
     }
+}
+
+/// The `Retry-After` in seconds, if the wait for CPU is too long for a client that gives up.
+fn refusal_of_impatient(open: &OpenRequest, tenant: Tenant, is_multiplexed: bool) -> Option<u32> {
+    let (admission, patience) = (&open.connection.admission, Patience::GivesUp);
+    let pauses = &admission.scheduler.pauses;
+    // Over HTTP/1.1 the wait is still to come, and over HTTP/2 it is over by now.
+    let wait = if !is_multiplexed {
+        admission.scheduler.delay(tenant, patience)
+    } else if pauses.expects_producers(tenant) {
+        // The newest requests are then read first. Only their clients can still be paused, to shorten the queue.
+        let now = admission.host.now();
+        open.unread_for.max(now - admission.oldest_arrival(tenant, patience).unwrap_or(now))
+    } else {
+        open.unread_for
+    };
+    let retry_after_s = patience.refusal_for_cpu(wait)?;
+    let pause =
+        pauses.draw(tenant, admission.overload(tenant, cost::PARSE_HEADERS + cost::REQUEST));
+    Some(retry_after_s.max(pause.unwrap_or_default().as_secs() as u32))
 }
 
 fn read_ahead_priority(bytes: usize) -> Priority {

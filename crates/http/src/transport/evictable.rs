@@ -71,11 +71,16 @@ impl EvictableMemory {
     pub(super) fn note_progress(&self, bytes: usize) {
         let mut state = self.state.lock();
         state.moved_bytes += bytes;
-        if state.moved_bytes >= PROGRESS_BYTES {
+        if state.moved_bytes >= PROGRESS_BYTES || self.is_tenant_short_of_cpu() {
             state.idle_since = Some(self.connection.now());
             state.moved_bytes = 0;
             self.connection.note_use();
         }
+    }
+
+    /// The node then polls the connection seldom, so a slow transfer need not be the client's fault.
+    fn is_tenant_short_of_cpu(&self) -> bool {
+        self.connection.admission.long_queue(self.memory.tenant()).is_some()
     }
 }
 

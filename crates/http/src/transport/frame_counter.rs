@@ -128,6 +128,11 @@ impl FrameCounter {
         self.was_kept_waiting = waited > Patience::Waits.longest_wait();
     }
 
+    /// Makes the client count as one that gives up, for some time from `now`.
+    pub fn note_impatience(&mut self, now: Instant) {
+        self.impatient_until = now + IMPATIENT_FOR;
+    }
+
     pub fn is_rapid_reset_attack(&self) -> bool {
         self.rapid_resets > MAX_RAPID_RESETS
     }
@@ -142,7 +147,7 @@ impl FrameCounter {
         }
         if self.cancellations >= CANCELLATIONS * REQUESTS_PER_CANCELLATION {
             self.cancellations = 0;
-            self.impatient_until = now() + IMPATIENT_FOR;
+            self.note_impatience(now());
         }
         let has_given_up = self.impatient_until != Instant::default();
         if has_given_up && now() < self.impatient_until {

@@ -18,6 +18,10 @@ pub(super) const CONNECTION: Priority = Priority::fraction(15, 16);
 pub(super) const IDLE_CONNECTION: Priority = Priority::fraction(29, 32);
 /// Letting a connection's buffers grow, which only makes it faster.
 pub(super) const BUFFERS: Priority = Priority::fraction(1, 2);
+/// Retiring a connection, whose client then opens another.
+pub(super) const REPLACED_CONNECTION: Priority = Priority::fraction(3, 4);
+/// Keeping a retired connection only for its tails. Its table of streams is as large as its backlog was.
+pub(super) const SPENT_CONNECTION: Priority = Priority::fraction(1, 4);
 /// A tail of one stream, while such tails have under half of the pool. A reader that polls gives up
 /// its memory after each answer, so it goes ahead of new connections and batch tails, which would
 /// otherwise displace it.
@@ -27,14 +31,16 @@ pub(super) const EARLY_TAIL: Priority = Priority::fraction(63, 64);
 pub(super) const TAIL: Priority = Priority::fraction(7, 8).long_lived();
 /// Reading more requests from a connection, and taking on a large one that has been read.
 pub(super) const MORE_REQUESTS: Priority = Priority::fraction(7, 8);
-/// An append that goes to the end of the queue for CPU. It must leave room for reading its predecessor.
-pub(super) const FALLING_BACK: Priority = Priority::fraction(3, 4);
+/// An append that waits for its predecessor behind a long queue. It must leave room for reading that predecessor.
+pub(super) const LONG_GAP_WAIT: Priority = Priority::fraction(3, 4);
 /// Records that are read before their client is ready for them.
 pub(super) const READ_AHEAD: Priority = Priority::fraction(1, 2);
 /// The body of a 401, which only explains it.
 pub(super) const UNAUTHORIZED_BODY: Priority = Priority::fraction(1, 16);
 /// The unparsed bytes of a connection that waits for CPU, which could stay in its socket as well.
 pub(super) const RECEIVE_QUEUE: Priority = Priority::fraction(1, 2);
+/// The first of those bytes, which keep the connection's place in the queue.
+pub(super) const NEXT_PIECE: Priority = Priority::fraction(3, 4);
 const SMALL_BODY: Priority = Priority::fraction(15, 16);
 const MEDIUM_BODY: Priority = Priority::fraction(7, 8);
 const LARGE_BODY: Priority = Priority::fraction(3, 4).bulky();

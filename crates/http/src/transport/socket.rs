@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_admission::{Admission, Backlog, Holder, Patience, Tenant, cost};
+use freshet_admission::{Admission, Backlog, Holder, LONG_CPU_WAIT, Patience, Tenant, cost};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -60,6 +60,8 @@ pub(super) struct ThrottledSocket<S> {
     waiting: Option<BoxFuture<'static, Backlog>>,
     read_since_write_bytes: usize,
     has_written: bool,
+    /// Whether the client's patience has been judged since its first request.
+    has_been_judged: bool,
 }
 
 impl<S> ThrottledSocket<S> {
@@ -75,6 +77,7 @@ impl<S> ThrottledSocket<S> {
             waiting: None,
             read_since_write_bytes: 0,
             has_written: false,
+            has_been_judged: false,
         }
     }
 
@@ -177,9 +180,24 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
         }
     }
 
+    /// Takes a new connection for that of a client that gives up, if it is likely to replace an abandoned one.
+    /// Such a client would otherwise be patient again after each `GOAWAY`, and never be refused.
+    fn inherit_impatience(&mut self) {
+        let (admission, tenant) = (&self.connection.admission, self.connection.tenant());
+        if admission.scheduler.pauses.follows_abandonment(tenant)
+            && admission.has_lasting_overload(tenant)
+        {
+            self.frames.note_impatience(self.connection.now());
+        }
+    }
+
     /// Judges the client by its frames so far, and records that for the requests that are read next.
     fn judge_patience(&mut self) -> Patience {
         let cancelled_tails = self.connection.cancelled_tails.swap(0, Relaxed);
+        if !self.has_been_judged && self.connection.has_had_request() {
+            self.has_been_judged = true;
+            self.inherit_impatience();
+        }
         let patience = self.frames.patience(cancelled_tails, || self.connection.now());
         self.connection.set_patience(patience);
         patience
@@ -216,13 +234,20 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
             connection.cpu_debt.fetch_add(debt, Relaxed);
             return Ok(None);
         }
+        // The end of a large backlog is small too, but it is old, and keeps its place.
+        let is_light =
+            backlog.requests <= MAX_REQUESTS_ON_CREDIT && now - backlog.since < LONG_CPU_WAIT;
         let admission = connection.admission.clone();
         let pause = connection.pause_reading();
         let waiting = async move {
             let Admission { scheduler, requests, .. } = &*admission;
             scheduler.acquire_cpu_for(tenant, patience, backlog, debt).await;
             if is_multiplexed {
-                requests.take_eventually(tenant, REQUESTS_PER_POLL_BYTES, MORE_REQUESTS).await;
+                // If connections took turns at memory, the requests of a whole queue would be read side by side.
+                let may_pass =
+                    patience == Patience::GivesUp || is_light && scheduler.may_pass(tenant);
+                let since = (!may_pass).then_some(backlog.since);
+                requests.take_in_order(tenant, REQUESTS_PER_POLL_BYTES, MORE_REQUESTS, since).await;
             }
             drop(pause);
             backlog
@@ -250,11 +275,13 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
     fn discard_if_abandoned(&mut self, context: &mut Context<'_>) {
         if self.filtered.is_none()
             && self.received.is_abandoned(|| self.connection.now())
-            && self.judge_patience() == Patience::GivesUp
+            && (self.judge_patience() == Patience::GivesUp
+                || self.connection.admission.has_lasting_overload(self.connection.tenant()))
             && !self.connection.has_patient_client()
         {
             tracing::debug!("draining a connection whose client cancels most of its requests");
             self.filtered = Some(Bytes::new());
+            self.connection.admission.scheduler.pauses.note_abandonment(self.connection.tenant());
             self.connection.begin_draining();
             context.waker().wake_by_ref();
         }
@@ -331,6 +358,9 @@ impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
                 }
             }
             _ => {
+                // A token among these bytes must not raise this poll's limit. A whole piece would then pass
+                // the queue in which the tenant's earlier requests wait.
+                self.connection.read_in_poll_bytes.store(PIECE_BYTES, Relaxed);
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }

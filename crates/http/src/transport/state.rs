@@ -46,6 +46,8 @@ pub(super) struct ConnectionState {
     pub cpu_debt: AtomicU32,
     /// The bytes still to come of large bodies whose CPU cost of reading was paid in advance.
     pub prepaid_bytes: AtomicUsize,
+    /// Each request that tails streams holds a clone of this.
+    pub tailing_requests: Arc<()>,
     /// The tails that the client has cancelled since its patience was last judged.
     pub cancelled_tails: AtomicUsize,
     /// The bytes that have been read in this poll of the connection.
@@ -67,6 +69,8 @@ struct ConnectionInner {
     /// Whether nothing has been read from the socket yet.
     is_silent: bool,
     has_had_request: bool,
+    /// Whether the connection has been [retired](super::receive_queue), and all of its requests have been read.
+    is_spent: bool,
     /// The part of `memory` that the connection is charged before any of its buffers have grown.
     base_bytes: usize,
     grown_bytes: usize,
@@ -110,6 +114,7 @@ impl ConnectionState {
                 .await?,
             is_silent: true,
             has_had_request: false,
+            is_spent: false,
             base_bytes: CONNECTION_BYTES,
             grown_bytes: 0,
             paid_slots: 0,
@@ -135,6 +140,7 @@ impl ConnectionState {
             state: state.into(),
             cpu_debt: 0.into(),
             prepaid_bytes: 0.into(),
+            tailing_requests: Arc::default(),
             cancelled_tails: 0.into(),
             read_in_poll_bytes: 0.into(),
             is_draining: false.into(),
@@ -287,13 +293,26 @@ impl ConnectionState {
 
     /// Call this after each poll of the connection. It lets the socket be read again. And since a
     /// poll writes all that the socket takes, it stops counting finished requests, unless the socket
-    /// is blocked.
+    /// is blocked. A spent connection with nothing left but tails is closed if memory is short.
     pub fn end_poll(&self) {
         self.read_in_poll_bytes.store(0, Relaxed);
         let mut state = self.state.lock();
-        if state.write_blocked_since.is_none() {
-            state.finished_requests = 0;
+        if state.write_blocked_since.is_some() {
+            return;
         }
+        let has_answered = std::mem::take(&mut state.finished_requests) > 0;
+        if has_answered
+            && state.is_spent
+            && (1..Arc::strong_count(&self.tailing_requests)).contains(&state.open_requests)
+            && state.held_until_closed.is_empty()
+            && !self.admission.connections.admits(state.memory.tenant(), priority::SPENT_CONNECTION)
+        {
+            self.evict();
+        }
+    }
+
+    pub fn set_spent(&self, is_spent: bool) {
+        self.state.lock().is_spent = is_spent;
     }
 
     /// Stops the socket from being read until the result is dropped. Dropping it wakes no task, so

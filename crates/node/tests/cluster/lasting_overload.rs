@@ -67,7 +67,6 @@ async fn recovers(window: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "bug 260")]
 fn an_overload_of_producers_with_many_appends_in_flight_ends_once_its_cause_has() {
     assert!(run_with_seed(0, recovers(5)), "the node lacks the capacity");
     assert!((0..8).all(|seed| run_with_seed(seed, recovers(512))), "bug 260");

@@ -53,6 +53,7 @@ mod packs;
 mod paging;
 mod pairing;
 mod partitions;
+mod pooled_overload;
 mod producers;
 mod put_rate;
 mod quarantine;

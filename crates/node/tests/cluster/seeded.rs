@@ -9,6 +9,7 @@ use std::time::Duration;
 use freshet_core::Timestamp;
 use freshet_host::{Instant, Machine, RealMachine, ThreadPool};
 use futures::future::BoxFuture;
+use tokio::runtime::Builder;
 
 /// A seed is the time of day at which its test began, in milliseconds, times this, plus a random rest.
 const SEEDS_PER_MS: u64 = 1_000_000;
@@ -36,9 +37,13 @@ impl SeededMachine {
 
 /// Runs `test` on a paused clock of its own, as if `FRESHET_TEST_SEED` were `seed`.
 pub fn run_with_seed<T>(seed: u64, test: impl Future<Output = T>) -> T {
+    run_on(&mut Builder::new_current_thread(), seed, test)
+}
+
+/// The same on a `runtime` that has settings of its own.
+pub fn run_on<T>(runtime: &mut Builder, seed: u64, test: impl Future<Output = T>) -> T {
     println!("running with the seed {seed}");
     TEST.set(Some((seed, 0)));
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().start_paused(true).build().unwrap().block_on(test)
 }
 

@@ -1,5 +1,7 @@
 //! Clients that misbehave, on a clock that runs as fast as it can.
 
+mod long_queue;
+
 use std::time::Duration;
 
 use bytes::Bytes;
