@@ -20,7 +20,7 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use super::map_watcher::MapWatcher;
-use super::retry::{call_once, retry, retry_until_answered};
+use super::retry::{QueueAllowance, call_once, retry, retry_in_queue};
 use crate::fatal::{Fatal, FatalSignal};
 use crate::timing::control::{
     DATABASE_COUNTS_AS_SLOW_FOR, DATABASE_TIMEOUT, MAP_SNAPSHOT_TIMEOUT, PROPOSAL_TIMEOUT,
@@ -32,6 +32,7 @@ pub(crate) struct MetadataClient {
     database: Arc<dyn Database>,
     map_watcher: Arc<MapWatcher>,
     fatal: FatalSignal,
+    queue: QueueAllowance,
     /// When the oldest heartbeat was sent that no answered heartbeat has followed.
     heartbeat_unanswered_since: Mutex<Option<Instant>>,
     heartbeat_queue: Arc<HeartbeatQueue>,
@@ -79,6 +80,7 @@ impl MetadataClient {
             database,
             map_watcher,
             fatal,
+            queue: QueueAllowance::default(),
             heartbeat_unanswered_since: Mutex::default(),
             heartbeat_queue: Arc::default(),
             last_slow_heartbeat: Mutex::default(),
@@ -96,6 +98,13 @@ impl MetadataClient {
     /// [`Database::scrub`], retrying for ever. It has no timeout, since its time grows with the database.
     pub async fn scrub(&self) {
         retry(&self.host, || self.database.scrub()).await
+    }
+
+    async fn until_answered<T, F: Future<Output = Answered<T>>>(
+        &self,
+        call: impl FnMut() -> F,
+    ) -> T {
+        retry_in_queue(&self.host, &self.queue, call).await
     }
 
     /// How far this node has read the command log. Every write carries this position, so that a
@@ -124,27 +133,27 @@ impl MetadataClient {
 
     /// The encoded identity of the cluster, or `None` if the database has never had a cluster.
     pub async fn identity(&self) -> Option<Bytes> {
-        retry_until_answered(&self.host, || self.database.identity()).await
+        self.until_answered(|| self.database.identity()).await
     }
 
     /// Stores `fresh` as the cluster's identity unless there is one, and returns the stored one.
     pub async fn identify(&self, fresh: Bytes) -> Bytes {
-        retry_until_answered(&self.host, || self.database.identify(fresh.clone())).await
+        self.until_answered(|| self.database.identify(fresh.clone())).await
     }
 
     /// Records a new claim on the bucket, if the database's claim is still of generation `after`.
     pub async fn pair(&self, after: Generation, pairing: &Pairing) {
-        retry_until_answered(&self.host, || self.database.pair(after, pairing)).await;
+        self.until_answered(|| self.database.pair(after, pairing)).await;
     }
 
     /// Makes the log go on from `map`, if it still ends at `from`.
     pub async fn skip_log(&self, from: LogPosition, map: &ClusterMap) {
         let skip = || self.database.skip_log(from, map.position, map.to_bytes());
-        retry_until_answered(&self.host, skip).await;
+        self.until_answered(skip).await;
     }
 
     pub async fn lineage(&self, recorded: Option<DatabaseLineage>) -> Option<DatabaseLineage> {
-        retry_until_answered(&self.host, || self.database.lineage(recorded)).await
+        self.until_answered(|| self.database.lineage(recorded)).await
     }
 
     /// Begins a node epoch. Its number is the position of its `Join` in the command log.
@@ -152,7 +161,7 @@ impl MetadataClient {
         let nonce = self.host.random();
         let command = self.encode(&Command::Join(member));
         let join = || self.database.join(self.seen(), nonce, command.clone());
-        let outcome = retry_until_answered(&self.host, join).await;
+        let outcome = self.until_answered(join).await;
         NodeEpoch(self.check_outcome(outcome).await.expect("a join is never refused").0)
     }
 
@@ -167,7 +176,7 @@ impl MetadataClient {
             self.commit_unanswered_since.lock().get_or_insert(self.host.now());
             self.database.commit(self.seen(), commit)
         };
-        self.check_outcome(retry_until_answered(&self.host, send).await).await
+        self.check_outcome(self.until_answered(send).await).await
     }
 
     /// Commits the recovery of a sealed epoch. `None` means that it had been committed already.
@@ -178,15 +187,14 @@ impl MetadataClient {
         command: &Command,
     ) -> Option<LogPosition> {
         let finish = || self.database.finish(self.seen(), epoch, tables, self.encode(command));
-        self.check_outcome(retry_until_answered(&self.host, finish).await).await
+        self.check_outcome(self.until_answered(finish).await).await
     }
 
     /// Reads the `wanted` rows at one instant. Before anything is deleted or served on the strength
     /// of them, use [`BucketClaims::trusted_snapshot`](super::BucketClaims::trusted_snapshot) instead.
     pub async fn snapshot(&self, wanted: &Wanted) -> MetadataSnapshot {
         let seen = self.seen();
-        let snapshot =
-            retry_until_answered(&self.host, || self.database.metadata_snapshot(wanted)).await;
+        let snapshot = self.until_answered(|| self.database.metadata_snapshot(wanted)).await;
         if snapshot.end < seen {
             self.check_outcome(WriteOutcome::Behind).await;
         }
@@ -196,7 +204,7 @@ impl MetadataClient {
     /// Seals an epoch. Returns `false` if it had been sealed already.
     pub async fn seal(&self, node: NodeEpoch) -> Answered<bool> {
         let seal = self.database.seal(self.seen(), node, self.encode(&Command::Seal(node)));
-        let outcome = call_once(&self.host, DATABASE_TIMEOUT, seal).await?;
+        let outcome = self.queue.call_once(&self.host, DATABASE_TIMEOUT, seal).await?;
         Ok(self.check_outcome(outcome).await.is_some())
     }
 
@@ -208,7 +216,7 @@ impl MetadataClient {
     /// Appends a command to the command log, and returns its position.
     pub async fn propose(&self, command: &Command) -> Answered<LogPosition> {
         let propose = self.database.propose(self.seen(), self.encode(command));
-        let outcome = call_once(&self.host, PROPOSAL_TIMEOUT, propose).await?;
+        let outcome = self.queue.call_once(&self.host, PROPOSAL_TIMEOUT, propose).await?;
         Ok(self.check_outcome(outcome).await.expect("a proposal is never refused"))
     }
 
@@ -250,6 +258,7 @@ impl MetadataClient {
         self.heartbeat_unanswered_since.lock().get_or_insert(sent);
         let write = self.database.write_heartbeat(node, self.encode(report));
         let (is_unsealed, round_trip) = self.heartbeat_queue.call(&self.host, write).await?;
+        self.queue.note_round_trip(round_trip);
         *self.heartbeat_unanswered_since.lock() = None;
         let now = self.host.now();
         if now - sent > SLOW_HEARTBEAT {

@@ -25,6 +25,8 @@ pub struct Faults {
     database: Arc<MemoryDatabase>,
     state: watch::Sender<State>,
     heartbeat_connection: tokio::sync::Mutex<()>,
+    write_connection: tokio::sync::Mutex<()>,
+    read_connection: tokio::sync::Mutex<()>,
     /// Kept so that a test can deliver them late.
     pub last_finish: parking_lot::Mutex<Option<Finish>>,
 }
@@ -48,6 +50,7 @@ struct State {
     /// The size of all ranges that GETs have asked for.
     bytes_in_ranges: u64,
     database_latency: Option<Duration>,
+    shares_connections: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -72,6 +75,8 @@ impl Faults {
             database,
             state: watch::Sender::default(),
             heartbeat_connection: tokio::sync::Mutex::default(),
+            write_connection: tokio::sync::Mutex::default(),
+            read_connection: tokio::sync::Mutex::default(),
             last_finish: None.into(),
         })
     }
@@ -158,6 +163,21 @@ impl Faults {
         self.state.send_modify(|state| state.database_latency = Some(latency));
     }
 
+    /// Makes a slow database's other calls queue too, on the connections that they share in PostgreSQL.
+    pub fn share_connections(&self) {
+        self.state.send_modify(|state| state.shares_connections = true);
+    }
+
+    fn connection_of(&self, call: &str) -> Option<&tokio::sync::Mutex<()>> {
+        match call.split(' ').nth(1)? {
+            "heartbeat" | "read" => Some(&self.heartbeat_connection),
+            _ if !self.state.borrow().shares_connections => None,
+            "catch" => None,
+            "snapshot" | "time" | "identity" => Some(&self.read_connection),
+            _ => Some(&self.write_connection),
+        }
+    }
+
     pub fn ignore_conditions(&self) {
         self.state.send_modify(|state| state.unconditional = true);
     }
@@ -184,9 +204,9 @@ impl Faults {
 
     async fn pass<T>(&self, call: &str, effect: impl Future<Output = T>) -> T {
         let latency = self.state.borrow().database_latency.filter(|_| call.starts_with("sql"));
-        let _turn = match latency.is_some() && call.contains("heartbeat") {
-            true => Some(self.heartbeat_connection.lock().await),
-            false => None,
+        let _turn = match latency.and_then(|_| self.connection_of(call)) {
+            Some(connection) => Some(connection.lock().await),
+            None => None,
         };
         self.come_to(Stage::Request, call).await;
         let answer = effect.await;
