@@ -39,18 +39,28 @@ and so changed its traces. Three of the peak suite's first 42 seeds then missed 
 The present form changes the traces too. With the fixes of bugs 129, 136, 137 and 139 together, 4 of the first 126 seeds failed, against 2 without them.
 Three of the four left requests unserved 10 s after a crash or a loss of power, and were not traced.
 
-## What is open
+## Calls that timed out in their queue
 
-A failover takes some thirty round trips to the database, one after the other, so it misses its 10 s from about 400 ms. It took 28 s at 900 ms on a paused clock, and 32 s at 600 ms
-with real nodes. From a second, every heartbeat times out, and the failover waits until the database is quicker. Those figures are from before a recovery read its snapshot beside the heartbeats, and announced the new owners in the background, which was not enough.
-`a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second` is expected to fail.
+The review's script `failover_waits_for_a_slow_database.py` took 41 to 46 s at 900 ms, where the paused clock took 18 s. A node has one connection to PostgreSQL for its writes, and one for its large reads.
+A call that waited there for another used up its timeout, was sent again, and lengthened the queue. The tests' database had no such queues.
+
+**The fix.** A call is given up only after eight of the latest heartbeat's round trips, if that is longer than its timeout. **The cost:** on a slow database, a lost call is noticed that much later.
+
+These are the times from a kill until all streams were served, with three nodes on a paused clock, in nine seeds:
+
+| Each call to the database | 250 ms | 500 ms | 900 ms |
+|---|---|---|---|
+| Before | 4.5 to 5.4 s | 8.8 to 12.7 s | 25 to 44 s |
+| After | 4.8 to 5.3 s | 8.7 to 10.0 s | 21 to 26 s |
+
+## The floor
+
+From about 550 ms a failover misses its 10 s. `a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second` is expected to fail.
 
 **Fewer round trips cannot pass that test.** By count, a failover needs two for which a live node's heartbeat may be late, and one each to read the heartbeats, seal, declare the recovery, read the sealed node's rows, finish, read the map, read the manifests and check the claim.
-Those ten take 9 s at 900 ms, if none ever waits for its connection. But reads of the heartbeats and of the map are always in flight, so each of those two comes up to a round trip later.
+Those ten take 9 s at 900 ms, and the store's steps about a second more. Each read of the heartbeats or of the map also waits for the one in flight.
 
-These are the times from a kill at `d755c3af`, with three nodes on a paused clock, in one run each:
+The system takes 16 round trips at 500 ms, and 22 to 28 at 900 ms, where the node's other calls fill its connections. `a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_database` holds it to that.
+More connections would close some of that gap, but every node would take them from a database that is overloaded already.
 
-| Each call to the database | 250 ms | 400 ms | 500 ms | 900 ms, as in the test |
-|---|---|---|---|---|
-| Sealed after | 1.8 s | 1.5 s | 2.1 s | 5.0 s |
-| All shards served after | 3.8 s | 7.0 s | 8.0 s | 18.0 s |
+From a second, every heartbeat times out, so the database counts as down. `a_failover_ends_soon_after_the_database_is_quick_again` shows that this does not outlast its cause: all streams were served after 1.7 to 4.1 s.

@@ -54,3 +54,7 @@ These are the times from when a node's GETs begin to hang, at `d755c3af`, with t
 |---|---|---|---|
 | Sealed after | 4.3 s | 6.5 s | 5.4 s |
 | All shards served after | 8.4 s | 12.6 s | 20.2 s |
+
+**The system is at that floor.** After a kill, which needs no wait for the seal, `a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_store` has an append acknowledged after 11.3 to 11.7 s in most seeds, at 1.4 to 1.5 s a request.
+That is eight round trips, the append's own included. A failed PUT adds one. The review's script `failover_waits_for_a_slow_store.py`, which cuts a real node from a store of 1.5 s, took 14.4 to 14.7 s at `d0cd6e6d`.
+Nothing outlasts the cause, since the failover ends while the store is still slow.

@@ -1,17 +1,16 @@
-# Bug 426: a node that alone cannot read runs takes shards in a failover, and keeps them
+# Bug 426: a node that alone could not read runs took shards in a failover, and kept them
 
-**Open.** No record is lost.
+**How it showed.** Found by an independent test of the core. One node's GETs under `runs/` hung, and another writer was killed. The streams that went to the first were still away after 40 s. No record was lost.
 
-**How it showed.** Found by an independent test of the core. One node's GETs under `runs/` hung, and another writer was killed. The streams that went to the first were still away after 40 s.
+**The cause.** An adoption watches only its marker and its replay, and neither the filters nor later loads. Any answered GET ended the node's stall, so it was never sealed.
 
-**The cause.** `refuse_if_hung` watches only the marker and the replay, and neither the filters nor later loads. Any answered GET ends the node's stall, so it is never sealed.
+**What failed: bug 471.** At first a node reported a stall when its few GETs under `runs/` had gone unanswered for 1.2 s. An independent test then slowed those GETs by 0 to 4 s for all nodes, or hung four in five.
+One node's probes missed by chance while another's succeeded, so healthy writers were sealed. That fix was undone.
 
-**The test** is `a_failover_is_in_time_though_one_survivor_cannot_read_runs`, which is expected to fail.
+**The fix** makes the two sides' evidence too different for chance. While a request for a run is failing, a node begins a probe of an absent key in that folder every 150 ms, and each has three attempts and 10 s.
+It reports a stall once none has been answered for 2.4 s. Every other node's probes read that folder too, and four in a row must be prompt before it seals. By then over 40 requests of the first node have failed.
+If each request fails with the same probability `p` on both nodes, that happens with `p^40 (1-p)^4`, which is at most two in a million. A node that has been sealed asks for no shards while its probes still fail, unless no other node takes them.
 
-**What failed: bug 471.** A node reported a stall when all of its GETs under `runs/` had gone unanswered for 1.2 s, and the probes read an absent key in that folder. The test passed.
-But an independent test then slowed those GETs by 0 to 4 s for all nodes, or hung four in five. One node's probes missed by chance while another's succeeded, so up to three healthy writers were sealed, and warm streams failed.
-That fault is likelier than this bug's, so the fix was undone. Another try needs a much longer silence, and a series of prompt first attempts by the sealer over the same time.
+**The test** is `a_failover_is_in_time_though_one_survivor_cannot_read_runs`, which was an expected failure. Its streams are served after about 4 s.
 
-**Not tried yet.** Having another node read the keys that a heartbeat reports as failing, as is done for a stuck WAL, and sealing the node if that succeeds. Without such a comparison, a run that no node can read would send its shards round for ever.
-
-**A later independent check.** Under the fix that has since been undone, its case was served in 3.1 s. But reads of runs that are unevenly slow for all nodes got healthy writers sealed (471).
+**The cost.** A probe has a second GET. While `runs/` hangs for all nodes, no node is sealed for a stall, and owners that have noticed get no more shards. Neither would have made a cold stream readable.

@@ -10,9 +10,15 @@
 
 **The cost.** The clients of that majority must go to the writers' side.
 
-## What is left
+## Standbys with default flags
 
-An independent trial passed the case of weight 0. But four standbys with default flags that lose both the writers and the store still get the writers sealed, in four runs of four, and streams are away for 12.8 to 13.8 s.
-This is not traced, and has no test. The writers may be blamed before the standbys have reported their stall.
+An independent trial passed the case of weight 0. But four standbys that lost both the writers and the store still got the writers sealed, in four runs of four, and streams were away for 13 s.
 
-**A later independent check.** Only half fixed. With relays of weight 0, nobody is sealed. With default flags, and standbys that lose the writers and the store, streams were still away for 13 to 14 s, in four runs of four.
+**The cause.** An idle standby asks nothing of the store, so it reported no stall, and passed for a node that could take shards.
+
+**The fix.** A node probes the store as soon as its links to all owners fall silent. A node that has lost every owner counts against them only once its own report lists them all as unreachable, by when that probe has had its time.
+An owner that has died meanwhile no longer hides that a node has lost all the others.
+
+**The test** is `a_majority_of_standbys_that_loses_the_writers_and_the_store_gets_no_writer_sealed`. It failed in 10 seeds of 10 without the fix.
+
+**The cost** is some 25 small requests a second from each node that reaches no owner. Standbys that lose the store only after that probe still get the writers sealed.

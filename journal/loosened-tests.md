@@ -40,7 +40,7 @@ And seals are collected when the faults end, so one during the final reads goes 
 
 | Row | State |
 |---|---|
-| t-9 | [Bug 294](slow-partition.md#bug-294-a-healthy-node-is-still-sealed-now-and-then) is open. Both strict tests remain with their faults, as expected failures on fixed seeds. The test that allows two seals in eight runs replaced nothing. |
+| t-9 | [Bug 294](bug-294-slow-keys.md) is open. Both strict tests remain with their faults, as expected failures on fixed seeds. The test that allows two seals in eight runs replaced nothing. |
 | t-23 | `bench target` is milder. To hold appends behind a failed one is what real producers do, and the collapse without that is [bug 260](bug-260-waiting-clients.md), which has an expected failure. To send an epoch's first append alone is right, since the protocol refuses one that overtakes it. But no test starts all replays at once on cold caches, which `--warm-up 0s` still does. |
 | t-27 | One cause of the peak tests' failures on a starved machine is [bug 477](bug-477-proxy-held-a-starting-node.md), which is fixed. Only two of those tests use that proxy, and the inventory counts three. `appends_beyond_the_stores_bandwidth_wait…` passed 101 more seeds, and its one failure stays unexplained. `surge` with three buckets and `overload` each missed 2 s of real time on a machine that was short of CPU. Neither was run again. |
 

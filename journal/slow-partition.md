@@ -61,19 +61,9 @@ Four real writers of `bd2d0362` took a few hundred small appends a second. Each 
 
 So a failover waits for the partition to heal.
 
-## Bug 294: a healthy node is still sealed now and then
+## Bug 294
 
-This is open. A node is sealed in 5 of 253 seeds while the keys hang, and in 5 of 117 while they take 0 to 15 s. Traces of the detector and of the hanging requests show three ways.
-
-- **A quiet writer's few requests all hang** for 1.2 s, while no WAL lags. Probes of reads that begin in the same millisecond share a key, which makes that likelier.
-- **The partition heals between a stuck writer's retries,** which are up to 4 s apart. The keys answer a prober that has not had a round fail, and the seal is due before the writer has caught up.
-- **A round of probes passes although the partition is slow.** This was seen only with keys that take 0 to 15 s, and not traced further.
-
-One fix was tried, and not kept. Each probe of reads got a key of its own, a node sent four more probes after 0.6 s of silence, and one that took over the probe of a stuck WAL distrusted its keys for 4.8 s.
-With keys that hang, the first way went from 4 seeds to none, but 4 of 253 still failed, all in the second way. In one of them the partition had healed before any probe began, so no prober could have known.
-That needs quicker retries of a stuck slot, or a later seal. Neither was tried: the first loads a store that is short already, and the second delays a real failover.
-
-The two tests that forbid a seal are expected failures, and try seeds until one fails. Two ordinary tests check on a fresh seed that no acknowledged append is lost, and that appends recover after the healing.
+A healthy node was still sealed now and then, and a failover waits for the partition. [Its entry](bug-294-slow-keys.md) has both.
 
 ## What is left
 

@@ -91,6 +91,10 @@ pub const fn slow_store_stall_timeout(latency: Duration) -> Duration {
 /// answers its other requests. It is long because a seal rarely helps a node that is only slow.
 pub const WAL_STUCK_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// The least time for which the keys of a stuck WAL must have answered another node before its writer is sealed.
+/// If they have only just healed, the writer needs it to repeat its requests, and to confirm its keys.
+pub const STUCK_WAL_CATCHES_UP_WITHIN: Duration = Duration::from_millis(1800);
+
 /// How long a living node must be impaired before it is sealed, while several nodes are in trouble.
 /// The wait lets a brief outage of the store or the database pass without seals.
 pub const WIDESPREAD_TROUBLE_TIMEOUT: Duration = Duration::from_millis(4800);

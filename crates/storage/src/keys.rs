@@ -87,6 +87,11 @@ pub(crate) fn boot_time(boot_id: u128) -> String {
     format!("clock/boots/{:04x}", boot_id as u16)
 }
 
+/// A key that is read to test whether the folder of runs answers. It is never written.
+pub(crate) fn absent_run(random: u64) -> String {
+    format!("{RUNS}probe-{}", random % 1024)
+}
+
 /// A key for a test of the store's bandwidth. It lies beside the WALs, since a store may throttle
 /// one folder alone.
 pub(crate) fn large_probe(random: u64) -> String {

@@ -9,6 +9,8 @@ use freshet_admission::Patience;
 /// The base of an attempt's timeout, after which a second attempt is sent beside it. It is several
 /// times a healthy store's latency. The transfer time of the body is added.
 pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A store that answers within this time has no queue that a repeated request would add to.
+pub const PROMPT_LATENCY: Duration = Duration::from_millis(500);
 /// How long a request that tests whether the store works is given before the next is sent.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How many of those make one test.

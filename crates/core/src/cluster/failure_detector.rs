@@ -242,8 +242,8 @@ impl<'a> ClusterHealth<'a> {
         // probes pass. A recovery would need the same keys. The longer a writer has waited for them, the
         // rarer its retries are, and so the longer it gets once they answer again.
         let overdue = report.log_lag.saturating_sub(WAL_STUCK_TIMEOUT);
-        let is_recoverable =
-            self.observer.stuck_wal_readable > (overdue / 2).min(WAL_STUCK_TIMEOUT);
+        let is_recoverable = self.observer.stuck_wal_readable
+            > (overdue / 2).clamp(timing::STUCK_WAL_CATCHES_UP_WITHIN, WAL_STUCK_TIMEOUT);
         // On a slow store a healthy node is close to a stall, so it takes longer to tell them apart. On a
         // very slow one any WAL may seem stuck, and only silence counts.
         let Observer { store_healthy, store_answering, store_latency, .. } = *self.observer;
@@ -310,17 +310,20 @@ fn most_isolated(map: &ClusterMap, heartbeats: &Heartbeats) -> Option<NodeEpoch>
 /// Two nodes, the older first.
 type Pair = (NodeEpoch, NodeEpoch);
 
+/// A heartbeat shows that a node is alive only if it is more recent than the peers' loss of
+/// contact. Otherwise a node whose neighbours died together would be blamed for a partition.
+fn is_alive(map: &ClusterMap, heartbeats: &Heartbeats, node: NodeEpoch) -> bool {
+    let recent = timing::recently_alive_within(map.members.len());
+    map.is_live(node) && heartbeats.get(&node).is_some_and(|it| it.age < recent)
+}
+
 /// The pairs of nodes that are both alive, and of which one lists the other in `complaints`.
 fn complaining_pairs(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
     complaints: fn(&NodeReport) -> &[NodeEpoch],
 ) -> BTreeSet<Pair> {
-    // A heartbeat shows that a node is alive only if it is more recent than the peers' loss of
-    // contact. Otherwise a node whose neighbours died together would be blamed for a partition.
-    let recent = timing::recently_alive_within(map.members.len());
-    let is_alive =
-        |node| map.is_live(node) && heartbeats.get(&node).is_some_and(|h| h.age < recent);
+    let is_alive = |node| is_alive(map, heartbeats, node);
     // A new member heartbeats before it listens, and nobody needs it until it asks for shards.
     let must_answer = |&&node: &&NodeEpoch| {
         heartbeats.get(&node).is_some_and(|it| it.report.settled)
@@ -345,7 +348,8 @@ fn complaining_pairs(
 /// of a partition it is on. Against a standby it is therefore blamed only if it has lost a majority.
 ///
 /// No majority helps a node that has lost every owner and cannot take shards itself. Sealing the owners for
-/// its sake would leave the shards with nobody.
+/// its sake would leave the shards with nobody. An idle node tests the store only once it begins to lose the
+/// owners, so its report proves nothing until it lists them all as unreachable.
 fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
     let broken = complaining_pairs(map, heartbeats, |report| &report.unreachable);
     let doubted = complaining_pairs(map, heartbeats, |report| &report.doubted);
@@ -356,11 +360,16 @@ fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEp
     let is_worse_off = |writer, standby| counts[&writer] > counts[&standby].max(live / 2);
     let can_own =
         |node| map.takes_shards(node) && heartbeats[&node].report.stalled < STORE_STALL_TIMEOUT / 2;
+    let living_owners = || owners.iter().filter(|&&owner| is_alive(map, heartbeats, owner));
     let has_lost_every_owner = |node: NodeEpoch| {
-        let mut pairs = owners.iter().map(|&owner| (node.min(owner), node.max(owner)));
+        let mut pairs = living_owners().map(|&owner| (node.min(owner), node.max(owner)));
         pairs.all(|pair| broken.contains(&pair) || doubted.contains(&pair))
     };
-    let gives_way_to = |node, other| !can_own(node) && can_own(other) && has_lost_every_owner(node);
+    let has_tested_store =
+        |node| living_owners().all(|owner| heartbeats[&node].report.unreachable.contains(owner));
+    let gives_way_to = |node, other| {
+        (!can_own(node) || !has_tested_store(node)) && can_own(other) && has_lost_every_owner(node)
+    };
     let blame = |&(older, younger): &Pair| {
         let blames_older = match (owners.contains(&older), owners.contains(&younger)) {
             _ if gives_way_to(older, younger) => true,

@@ -10,7 +10,7 @@ use freshet_core::cluster::failure_detector::{
     Observer, SealCause, dead_after_refusals, heartbeat_interval, is_blamed_for_partition,
     late_nodes, suspects,
 };
-use freshet_core::cluster::{ClusterMap, Heartbeats};
+use freshet_core::cluster::{ClusterMap, Heartbeats, NodeReport};
 use freshet_core::timing::late_after;
 use freshet_host::{Event, Instant};
 use parking_lot::Mutex;
@@ -137,7 +137,8 @@ impl FailureDetector {
             }
             let Ok(is_sealed_here) = context.metadata.seal(node).await else { break };
             if is_sealed_here {
-                tracing::warn!(%node, ?cause, "sealed a node");
+                let NodeReport { stalled, log_lag, .. } = heartbeats[&node].report;
+                tracing::warn!(%node, ?cause, ?stalled, ?log_lag, "sealed a node");
                 context.host.note(match cause {
                     SealCause::Dead => Event::SealedDead,
                     SealCause::Silent => Event::SealedSilent,

@@ -12,6 +12,7 @@ use freshet_host::{Instant, ThreadPool};
 use parking_lot::Mutex;
 
 use super::peer_witnesses;
+use super::run_probe::RunProbe;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::relay::Relay;
@@ -23,6 +24,7 @@ pub(crate) struct Heartbeater {
     context: Arc<NodeContext>,
     relay: Arc<Relay>,
     owner: Arc<Owner>,
+    run_probe: Arc<RunProbe>,
     contact: Mutex<Option<DatabaseContact>>,
     /// How long the last two answered heartbeats took.
     round_trips: Mutex<[Duration; 2]>,
@@ -45,6 +47,7 @@ struct DatabaseContact {
 impl Heartbeater {
     pub(super) fn new(context: Arc<NodeContext>, relay: Arc<Relay>, owner: Arc<Owner>) -> Self {
         Self {
+            run_probe: RunProbe::new(context.clone()),
             context,
             relay,
             owner,
@@ -69,6 +72,7 @@ impl Heartbeater {
         // Whether the node is ready to be given shards. Once true, it stays so.
         let mut is_settled = false;
         let mut shard_free_since = None;
+        let _runs = context.host.spawn(ThreadPool::Control, self.run_probe.clone().run_forever());
         let _loads = context.host.spawn(ThreadPool::Requests, self.clone().measure_loads_forever());
         let tell_peers = peer_witnesses::tell_forever(peers.dialer.clone(), self.owner.clone());
         let _peer_witnesses = context.host.spawn(ThreadPool::Control, tell_peers);
@@ -85,9 +89,9 @@ impl Heartbeater {
             shard_free_since = is_shard_free.then(|| shard_free_since.unwrap_or(now));
             let is_needed = shard_free_since
                 .is_some_and(|since| now - since >= FREE_SHARD_ENDS_PROBATION_AFTER);
-            is_settled |= (is_needed || now - begun >= probation)
-                && self.has_joined()
-                && peers.has_tried_neighbours(&map);
+            let has_passed = now - begun >= probation && self.run_probe.stall().is_none();
+            is_settled |=
+                (is_needed || has_passed) && self.has_joined() && peers.has_tried_neighbours(&map);
             self.send(&map, &self.report(&map, is_settled, now)).await;
             tokio::select! {
                 biased;
@@ -118,7 +122,7 @@ impl Heartbeater {
             settled: settled && !self.owner.refuser.is_refusing(),
             unreachable,
             doubted,
-            stalled: self.owner.store_silence(),
+            stalled: self.stalled(map),
             log_lag: self.log_lag(),
             behind: self.last_behind.lock().is_some_and(|at| now - at < REPORT_BEHIND_FOR),
             durable,
@@ -138,6 +142,17 @@ impl Heartbeater {
         // If this heartbeat is the last, the recovery must still learn when the shards were last served.
         report.time = time - self.owner.shards.unstored_outage().saturating_sub(report.out_for());
         report
+    }
+
+    /// For how long the store has been silent. The runs alone count only if another node might serve this one's
+    /// shards better, since they may be silent for all nodes, which would then all be unfit.
+    fn stalled(&self, map: &ClusterMap) -> Duration {
+        let own = self.owner.epoch;
+        let of_runs = self.run_probe.stall().filter(|_| {
+            map.shards_of(own).next().is_some()
+                && map.live().any(|(node, _)| node != own && map.takes_shards(node))
+        });
+        self.owner.store_silence().max(of_runs.unwrap_or_default())
     }
 
     /// The WAL's lag. While the node is busy, the store's answers may be waiting for a thread. So a

@@ -21,6 +21,7 @@ mod heartbeater;
 mod peer_witnesses;
 mod recovery;
 mod reliever;
+mod run_probe;
 mod store_probe;
 mod stuck_wal_probe;
 mod sweeper;
@@ -68,7 +69,7 @@ impl Controller {
     pub fn new(context: Arc<NodeContext>, relay: Arc<Relay>, owner: Arc<Owner>) -> Arc<Self> {
         let dialer = relay.peers.dialer.clone();
         let heartbeater = Arc::new(Heartbeater::new(context.clone(), relay.clone(), owner.clone()));
-        let store_probe = Arc::new(StoreProbe::new(context.clone(), owner.clone()));
+        let store_probe = Arc::new(StoreProbe::new(context.clone(), owner.clone(), relay.clone()));
         let failure_detector = Arc::new(FailureDetector::new(
             context.clone(),
             owner.epoch,

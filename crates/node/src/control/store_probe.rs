@@ -1,9 +1,10 @@
 //! Probes the store, to tell a node that is cut off from it from a store that is slow for all.
 //!
-//! A probe is an empty PUT and a GET from the control pool, so it gets through when the node is short
-//! of CPU or the store of bandwidth. A node probes in two cases. If its own requests go unanswered, it
+//! A probe is an empty PUT and two GETs from the control pool, so it gets through when the node is short
+//! of CPU or the store of bandwidth. A node probes in three cases. If its own requests go unanswered, it
 //! reports itself as stalled only once the probes fail too. If another node reports a stall, this node
-//! seals it only once its own probes have shown that the store works.
+//! seals it only once its own probes have shown that the store works. And if it is losing contact with every
+//! owner, its report must show whether it could take their shards.
 //!
 //! If several WALs lag, the store may be short of bandwidth. A few nodes then upload large probes too.
 //! The same nodes [read the keys](StuckWalProbe) of a WAL that is stuck.
@@ -15,12 +16,13 @@ use std::time::Duration;
 use freshet_core::cluster::Heartbeats;
 use freshet_core::timing::{STORE_STALL_TIMEOUT, late_after};
 use freshet_host::Instant;
-use futures::future::{join3, join5};
+use futures::future::{join, join_all, join4, join5};
 use parking_lot::Mutex;
 
 use super::stuck_wal_probe::StuckWalProbe;
 use crate::context::NodeContext;
 use crate::owner::Owner;
+use crate::relay::Relay;
 use crate::timing::control::{
     BANDWIDTH_PROBE_INTERVAL, DISTRUST_KEYS_AFTER_OWN_LAG_FOR, PROBE_STORE_AFTER_OWN_SILENCE,
     PROBE_STORE_AFTER_PEER_STALL_FOR, SLOW_STORE_PROBE_TIMEOUT, STORE_PROBE_INTERVAL,
@@ -29,10 +31,13 @@ use crate::timing::control::{
 
 /// How many nodes send large or many probes, which add to the load of a store that may be short already.
 const COSTLY_PROBERS: usize = 2;
+/// How many more probes a node sends at once, just before it would report a stall.
+const WIDE_PROBES: usize = 3;
 
 pub(super) struct StoreProbe {
     context: Arc<NodeContext>,
     owner: Arc<Owner>,
+    relay: Arc<Relay>,
     /// Since when every probe has succeeded. `None` while the node has no reason to probe.
     healthy_since: Mutex<Option<Instant>>,
     /// The unbroken series of probes that have succeeded, even if slowly.
@@ -74,11 +79,12 @@ impl ProbeSeries {
 }
 
 impl StoreProbe {
-    pub fn new(context: Arc<NodeContext>, owner: Arc<Owner>) -> Self {
+    pub fn new(context: Arc<NodeContext>, owner: Arc<Owner>, relay: Arc<Relay>) -> Self {
         Self {
             stuck_wal: StuckWalProbe::new(context.clone()),
             context,
             owner,
+            relay,
             healthy_since: Mutex::default(),
             stall_seen_at: Mutex::default(),
             lags_seen_at: Mutex::default(),
@@ -132,7 +138,7 @@ impl StoreProbe {
 
     pub async fn run_forever(self: Arc<Self>) -> ! {
         let bandwidth = self.probe_bandwidth_forever();
-        let reads = self.probe_reads_while_writing();
+        let reads = join(self.probe_reads_while_writing(), self.probe_widely_before_a_stall());
         let keys = self.stuck_wal.run_forever();
         join5(self.probe_forever(), self.probe_patiently_forever(), bandwidth, reads, keys).await.0
     }
@@ -152,6 +158,16 @@ impl StoreProbe {
         }
     }
 
+    /// If the store leaves some keys hanging, a quiet node's few requests can all hang by chance.
+    async fn probe_widely_before_a_stall(&self) -> ! {
+        loop {
+            if (STORE_PROBE_TIMEOUT..STORE_STALL_TIMEOUT).contains(&self.owner.store_silence()) {
+                join_all([(); WIDE_PROBES].map(|()| self.probe_within(STORE_PROBE_TIMEOUT))).await;
+            }
+            self.context.host.sleep(STORE_PROBE_INTERVAL).await;
+        }
+    }
+
     async fn probe_bandwidth_forever(&self) -> ! {
         let host = &self.context.host;
         loop {
@@ -168,6 +184,7 @@ impl StoreProbe {
         let is_recent = |at| self.context.host.now() - at < PROBE_STORE_AFTER_PEER_STALL_FOR;
         self.stall_seen_at.lock().is_some_and(is_recent)
             || self.owner.store_silence() > PROBE_STORE_AFTER_OWN_SILENCE
+            || self.relay.peers.is_losing_every_owner(&self.context.map())
     }
 
     /// Sends probes that are soon given up, so that a lost one does not pass for a stall.
@@ -202,8 +219,9 @@ impl StoreProbe {
     async fn probe_within(&self, timeout: Duration) -> bool {
         let NodeContext { host, bucket, .. } = &*self.context;
         let log_buckets = self.owner.wal.buckets.until_probed();
-        let probes = join3(bucket.probe(), bucket.probe_reads(), log_buckets);
-        host.timeout(timeout, probes).await == Some((true, true, ()))
+        let probes =
+            join4(bucket.probe(), bucket.probe_reads(), bucket.probe_reads_of_runs(), log_buckets);
+        host.timeout(timeout, probes).await == Some((true, true, true, ()))
     }
 
     fn note_health(&self, is_healthy: bool) {

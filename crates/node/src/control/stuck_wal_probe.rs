@@ -12,7 +12,7 @@ use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Instant;
 use freshet_storage::keys::WalKeys;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::context::NodeContext;
@@ -26,6 +26,8 @@ const PROBED_SLOTS: usize = 160;
 const READS_AT_ONCE: usize = 64;
 /// A recovery can do without one key, and only a seal gets a writer past it.
 const EXCUSED_KEYS: usize = 1;
+/// A key that takes so many times the median lies in a slow partition.
+const SLOW_KEY_FACTOR: u32 = 3;
 
 pub(super) struct StuckWalProbe {
     context: Arc<NodeContext>,
@@ -111,7 +113,7 @@ impl StuckWalProbe {
     }
 
     /// Reads the keys from a window before the durable prefix on. Each answer must soon follow the one
-    /// before, so a store that is evenly slow passes.
+    /// before, and none may be far slower than most. So a store that is evenly slow passes.
     async fn is_readable(&self, wal: &StuckWal) -> bool {
         let map = self.context.map();
         let Some(member) = map.members.get(&wal.node) else { return false };
@@ -120,13 +122,21 @@ impl StuckWalProbe {
         let slots = (wal.durable.0.saturating_sub(log.window.into())..).take(PROBED_SLOTS);
         let keys = Vec::from_iter(slots.filter_map(|slot| wal.rings.key(BatchNo(slot))));
         let needed = keys.len().saturating_sub(EXCUSED_KEYS);
-        let reads = stream::iter(keys).map(|key| buckets.until_key_probed(log.key(key)));
+        let host = &self.context.host;
+        let reads = stream::iter(keys).map(|key| {
+            let sent = host.now();
+            buckets.until_key_probed(log.key(key)).map(move |()| host.now() - sent)
+        });
         let mut answers = reads.buffer_unordered(READS_AT_ONCE);
+        let mut latencies = Vec::new();
         for _ in 0..needed {
-            if self.context.host.timeout(STORE_STALL_TIMEOUT, answers.next()).await.is_none() {
+            let Some(latency) = host.timeout(STORE_STALL_TIMEOUT, answers.next()).await else {
                 return false;
-            }
+            };
+            latencies.extend(latency);
         }
-        true
+        latencies.sort_unstable();
+        let limit = || STORE_STALL_TIMEOUT.max(latencies[needed / 2] * SLOW_KEY_FACTOR);
+        latencies.last().is_none_or(|&slowest| slowest <= limit())
     }
 }

@@ -217,6 +217,10 @@ pub const SLOW_STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 pub const DISTRUST_SLOW_KEYS_FOR: Duration = Duration::from_secs(10);
 /// The same after the node's own WAL has lagged. It ends a round before a WAL that got stuck later is due for a seal.
 pub const DISTRUST_KEYS_AFTER_OWN_LAG_FOR: Duration = scaled(STORE_STALL_TIMEOUT, 4, 1);
+/// How long none of a node's probes of the folder of runs must have been answered for the node to report a stall.
+pub const RUNS_STALL_TIMEOUT: Duration = scaled(STORE_STALL_TIMEOUT, 2, 1);
+// A node that was sealed for it knows whether the stall goes on before it asks for shards again.
+const _: () = assert!(RUNS_STALL_TIMEOUT.as_millis() < PROBATION.as_millis());
 /// How often a busy writer tests that the store answers its GETs. That is $2 a month on S3.
 pub const WRITER_READ_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 // A node's first probe has its answer before the node would report itself as stalled.

@@ -15,7 +15,7 @@ const PROMISED: Duration = Duration::from_secs(10);
 const SLOW_LISTING: Option<Duration> = Some(Duration::from_secs(15));
 
 /// How long it takes until each of the `streams` has accepted an append.
-async fn time_until_served(relay: &Node, streams: &[StreamName], counter: u64) -> Duration {
+pub async fn time_until_served(relay: &Node, streams: &[StreamName], counter: u64) -> Duration {
     let began = relay.host().now();
     let append = async |stream: &StreamName| {
         while relay.call(stream.clone(), stamped(counter, "x")).await.is_err() {
@@ -124,7 +124,6 @@ async fn a_moving_shard_takes_appends_while_the_database_is_down() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 426")]
 async fn a_failover_is_in_time_though_one_survivor_cannot_read_runs() {
     let rig = Rig::new();
     let (mut nodes, (_survivor, faults)) = (rig.start(2).await, rig.start_faulty().await);

@@ -1,5 +1,6 @@
 //! Nodes that are cut off together, and a coordinator that is cut from the store.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use freshet_node::Node;
 use futures::future::try_join_all;
 
 use crate::erasure::purge;
-use crate::faults::Faults;
+use crate::faults::{Faults, Hold};
 use crate::log_stores::ZONES;
 use crate::rig::{Rig, create, name_at};
 
@@ -149,4 +150,51 @@ async fn a_majority_that_cannot_take_shards_gets_no_writer_sealed() {
     assert_eq!(epochs(), before);
     assert!(!relays.iter().any(Node::is_ready));
     create(&writers[0], &name_at(&writers[1])).await;
+}
+
+/// Three writers and four standbys, all with the same settings.
+async fn start_writers_and_standbys(rig: &mut Rig) -> [Vec<(Node, Arc<Faults>)>; 2] {
+    rig.config.writer_load = NonZero::new(10_000);
+    let mut nodes = Vec::new();
+    for _ in 0..7 {
+        nodes.push(rig.start_faulty().await);
+    }
+    rig.host.sleep_about(Duration::from_secs(2)).await;
+    let owners = nodes[0].0.map().owners();
+    assert_eq!(owners.len(), 3);
+    nodes.into_iter().partition(|(node, _)| owners.contains(&node.epoch().unwrap())).into()
+}
+
+/// Cuts the `nodes` from all others, and holds their `calls`.
+fn cut_off(rig: &Rig, nodes: &[(Node, Arc<Faults>)], calls: &[&'static str]) -> Vec<Hold> {
+    for (node, _) in nodes {
+        rig.split.cut_off(&node.map().members[&node.epoch().unwrap()].peer_address);
+    }
+    nodes.iter().flat_map(|(_, faults)| calls.iter().map(|calls| faults.hold(calls))).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_of_standbys_that_loses_the_writers_and_the_store_gets_no_writer_sealed() {
+    let mut rig = Rig::new();
+    let [writers, standbys] = start_writers_and_standbys(&mut rig).await;
+    let epochs = || Vec::from_iter(writers.iter().map(|(node, _)| node.epoch()));
+    let before = epochs();
+
+    let _holds = cut_off(&rig, &standbys, &["get", "put", "list"]);
+    rig.host.sleep(Duration::from_secs(15)).await;
+    assert_eq!(epochs(), before);
+    assert!(!standbys.iter().any(|(node, _)| node.is_ready()));
+    create(&writers[0].0, &name_at(&writers[1].0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_of_standbys_that_loses_the_writers_and_the_database_sends_its_clients_elsewhere()
+ {
+    let mut rig = Rig::new();
+    let [writers, standbys] = start_writers_and_standbys(&mut rig).await;
+
+    let _holds = cut_off(&rig, &standbys, &["sql"]);
+    rig.host.sleep(Duration::from_secs(5)).await;
+    assert!(writers.iter().all(|(node, _)| node.is_ready()));
+    assert!(!standbys.iter().any(|(node, _)| node.is_ready()));
 }

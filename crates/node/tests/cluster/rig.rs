@@ -28,6 +28,7 @@ use crate::clocked_store::ClockedStore;
 use crate::faults::Faults;
 use crate::log_stores::LogStores;
 use crate::seeded::SeededMachine;
+use crate::split_network::Split;
 use crate::wal::wal_objects;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -35,6 +36,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 type Listeners = Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Connection>>>>;
 
 struct Pipes {
+    address: String,
+    split: Split,
     socket_bytes: usize,
     listeners: Listeners,
     incoming: tokio::sync::Mutex<mpsc::UnboundedReceiver<Connection>>,
@@ -46,7 +49,7 @@ impl Network for Pipes {
         let (near, far) = tokio::io::duplex(self.socket_bytes);
         let sent = self.listeners.lock().get(address).and_then(|to| to.send(Box::new(far)).ok());
         sent.ok_or(io::ErrorKind::ConnectionRefused)?;
-        Ok(Box::new(near))
+        Ok(self.split.across([&self.address, address], near))
     }
 
     async fn accept(&self) -> io::Result<Connection> {
@@ -62,6 +65,7 @@ pub struct Rig {
     pub database: Arc<MemoryDatabase>,
     /// How much a connection between nodes can hold, each way.
     pub socket_bytes: usize,
+    pub split: Split,
     listeners: Listeners,
 }
 
@@ -80,6 +84,7 @@ impl Rig {
             },
             log_stores: Arc::default(),
             socket_bytes: 1 << 16,
+            split: Split::default(),
             listeners: Listeners::default(),
         }
     }
@@ -99,6 +104,8 @@ impl Rig {
         let world = Environment {
             host: self.host.clone(),
             network: Arc::new(Pipes {
+                address: peer_address.clone(),
+                split: self.split.clone(),
                 socket_bytes: self.socket_bytes,
                 listeners: self.listeners.clone(),
                 incoming: incoming.into(),
@@ -137,6 +144,8 @@ impl Rig {
         let (others, intercepted) = mpsc::unbounded_channel();
         self.host.detach(divert_witness_connections(incoming, own, others));
         Pipes {
+            address: hidden.to_owned(),
+            split: self.split.clone(),
             socket_bytes: self.socket_bytes,
             listeners: self.listeners.clone(),
             incoming: intercepted.into(),
@@ -214,6 +223,7 @@ impl Rig {
     pub fn empty_beside(&self) -> Self {
         Self {
             socket_bytes: self.socket_bytes,
+            split: self.split.clone(),
             host: self.host.clone(),
             config: self.config.clone(),
             store: new_store(&self.host),

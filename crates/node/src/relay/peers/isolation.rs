@@ -10,6 +10,7 @@
 //! |---|---|
 //! | Any of its peers | |
 //! | Half of the nodes | Nor the database. Its whole zone may be cut off. |
+//! | Any owner | Nor the database, so that it would not hear of a new one. |
 //! | Some owner | Nor the database, nor the store. However many nodes share that fate, they can serve nothing. |
 //! | Some peer | It has heard that it is sealed. |
 //! | Some owner | The heartbeats blame this node for that, so the owner will keep its shards. |
@@ -68,6 +69,7 @@ impl IsolationDetector {
             || peers.unreachable(map).iter().any(|&it| map.shards_of(it).next().is_some());
         let is_cut_off = peers.reaches_nobody(map)
             || is_database_silent && peers.has_lost_half()
+            || is_database_silent && peers.reaches_no_owner(map)
             || is_database_silent && is_store_silent && misses_an_owner()
             || is_excluded()
             || self.is_blamed.load(Relaxed) && misses_an_owner();

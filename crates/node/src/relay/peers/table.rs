@@ -218,6 +218,16 @@ impl PeerTable {
         2 * lost.len() > self.count_others()
     }
 
+    /// Whether some live node owns shards, and all that do are unreachable.
+    pub(super) fn reaches_no_owner(&self, map: &ClusterMap) -> bool {
+        has_every_live_owner(&self.unreachable(map), map)
+    }
+
+    /// The first sign of that: the links to all of those nodes have been silent for long enough to be probed.
+    pub fn is_losing_every_owner(&self, map: &ClusterMap) -> bool {
+        has_every_live_owner(&self.silent_peers(|_, ticks| ticks >= PROBE_AFTER_TICKS), map)
+    }
+
     fn count_others(&self) -> usize {
         self.peers.read().keys().filter(|&&node| node != self.own_epoch()).count()
     }
@@ -272,4 +282,10 @@ impl PeerTable {
         let ring = map.members.range(NodeEpoch(own.0 + 1)..).chain(map.members.range(..own));
         ring.filter(|(_, member)| !member.sealed).map(|(&node, _)| node).take(NEIGHBOURS)
     }
+}
+
+fn has_every_live_owner(peers: &[NodeEpoch], map: &ClusterMap) -> bool {
+    let owners = map.shards().iter().filter_map(Shard::owner);
+    let mut live = owners.filter(|&owner| map.is_live(owner)).peekable();
+    live.peek().is_some() && live.all(|owner| peers.contains(&owner))
 }

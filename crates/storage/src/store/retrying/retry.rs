@@ -20,6 +20,8 @@ use crate::{Store, StoreError, timing};
 const MOST_ATTEMPTS_AT_ONCE: usize = 3;
 /// One GET in this many is slow enough to be hedged.
 const HEDGE_ONE_IN: u32 = 32;
+/// A body of this size adds little to the cost of its request.
+const TINY_BYTES: u64 = 4 << 10;
 
 impl RetryingStore {
     /// Makes attempts until one succeeds, however long that takes. `key` is the object or the folder.
@@ -130,12 +132,25 @@ impl RetryingStore {
     /// The multiple of the usual timeout that an attempt gets. It doubles with each repeat, up to a
     /// cap so that a failover soon notices that the store is back. A ranged GET's never grows: it
     /// is cheap to repeat, and a tail may be waiting for it.
+    ///
+    /// Nor does that of a tiny request for which appends wait, while the store answers others promptly. The
+    /// request's key is slow then, and not the store. Its writer must go on as soon as the key answers
+    /// again, or it is sealed for a stuck WAL.
     fn timeout_factor(&self, request: StoreRequest, repeats: u32) -> u32 {
         match request {
             _ if self.priority == StorePriority::GarbageCollection => 8 << repeats.min(3),
             StoreRequest::Get(_) => 1,
+            StoreRequest::Put(..=TINY_BYTES) | StoreRequest::GetUpTo(..=TINY_BYTES)
+                if self.priority.holds_up_appends() && self.is_prompt() =>
+            {
+                1
+            }
             _ => 1 << repeats.min(2),
         }
+    }
+
+    fn is_prompt(&self) -> bool {
+        self.last_latency() < timing::PROMPT_LATENCY && self.unserved() < timing::ATTEMPT_TIMEOUT
     }
 
     /// Waits for the `delay` of a hedge, if there is one, and says whether to send it.

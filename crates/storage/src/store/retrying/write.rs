@@ -189,8 +189,16 @@ impl RetryingStore {
     /// Tests in the same way whether the store answers reads, if only that an object is missing. The key
     /// keeps changing, since any one may lie in a slow partition.
     pub async fn probe_reads(&self) -> bool {
-        let key = || keys::probe(self.host.now().0.as_millis() as u64);
-        let get = async || self.store.get(&key(), None).await.map(drop);
+        self.probe_any_of(keys::probe).await
+    }
+
+    /// The same for the folder of runs, which may be out of reach while other folders answer.
+    pub async fn probe_reads_of_runs(&self) -> bool {
+        self.probe_any_of(keys::absent_run).await
+    }
+
+    async fn probe_any_of(&self, key: fn(u64) -> String) -> bool {
+        let get = async || self.store.get(&key(self.host.random()), None).await.map(drop);
         self.probe_with(StoreRequest::Get(0), get).await
     }
 
