@@ -285,9 +285,13 @@ fn a_stuck_log_is_a_cause_only_while_the_others_move() {
 fn a_stuck_log_is_a_cause_only_once_its_keys_answer_and_its_writer_has_had_time_to_retry() {
     let mut scene = Scene::of(&[1; 4]);
     (scene.observer.store_healthy, scene.observer.store_has_bandwidth) = (LONG, LONG);
-    for (lag_ms, readable_ms, is_sealed) in
-        [(6100, 0, false), (6100, 100, true), (60_000, 5000, false), (60_000, 7000, true)]
-    {
+    for (lag_ms, readable_ms, is_sealed) in [
+        (6100, 0, false),
+        (6100, 1700, false),
+        (6100, 1900, true),
+        (60_000, 5000, false),
+        (60_000, 7000, true),
+    ] {
         scene.node(2).report.log_lag = Duration::from_millis(lag_ms);
         scene.observer.stuck_wal_readable = Duration::from_millis(readable_ms);
         assert_eq!(scene.suspects(), Vec::from_iter(is_sealed.then_some((2, SealCause::Stalled))));
