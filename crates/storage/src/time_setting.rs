@@ -1,6 +1,7 @@
 //! What the bucket has of the cluster's time: a copy of its [`TimeSetting`], which outlives the database,
-//! and the time at which each machine booted, which outlives that machine's nodes.
+//! the time at which each machine booted, which outlives that machine's nodes, and the times of some past events.
 
+use freshet_core::Timestamp;
 use freshet_core::cluster::TimeSetting;
 use freshet_core::codec::Versioned;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,14 @@ pub struct BootTime {
 }
 
 impl Versioned for BootTime {
+    const VERSION: u8 = 1;
+}
+
+/// A time by which the cluster's version had risen to 2.
+#[derive(Serialize, Deserialize)]
+pub struct UpgradeTime(Timestamp);
+
+impl Versioned for UpgradeTime {
     const VERSION: u8 = 1;
 }
 
@@ -45,6 +54,19 @@ pub async fn read_boot_time(bucket: &RetryingStore) -> Option<i64> {
     let boot_id = bucket.host().boot_id()?;
     let found: BootTime = read_framed(bucket, &keys::boot_time(boot_id)).await?;
     (found.boot_id == boot_id).then_some(found.millis)
+}
+
+/// Returns the earliest time at which a node has noted that the cluster `is_upgraded` to version 2, and notes the
+/// present time if none has. A rebuild can undo an upgrade, so a cluster that is not upgraded loses its note.
+pub async fn note_upgrade(bucket: &RetryingStore, is_upgraded: bool) -> Option<Timestamp> {
+    let now = bucket.host().wall();
+    match (read_framed(bucket, keys::UPGRADE_TIME).await, is_upgraded) {
+        (Some(UpgradeTime(time)), true) => return Some(time),
+        (None, true) => write_framed(bucket, keys::UPGRADE_TIME, &UpgradeTime(now)).await,
+        (Some(_), false) => bucket.delete(&[keys::UPGRADE_TIME.to_owned()]).await,
+        (None, false) => {}
+    }
+    is_upgraded.then_some(now)
 }
 
 async fn write_framed(bucket: &RetryingStore, key: &str, value: &impl Versioned) {

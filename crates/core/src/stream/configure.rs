@@ -44,9 +44,13 @@ pub(super) fn configure(
         match (info.settings.retention, settings.retention.filter(|_| head.first < head.next)) {
             (_, None) => Cohorts::default(),
             (None, Some(new)) => Cohorts::one(head.first, at, new),
-            (Some(old), Some(new)) => {
-                head.cohorts.rescheduled(head.first..head.next, context.ages, old, new, at)
-            }
+            (Some(old), Some(new)) => head.cohorts.rescheduled(
+                head.first..head.next,
+                context.trusted_ages(),
+                old,
+                new,
+                at,
+            ),
         };
     // Nobody has tracked the readers of a stream without a TTL, so what its head says of them is void.
     let tailed = if head.ttl().is_none() { TailState::Until(at) } else { TailState::No };

@@ -43,9 +43,20 @@ pub struct Context<'a> {
     pub producer_row: Option<&'a ProducerState>,
     /// For an op that [shortens a retention](super::shortened_retention): how old the records are, oldest first.
     pub ages: &'a [AgeBound],
+    /// For such an op: a time since which no node of release 0.2.0 has run, if one is known.
+    pub upgraded_by: Option<Timestamp>,
 }
 
 impl Context<'_> {
+    /// Those of the `ages` that show from when a record's retention counts.
+    ///
+    /// A retention can count from long after a record's timestamp, and release 0.2.0 did not keep that time in its
+    /// cohorts. So nothing shows a record to be older than the upgrade, except when its cohort is due.
+    pub(super) fn trusted_ages(&self) -> &[AgeBound] {
+        let is_doubtful = |age: &AgeBound| self.upgraded_by.is_none_or(|time| age.time < time);
+        &self.ages[self.ages.partition_point(is_doubtful)..]
+    }
+
     /// The time of a change that is decided now, under the name whose state is `head`.
     pub(super) fn timestamp(&self, head: &StreamHead) -> Timestamp {
         self.now.max(self.floor).max(head.touched).max(head.changed)

@@ -169,7 +169,6 @@ fn a_retention_that_spares_nothing_is_encoded_as_its_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "bug 474")]
 fn a_first_retention_that_an_earlier_release_has_lengthened_counts_from_its_change() {
     let mut owner = Owner::with_stream(Expiry::Never);
     append_at(&mut owner, 0);

@@ -125,6 +125,7 @@ impl Owner {
             inline_producers: INLINE_PRODUCERS,
             producer_row: None,
             ages: &[],
+            upgraded_by: None,
         }
     }
 

@@ -15,7 +15,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, Moment, TimeSetting};
+use freshet_core::cluster::{ClusterMap, ClusterVersion, Command, Moment, TimeSetting};
 use freshet_core::stream::SkippedTime;
 use freshet_core::timing::heartbeat_interval;
 use freshet_core::{LogPosition, NodeEpoch, StreamEpoch, Timestamp};
@@ -45,6 +45,7 @@ pub(crate) struct ClusterClock {
     /// The setting by which the host's time runs. The time steps only under this value's lock.
     followed: watch::Sender<TimeSetting>,
     largest_lag: Mutex<Duration>,
+    upgraded_by: Mutex<Option<Timestamp>>,
 }
 
 /// The cluster's time, as one node knows it.
@@ -73,6 +74,7 @@ impl ClusterClock {
             metadata,
             map_watcher,
             largest_lag: Mutex::default(),
+            upgraded_by: Mutex::default(),
             followed: watch::Sender::default(),
         }
     }
@@ -90,6 +92,21 @@ impl ClusterClock {
     /// By how much the earliest of this node's clocks was behind the cluster's time, when they were last read.
     pub fn largest_lag(&self) -> Duration {
         *self.largest_lag.lock()
+    }
+
+    /// A time since which no node of release 0.2.0 has run, if one is known.
+    pub fn upgraded_by(&self) -> Option<Timestamp> {
+        *self.upgraded_by.lock()
+    }
+
+    /// Learns [`Self::upgraded_by`], as soon as the cluster that `node` has joined has version 2.
+    pub async fn learn_upgrade_time(self: Arc<Self>, node: NodeEpoch) {
+        let is_upgraded = |map: &ClusterMap| map.version() >= ClusterVersion::V2;
+        if !is_upgraded(&*self.map_watcher.reach(LogPosition(node.0)).await) {
+            time_setting::note_upgrade(&self.store, false).await;
+            self.map_watcher.wait_for(is_upgraded).await;
+        }
+        *self.upgraded_by.lock() = time_setting::note_upgrade(&self.store, true).await;
     }
 
     pub fn moment(&self) -> Moment {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::Seq;
+use freshet_core::cluster::{ClusterVersion, Command};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
     Answer, Append, Configure, Create, Expiry, Info, Op, ProducerId, Retention, Settings, Stamp,
@@ -12,6 +13,7 @@ use futures::FutureExt;
 use futures::future::join;
 
 use crate::rig::{Rig, append, create, name, stamped};
+use crate::ttl_in_outages::join_as_earlier_release;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -94,6 +96,25 @@ async fn a_shortened_retention_counts_from_when_a_slow_write_became_durable() {
     append(&node, &name(0), 0, "slow").await;
     configure(&node, 0, retention(30)).await;
     assert_lasts_thirty_seconds(&rig, &node).await;
+}
+
+/// The record's cohort is what release 0.2.0 leaves if it sets a first retention just before the upgrade, and lengthens it.
+#[tokio::test(start_paused = true)]
+async fn a_shortened_retention_counts_from_no_earlier_than_the_upgrade_under_any_later_node() {
+    let rig = Rig::new();
+    rig.seal(join_as_earlier_release(&rig).await).await;
+    let node = rig.start(1).await.remove(0);
+    create_with_retention(&node, 86_400).await;
+    append(&node, &name(0), 0, "old").await;
+    rig.host.sleep(SECOND * 200).await;
+    node.propose(Command::RaiseVersion(ClusterVersion::V2)).await.unwrap();
+    let later = rig.host.sleep(SECOND * 30);
+    rig.host.sleep(SECOND).await;
+    drop(node);
+    let node = &rig.start(1).await[0];
+    later.await;
+    configure(node, 0, retention(60)).await;
+    assert_lasts_thirty_seconds(&rig, node).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -115,7 +115,9 @@ impl Sequencer {
         let now = turn.wall;
         let batch = turn.batch(pending.hash());
         let mut context = self.context_of(&pending.call, shard, &stream.head, batch, now);
-        context.ages = pending.ages.as_deref().unwrap_or_default();
+        if let Some(ages) = &pending.ages {
+            (context.ages, context.upgraded_by) = (ages, self.context.clock.upgraded_by());
+        }
         if stream.head.next_deadline().is_some() {
             self.apply_expiry_and_retention(shard, stream, batch, &kind, &context);
         }
@@ -228,6 +230,7 @@ impl Sequencer {
             inline_producers: self.context.config.tuning.inline_producers,
             producer_row: None,
             ages: &[],
+            upgraded_by: None,
         }
     }
 
