@@ -167,6 +167,11 @@ pub const MIN_TAIL_LINGER: Duration = Duration::from_secs(1);
 /// The most by which a stream outlives its TTL, in return for not logging every use.
 pub const MAX_TTL_SLACK: Duration = Duration::from_secs(600);
 
+/// All nodes make a step of the cluster's time within this. One that is later records its own step.
+pub const CLOCK_STEP_SPREAD: Duration = Duration::from_secs(10);
+/// The longest that a fixed expiry waits for the correction of clocks that have all jumped over it.
+pub const LONGEST_CLOCK_DOUBT: Duration = Duration::from_secs(86_400);
+
 // Stronger evidence of death needs less silence, and a node is probed before its silence seals it.
 const _: () = assert!(sole_refuser_dead_after(1).as_millis() > heartbeat_interval(1).as_millis());
 const _: () = assert!(sole_refuser_dead_after(1).as_millis() < dead_after(1).as_millis());

@@ -290,7 +290,7 @@ async fn rebuild_from(
     // Only the lost database knew whether a change feed was in use, so assume that one was.
     let now = retry_until_answered(&host, || database.time()).await;
     map.keeps_tombstones_until = now + replayer.config.feed_retention;
-    map.time = recover_time(&replayer.bucket, &roots, now).await;
+    map.time = recover_time(&replayer.bucket, &roots, backed_up, now).await;
     let rebuilt = Rebuilt {
         identity: ClusterIdentity { seed }.to_bytes(),
         pairing: Pairing {
@@ -318,18 +318,25 @@ async fn rebuild_from(
 ///
 /// A cluster that has no setting had the true time, and its last table says how late that is at least.
 /// But a backup's tables bear the time of any machine, so this is no later than any clock shows now.
+///
+/// In a directory, no later time will count towards a retention. So there it is the cluster's own last table,
+/// unless that may be from before a step back.
 async fn recover_time(
     bucket: &RetryingStore,
     roots: &Roots,
+    backed_up: Option<Timestamp>,
     database_time: Timestamp,
 ) -> TimeSetting {
-    if let Some(setting) = time_setting::read(bucket).await {
-        return setting;
-    }
-    let last_written = last_written(roots, None).unwrap_or_default();
+    let last_written = last_written(roots, backed_up.filter(|_| bucket.is_local()))
+        .or_else(|| last_written(roots, None))
+        .unwrap_or_default();
+    let setting = match time_setting::read(bucket).await {
+        Some(it) if !bucket.is_local() || last_written <= it.stepped_back_from => return it,
+        setting => setting.unwrap_or_default(),
+    };
     let clocks =
         [database_time, bucket.host().machine_wall()].into_iter().chain(bucket.time().await);
-    TimeSetting { reached: clocks.fold(last_written, Ord::min), ..TimeSetting::default() }
+    TimeSetting { reached: clocks.fold(last_written, Ord::min).max(setting.reached), ..setting }
 }
 
 /// When the newest table of the roots was written, of those from `before` a time.

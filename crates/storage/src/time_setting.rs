@@ -4,6 +4,7 @@
 use freshet_core::Timestamp;
 use freshet_core::cluster::TimeSetting;
 use freshet_core::codec::Versioned;
+use freshet_core::stream::ClusterStop;
 use serde::{Deserialize, Serialize};
 
 use crate::{Put, RetryingStore, frame, keys};
@@ -24,6 +25,34 @@ pub struct UpgradeTime(Timestamp);
 
 impl Versioned for UpgradeTime {
     const VERSION: u8 = 1;
+}
+
+/// The cluster's latest stops that a step has ended, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StopList(pub Vec<ClusterStop>);
+
+impl Versioned for StopList {
+    const VERSION: u8 = 1;
+}
+
+impl StopList {
+    /// Enough for a machine that is off each night for years.
+    const MAX_STOPS: usize = 1024;
+
+    /// Reads the list, and makes the `latest` stop its last, or only drops what does not precede that stop. So the list
+    /// keeps nothing that a step back has put in the future, or that a rebuild has forgotten.
+    pub async fn update(bucket: &RetryingStore, latest: ClusterStop, is_added: bool) -> Self {
+        let Self(stored) = read_framed(bucket, keys::STOPS).await.unwrap_or_default();
+        let precedes =
+            |it: &ClusterStop| it.began < latest.began && it.skipped.total < latest.skipped.total;
+        let mut stops = Vec::from_iter(stored.iter().copied().filter(precedes));
+        stops.extend(is_added.then_some(latest));
+        let list = Self(stops.split_off(stops.len().saturating_sub(Self::MAX_STOPS)));
+        if list.0 != stored {
+            write_framed(bucket, keys::STOPS, &list).await;
+        }
+        list
+    }
 }
 
 pub async fn save(bucket: &RetryingStore, setting: &TimeSetting) {
@@ -54,6 +83,13 @@ pub async fn read_boot_time(bucket: &RetryingStore) -> Option<i64> {
     let boot_id = bucket.host().boot_id()?;
     let found: BootTime = read_framed(bucket, &keys::boot_time(boot_id)).await?;
     (found.boot_id == boot_id).then_some(found.millis)
+}
+
+/// The cluster's time by this machine's uptime, which no jump of a clock moves, if a node has run since it booted.
+pub(crate) async fn by_uptime(bucket: &RetryingStore) -> Option<Timestamp> {
+    let boot_time = read_boot_time(bucket).await?;
+    let since_boot = read(bucket).await.unwrap_or_default().skipped.total + bucket.host().uptime();
+    Some(Timestamp((since_boot.as_millis() as u64).saturating_add_signed(boot_time)))
 }
 
 /// Returns the earliest time at which a node has noted that the cluster `is_upgraded` to version 2, and notes the

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    AgeBound, Answer, Append, Change, Info, OffsetTerm, Outcome, ProducerState, Read, Refusal,
-    SkippedTime, StreamHead,
+    AgeBound, Answer, Append, Change, ClockSteps, Info, OffsetTerm, Outcome, ProducerState, Read,
+    Refusal, StreamHead,
 };
 use crate::{BatchNo, Era, LogPosition, LogicalTime, Offset, StreamId, Timestamp};
 
@@ -13,7 +13,7 @@ use crate::{BatchNo, Era, LogPosition, LogicalTime, Offset, StreamId, Timestamp}
 pub struct Context<'a> {
     pub now: Timestamp,
     /// What steps of the clock have skipped. It matters only to a head with a deadline that has passed.
-    pub skipped: SkippedTime,
+    pub steps: ClockSteps<'a>,
     /// By how much the owner's earliest clock is behind `now`. It too matters only once a deadline has passed.
     pub clock_lag: Duration,
     /// The earliest time that a change may be given, which the owner may have promised to a change feed.

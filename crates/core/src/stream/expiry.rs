@@ -43,12 +43,13 @@ pub fn due_expiry_change(
     // The cluster's time may have begun ahead, with most of its clocks. A TTL counts within that time, but a
     // fixed expiry comes from outside. So it waits for the earliest clock, which may be the only right one.
     if let Expiry::At(deadline) = head.settings()?.expiry {
-        return (deadline + context.clock_lag <= now).then(|| deletion(head, context));
+        let due = context.steps.put_off(deadline) + context.clock_lag;
+        return (due <= now).then(|| deletion(head, context));
     }
     let Some(ttl) = head.ttl() else { return is_overdue.then(|| deletion(head, context)) };
 
     let lifetime = ttl.lifetime();
-    let judged_at = context.skipped.discount(usage.outages.rewind(now, lifetime), lifetime);
+    let judged_at = context.steps.discount(usage.outages.rewind(now, lifetime), lifetime);
     let has_lapsed = |used| ttl.deadline(used) <= judged_at;
     let has_expired = match usage.tailed {
         TailState::No => has_lapsed(head.last_use()),

@@ -49,7 +49,7 @@ pub use retention::{AgeBound, BadRetention, CohortChoice, Cohorts, Retention};
 pub use rules::{decide, due_renewals, due_retention_trim, import};
 pub use selection::{PageBudget, Selection, read_after};
 pub use settings::{BadContentType, ContentType, Expiry, ExpiryKind, Settings};
-pub use skipped_time::SkippedTime;
+pub use skipped_time::{ClockSteps, ClusterStop, SkippedTime};
 pub use terms::{OffsetTerm, Terms};
 pub use ttl::{TailState, Ttl};
 

@@ -29,7 +29,7 @@ pub fn due_retention_trim(
 ) -> Option<Change> {
     let retention = head.settings().and_then(|settings| settings.retention);
     let now =
-        context.skipped.discount(context.now, retention.map_or(Duration::MAX, Retention::duration));
+        context.steps.discount(context.now, retention.map_or(Duration::MAX, Retention::duration));
     head.trim_due().filter(|&due| due <= now)?;
     let before = head.cohorts.kept_at(now).unwrap_or(head.next).min(acknowledged);
     let before = before.min(head.first_spared());

@@ -1,10 +1,11 @@
-//! Keeps a step of the cluster's time from shortening any TTL or retention.
+//! Keeps a step of the cluster's time from shortening any TTL or retention, or ending a stream at once.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
+use crate::timing::{CLOCK_STEP_SPREAD, LONGEST_CLOCK_DOUBT};
 
 /// The time that forward steps of the cluster's clock have skipped, and that ages nothing.
 ///
@@ -18,12 +19,64 @@ pub struct SkippedTime {
     pub until: Timestamp,
 }
 
-impl SkippedTime {
-    /// The time with which to compare a deadline that was set `lifetime` ahead.
-    pub(super) fn discount(self, now: Timestamp, lifetime: Duration) -> Timestamp {
-        if self.until + lifetime <= now {
-            return now;
+/// A stop of all nodes that a step has ended. [`SkippedTime`] is only a sum, and stops divide that sum into what
+/// came before them and what came after. Without a stop, more steps count against a use, so it only ends later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStop {
+    /// The last time that any node is known to have had.
+    pub began: Timestamp,
+    /// What had been skipped by then.
+    pub skipped: SkippedTime,
+}
+
+/// All that is known of the forward steps.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClockSteps<'a> {
+    pub skipped: SkippedTime,
+    /// Oldest first.
+    pub stops: &'a [ClusterStop],
+}
+
+impl ClockSteps<'_> {
+    /// The steps between each two stops, oldest first: their sum, and a time by which every node had made them.
+    fn groups(self) -> impl DoubleEndedIterator<Item = SkippedTime> {
+        let sum_at =
+            move |index| self.stops.get(index).map_or(self.skipped, |it: &ClusterStop| it.skipped);
+        (0..=self.stops.len()).map(move |index| {
+            let earlier = index.checked_sub(1).map(sum_at).unwrap_or_default();
+            let SkippedTime { total, until } = sum_at(index);
+            SkippedTime { total: total.saturating_sub(earlier.total), until }
+        })
+    }
+
+    /// The same without the steps that certainly came after this time.
+    fn up_to(self, time: Timestamp) -> Self {
+        let (stops, later) = self.stops.split_at(self.stops.partition_point(|it| it.began < time));
+        Self { skipped: later.first().map_or(self.skipped, |next| next.skipped), stops }
+    }
+
+    /// The time with which to compare, as of `time`, a deadline that was set `lifetime` ahead.
+    pub(super) fn discount(self, time: Timestamp, lifetime: Duration) -> Timestamp {
+        let mut discounted = time;
+        for steps in self.up_to(time).groups().rev() {
+            if steps.until + lifetime <= discounted {
+                break;
+            }
+            discounted = discounted - steps.total;
         }
-        now - self.total
+        discounted
+    }
+
+    /// When a stream with this fixed `deadline` expires.
+    ///
+    /// A step that jumps over the deadline may be wrong, so the stream keeps the time that it had left. A step may also
+    /// be right, and years long, so it keeps at most [`LONGEST_CLOCK_DOUBT`].
+    pub(super) fn put_off(self, deadline: Timestamp) -> Timestamp {
+        self.groups().fold(deadline, |deadline, SkippedTime { total, until }| {
+            if until < deadline + CLOCK_STEP_SPREAD {
+                return deadline;
+            }
+            (deadline + total).min(until + LONGEST_CLOCK_DOUBT)
+        })
     }
 }

@@ -111,7 +111,7 @@ impl Owner {
         let moment = self.moment();
         Context {
             fenced: LogicalTime::default(),
-            skipped: Default::default(),
+            steps: Default::default(),
             floor: Timestamp(0),
             now: Timestamp(self.now_ms),
             after: LogicalTime { batch: moment.batch + 1, ..moment },

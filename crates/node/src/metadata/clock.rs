@@ -6,21 +6,23 @@
 //!
 //! 1. The time runs with the machine's uptime. While no node runs, it advances by
 //!    [the least that any clock shows](ClockReadings::steady_time), or that the uptime shows if the
-//!    machine has had a node since it booted.
+//!    machine has had a node since it booted. A cluster in a directory has only its machine's clock,
+//!    so without that uptime its time stands still, and then steps.
 //! 2. It [steps](ClockReadings::step_from) forward only as far as all clocks are ahead of it. What a
 //!    step [skips](SkippedTime) counts towards no TTL or retention.
 //!
-//! So a TTL or a retention counts only time that a node's uptime or every clock has seen pass.
+//! So a TTL or a retention counts only time that a node's uptime, or each of several clocks, has seen pass.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, ClusterVersion, Command, Moment, TimeSetting};
-use freshet_core::stream::SkippedTime;
-use freshet_core::timing::heartbeat_interval;
+use freshet_core::stream::{ClusterStop, SkippedTime};
+use freshet_core::timing::{CLOCK_STEP_SPREAD, heartbeat_interval};
 use freshet_core::{LogPosition, NodeEpoch, StreamEpoch, Timestamp};
 use freshet_host::{Host, watch};
 use freshet_meta::Wanted;
+use freshet_storage::time_setting::StopList;
 use freshet_storage::{RetryingStore, time_setting};
 use futures::future::join3;
 use parking_lot::Mutex;
@@ -30,8 +32,7 @@ use super::clock_readings::{ClockOrigin, ClockReadings, millis};
 use super::map_watcher::MapWatcher;
 use super::retry::retry_until_answered;
 use crate::timing::control::{
-    CLOCK_READ_INTERVAL, CLOCK_STEP_SPREAD, CLOCK_TOLERANCE, SLOW_CLOCK_READ_INTERVAL,
-    SMALLEST_CLOCK_STEP,
+    CLOCK_READ_INTERVAL, CLOCK_TOLERANCE, SLOW_CLOCK_READ_INTERVAL, SMALLEST_CLOCK_STEP,
 };
 use crate::wait::until;
 
@@ -45,7 +46,17 @@ pub(crate) struct ClusterClock {
     /// The setting by which the host's time runs. The time steps only under this value's lock.
     followed: watch::Sender<TimeSetting>,
     largest_lag: Mutex<Duration>,
+    stops: Mutex<Arc<[ClusterStop]>>,
     upgraded_by: Mutex<Option<Timestamp>>,
+}
+
+/// What the database has of the cluster's time.
+struct TimeHistory {
+    map: Arc<ClusterMap>,
+    /// The latest time that any node is known to have had.
+    reached: Timestamp,
+    /// Whether some node may have gone on stamping with the time from before the last step.
+    has_late_node: bool,
 }
 
 /// The cluster's time, as one node knows it.
@@ -74,6 +85,7 @@ impl ClusterClock {
             metadata,
             map_watcher,
             largest_lag: Mutex::default(),
+            stops: Mutex::default(),
             upgraded_by: Mutex::default(),
             followed: watch::Sender::default(),
         }
@@ -92,6 +104,10 @@ impl ClusterClock {
     /// By how much the earliest of this node's clocks was behind the cluster's time, when they were last read.
     pub fn largest_lag(&self) -> Duration {
         *self.largest_lag.lock()
+    }
+
+    pub fn stops(&self) -> Arc<[ClusterStop]> {
+        self.stops.lock().clone()
     }
 
     /// A time since which no node of release 0.2.0 has run, if one is known.
@@ -160,7 +176,7 @@ impl ClusterClock {
         loop {
             let readings = ClockReadings::take(&self.store, &self.metadata);
             let boot_time = time_setting::read_boot_time(&self.store);
-            let (readings, (map, reached), boot_time) =
+            let (readings, TimeHistory { map, reached, has_late_node }, boot_time) =
                 join3(readings, self.read_history(), boot_time).await;
             let skipped = map.time.skipped;
             let by_uptime = boot_time.map(|it| ClockOrigin::exactly(it + millis(skipped.total)));
@@ -180,6 +196,16 @@ impl ClusterClock {
                 has_waited = true;
                 continue;
             }
+            // With one clock, a stop looks like a jump of that clock. To count neither destroys nothing.
+            let is_unwitnessed = seems_stopped
+                && !has_waited
+                && self.store.is_local()
+                && by_uptime.is_none()
+                && reached > Timestamp(0);
+            let steady = if is_unwitnessed { reached_origin } else { steady };
+            if is_unwitnessed && !has_late_node {
+                StopList::update(&self.store, ClusterStop { began: reached, skipped }, true).await;
+            }
             let mut time = LocalTime {
                 bounds: steady,
                 origin: steady.nearest(readings.own.earliest),
@@ -195,8 +221,7 @@ impl ClusterClock {
         }
     }
 
-    /// The current map, and the latest time that any node is known to have had.
-    async fn read_history(&self) -> (Arc<ClusterMap>, Timestamp) {
+    async fn read_history(&self) -> TimeHistory {
         // In this order, because the last heartbeat's time moves to the map when its row is deleted.
         let heartbeats =
             retry_until_answered(self.host(), || self.metadata.read_heartbeats()).await;
@@ -204,7 +229,9 @@ impl ClusterClock {
         let map = self.map_watcher.reach_snapshot(&snapshot).await;
         let times = heartbeats.values().map(|heartbeat| heartbeat.report.time);
         let reached = times.fold(map.time.reached, Timestamp::max);
-        (map, reached)
+        let has_late_node =
+            heartbeats.values().any(|it| it.report.last_step != map.time.skipped.until);
+        TimeHistory { map, reached, has_late_node }
     }
 
     /// Whether the next heartbeats of the members tell of a later time than `reached`.
@@ -213,7 +240,7 @@ impl ClusterClock {
             return false;
         }
         self.host().sleep(heartbeat_interval(map.members.len()) * 2).await;
-        self.read_history().await.1 > reached
+        self.read_history().await.reached > reached
     }
 
     /// The latest time that the cluster or any clock shows. A store that does not answer is left out.
@@ -335,6 +362,10 @@ impl ClusterClock {
             time_setting::save_if_later(&self.store, &next).await;
         }
 
+        if self.store.is_local() && next.skipped != self.followed.borrow().skipped {
+            let present = ClusterStop { began: now, skipped: next.skipped };
+            *self.stops.lock() = StopList::update(&self.store, present, false).await.0.into();
+        }
         *self.largest_lag.lock() = readings.largest_lag(bounds);
         let own_lead = readings.own.lead(bounds);
         *time = LocalTime { bounds, origin, own_lead, other_leads, ..*time };

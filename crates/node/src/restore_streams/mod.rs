@@ -27,7 +27,8 @@ use freshet_core::batch::{ConditionalItem, Item, MAX_ITEMS};
 use freshet_core::erasure::RestoredFork;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::{
-    Answer, Change, Context, Op, ProducerId, StreamUsage, due_expiry_change, due_retention_trim,
+    Answer, Change, ClockSteps, Context, Op, ProducerId, StreamUsage, due_expiry_change,
+    due_retention_trim,
 };
 use freshet_core::{HashSeed, Record, StreamId, StreamName, Timestamp, erasure_log};
 use freshet_storage::backup::{
@@ -306,7 +307,8 @@ where
     }
 
     fn context_at(&self, now: Timestamp) -> Context<'static> {
-        Context { now, skipped: self.backup.time_setting.skipped, ..Context::default() }
+        let steps = ClockSteps { skipped: self.backup.time_setting.skipped, stops: &[] };
+        Context { now, steps, ..Context::default() }
     }
 
     async fn begin_with_ancestors(

@@ -58,8 +58,6 @@ pub const SLOW_CLOCK_READ_INTERVAL: Duration = Duration::from_secs(60);
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
 /// The cluster's time makes no step of this size or less. Drift is corrected gradually instead.
 pub const SMALLEST_CLOCK_STEP: Duration = Duration::from_secs(1);
-/// All nodes make a step of the cluster's time within this. One that is later records its own step.
-pub const CLOCK_STEP_SPREAD: Duration = Duration::from_secs(10);
 /// A jump of the database's clock by this much makes no healthy node look silent.
 pub const HARMLESS_AGE_JUMP: Duration = Duration::from_millis(500);
 /// The most that a time loses by being rounded down to a timestamp.

@@ -46,6 +46,11 @@ impl Skewed {
         skewed
     }
 
+    /// The same machine in the boot with this ID.
+    pub fn in_boot(&self, id: u128) -> Self {
+        Self { boot_id: Some(id), ..self.clone() }
+    }
+
     /// Leaves its clocks as they are after a day for which the whole machine was frozen.
     fn lose_a_day(&self) {
         self.wall.set(-DAY_MS);
@@ -500,7 +505,7 @@ async fn a_drift_of_the_databases_clock_between_rolling_restarts_expires_nothing
 /// A rig like one machine with SQLite and a directory: the machine's clock is the only one.
 pub fn rig_with_one_clock() -> (Rig, Skewed) {
     let (mut rig, wall) = rig_with_database_clock();
-    rig.store = Faults::new(rig.store.clone(), rig.database.clone());
+    rig.store = Faults::directory(rig.store.clone(), rig.database.clone());
     let machine = Skewed { wall, ..Skewed::by(0, &rig) };
     (rig, machine)
 }
@@ -844,7 +849,6 @@ async fn a_stop_counts_in_full_and_a_jump_during_it_does_not() {
 
 /// The new node sees exactly what it would if the machine had been off for a day.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
 async fn a_jump_of_every_clock_across_a_reboot_expires_nothing() {
     let (mut rig, machine) = rig_with_one_clock();
     let machine = Skewed { boot_id: Some(1), ..machine };
@@ -924,4 +928,19 @@ async fn a_stop_counts_in_full_though_the_next_nodes_clock_is_a_little_slow() {
     rig.host.sleep(Duration::from_secs(35)).await;
     let next = Skewed::by(-20_000, &rig).start(&mut rig).await;
     assert_eq!(read_all(&next, &names[1]).await.unwrap(), [""; 0], "bug 211");
+}
+
+/// The twin of the test before. Its node reads the same from every clock, and must answer otherwise.
+#[tokio::test(start_paused = true)]
+async fn a_jump_of_the_two_other_clocks_during_a_stop_hides_no_record() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    let store = ClockedStore::install(&mut rig);
+    let first = Skewed::by(0, &rig).start(&mut rig).await;
+    let names = write_streams_lasting(&first, 32).await;
+    first.drain().await;
+    first.leave().await;
+    rig.host.sleep(Duration::from_secs(15)).await;
+    database_clock.set(20_000);
+    store.skew.set(20_000);
+    assert_are_kept(&Skewed::by(0, &rig).start(&mut rig).await, &names).await;
 }

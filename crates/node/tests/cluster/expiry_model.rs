@@ -1,5 +1,5 @@
 //! Checks TTLs and retentions against a model, in random histories of uses, forks, changed settings, evictions,
-//! moves, splits, pauses, stops and crashes.
+//! moves, splits, pauses, stops, crashes and reboots.
 //!
 //! The model has only what docs/protocol.md promises: for each stream and each record, a time before which it must
 //! be there, and a time from which it must be gone.
@@ -16,6 +16,7 @@ use freshet_core::{Seq, StreamName};
 use freshet_host::Instant;
 use freshet_node::Node;
 
+use crate::clocks::{Skewed, rig_with_one_clock};
 use crate::rig::{Rig, append, name, owns, plan_shard, read_all};
 use crate::seeded::run_with_seed;
 
@@ -55,6 +56,12 @@ impl ModelStream {
             ..put_off(self.expiry.end, possible.clone(), ttl * 17 / 16);
     }
 
+    /// No uptime has seen this `length` of time pass, so it need not count.
+    fn note_reboot(&mut self, length: Duration) {
+        self.expiry.end = self.expiry.end + length;
+        self.births.iter_mut().for_each(|birth| birth.end = birth.end + length);
+    }
+
     /// What was logged `since` then may have been replayed by `now`.
     fn note_replay(&mut self, since: Instant, now: Instant) {
         if self.logged_at < since {
@@ -86,6 +93,9 @@ impl ModelStream {
 
 struct History {
     rig: Rig,
+    /// The machine of a cluster that has only one clock, which jumps an hour ahead in each reboot.
+    machine: Option<Skewed>,
+    reboots: u32,
     nodes: Vec<Node>,
     streams: Vec<ModelStream>,
     /// The latest time for which a shard may have been out.
@@ -226,6 +236,20 @@ impl History {
                 rig.host.sleep(length).await;
             }
         }
+        if let Some(machine) = &self.machine {
+            if self.nodes.is_empty() && self.pick(&[false, true]) {
+                self.reboots += 1;
+                machine.wall.set(3_600_000 * i64::from(self.reboots));
+                let unwitnessed = rig.host.now() - began + SECOND;
+                self.streams.iter_mut().for_each(|stream| stream.note_reboot(unwitnessed));
+            }
+            while self.nodes.len() < 2 {
+                self.nodes.push(machine.in_boot(self.reboots.into()).start(&mut self.rig).await);
+            }
+            // A use just after a step may count from when all nodes must have made the step.
+            self.rig.host.sleep(CALL).await;
+        }
+        let rig = &self.rig;
         self.nodes.extend(rig.start(2 - self.nodes.len()).await);
         rig.until("balance", async || self.nodes.iter().all(Node::is_balanced)).await;
         // This meets no stream, and is answered once every shard is open.
@@ -267,9 +291,12 @@ fn reconfigure(stream: &mut ModelStream, settings: &Settings, call: Range<Instan
 }
 
 /// Returns how many streams have expired, and how many records have been trimmed.
-async fn run_history() -> (usize, usize) {
+async fn run_history(has_one_clock: bool) -> (usize, usize) {
+    let (rig, machine) = has_one_clock.then(rig_with_one_clock).unzip();
     let mut history = History {
-        rig: Rig::new(),
+        rig: rig.unwrap_or_else(Rig::new),
+        machine,
+        reboots: 0,
         nodes: Vec::new(),
         streams: Vec::new(),
         outage: Instant(Duration::ZERO)..Instant(Duration::ZERO),
@@ -292,14 +319,23 @@ async fn run_history() -> (usize, usize) {
     (history.expired, history.trimmed)
 }
 
-/// `FRESHET_EXPIRY_HISTORIES` asks for more histories.
 #[test]
 fn nothing_expires_sooner_or_later_than_promised() {
+    check_histories(false);
+}
+
+#[test]
+fn nothing_expires_sooner_or_later_than_promised_though_the_only_clock_jumps_in_reboots() {
+    check_histories(true);
+}
+
+/// `FRESHET_EXPIRY_HISTORIES` asks for more histories.
+fn check_histories(has_one_clock: bool) {
     const FIRST_SEED: u64 = 1_800_000_000_000_000_000;
     let count = std::env::var("FRESHET_EXPIRY_HISTORIES").map_or(6, |it| it.parse().unwrap());
     let (mut expired, mut trimmed) = (0, 0);
     for seed in FIRST_SEED..FIRST_SEED + count {
-        let seen = run_with_seed(seed, run_history());
+        let seen = run_with_seed(seed, run_history(has_one_clock));
         (expired, trimmed) = (expired + seen.0, trimmed + seen.1);
     }
     assert!(expired >= 20 && trimmed >= 20, "only {expired} expiries and {trimmed} trims");

@@ -39,6 +39,7 @@ struct State {
     passages: Vec<(Stage, String)>,
     holds: Vec<(Stage, &'static str)>,
     unconditional: bool,
+    is_directory: bool,
     /// What the key begins with whose next PUT is refused.
     conflict: Option<&'static str>,
     wal_puts: Option<Vec<(String, Vec<Bytes>, Put)>>,
@@ -68,6 +69,13 @@ pub struct Hold {
 }
 
 impl Faults {
+    /// A store that calls itself a directory on the node's machine.
+    pub fn directory(store: Arc<dyn Store>, database: Arc<MemoryDatabase>) -> Arc<Self> {
+        let faults = Self::new(store, database);
+        faults.state.send_modify(|state| state.is_directory = true);
+        faults
+    }
+
     pub fn new(store: Arc<dyn Store>, database: Arc<MemoryDatabase>) -> Arc<Self> {
         Arc::new(Self {
             store: store.into(),
@@ -247,6 +255,10 @@ impl Drop for Hold {
 
 #[async_trait]
 impl Store for Faults {
+    fn is_local(&self) -> bool {
+        self.state.borrow().is_directory
+    }
+
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         if let Some(error) = &self.state.borrow().failing_writes {
             return Err(error.clone());

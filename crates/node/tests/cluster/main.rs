@@ -48,6 +48,7 @@ mod lives;
 mod log_stores;
 mod many_nodes;
 mod objects;
+mod one_clock;
 mod overload;
 mod packets;
 mod packs;

@@ -361,7 +361,6 @@ async fn a_fast_clock_expires_nothing_in_a_backup_whose_store_has_no_clock() {
 
 /// The restore sees exactly what it would if the backup had been taken 20 s after the cluster stopped.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 94")]
 async fn a_fast_clock_expires_nothing_in_a_backup_if_the_cluster_is_in_a_directory_too() {
     let mut rig = Rig::new();
     // Like a directory, this store tells no time.

@@ -69,7 +69,7 @@ const DELETION_ATTEMPTS: usize = 3;
 /// nor one that a restore [holds](super::BackupHold).
 /// `is_kept` is given each backup's age and the number of later ones. The age is by this machine's
 /// clock or the store's, whichever says less. In a store without a clock, the latest backup stands in
-/// for that.
+/// for that, and what steps of the cluster's time have skipped does not count.
 pub async fn prune(
     store: &BackupStore,
     is_kept: impl Fn(Duration, usize) -> bool,
@@ -95,11 +95,16 @@ async fn prune_confirmed(
     let noted = bucket.written_at(keys::BACKUP_PRUNING).await;
     let now = noted.map_or(now, |noted| noted.min(now));
     let aged_until = noted.map_or(now.min(latest.earliest_time()), |_| now);
+    let skipped_by = |backup: &Backup| backup.time_setting.skipped.total;
+    let age_of = |backup: &Backup| match noted {
+        Some(_) => aged_until.since(backup.time),
+        None => {
+            aged_until.since(backup.time + skipped_by(&latest).saturating_sub(skipped_by(backup)))
+        }
+    };
     let held = held_backups(store, now).await?;
     let is_expired = |(backup, later): &(Backup, usize)| {
-        backup.until <= latest.time
-            && !is_kept(aged_until.since(backup.time), *later)
-            && !held.contains(backup)
+        backup.until <= latest.time && !is_kept(age_of(backup), *later) && !held.contains(backup)
     };
     let expired = earlier.into_iter().rev().zip(1..).filter(is_expired);
     let expired = Vec::from_iter(expired.map(|(backup, _)| backup));

@@ -242,7 +242,10 @@ impl BackupJob {
         let began = host.now();
         let mut round = CopyRound {
             time: host.wall(),
-            source_time: self.source.date().await,
+            source_time: match self.source.date().await {
+                None => time_setting::by_uptime(&self.source).await,
+                date => date,
+            },
             window: Duration::ZERO,
             shards: Vec::new(),
             contents: ShardContents::default(),

@@ -36,7 +36,7 @@ pub struct Backup {
     /// In the order of their ranges, which cover all hashes.
     pub(super) shards: Vec<MarkedShard>,
     /// What a store's clock showed at a moment between `time` and `until`: that of the backups, or if they
-    /// have none, the cluster's.
+    /// have none, the cluster's. If neither has one, this is the cluster's time by the machine's uptime.
     pub(super) store_time: Option<Timestamp>,
     /// How the cluster's time, in which its streams' deadlines are, stood to the clocks.
     pub time_setting: TimeSetting,
@@ -71,8 +71,14 @@ impl Backup {
     }
 
     /// When it was taken, by its machine's clock or the store's, whichever says earlier.
+    ///
+    /// The machine's clock alone proves nothing. Then this is the time of the newest table that the cluster itself has written.
     pub(super) fn earliest_time(&self) -> Timestamp {
-        self.store_time.map_or(self.time, |it| self.time.min(it + timing::STORE_CLOCK_RESOLUTION))
+        let Some(store_time) = self.store_time else {
+            let written = self.shards.iter().flat_map(|it| &it.tables).map(|table| table.written);
+            return written.filter(|&time| time < self.time).max().unwrap_or_default();
+        };
+        self.time.min(store_time + timing::STORE_CLOCK_RESOLUTION)
     }
 }
 

@@ -22,7 +22,7 @@ use freshet_node::wire::{PacketHeader, PeerRequest, PeerResponse};
 use freshet_storage::backup::{Backup, BackupHold, PruneNote, SourceIdentity, SpooledOp};
 use freshet_storage::lsm::{Extent, RunLabel, Table};
 use freshet_storage::markers::{Adoptions, MarkerBody};
-use freshet_storage::time_setting::{BootTime, UpgradeTime};
+use freshet_storage::time_setting::{BootTime, StopList, UpgradeTime};
 use freshet_storage::wal::{EndCopy, GapReport, ProgressReport, WalHeader};
 
 use crate::format::{Format, Value, first_difference};
@@ -56,6 +56,7 @@ fn formats() -> Vec<Format> {
         Format::versioned::<OutageRow>("OutageRow"),
         Format::versioned::<SourceIdentity>("SourceIdentity"),
         Format::versioned::<SpooledOp>("SpooledOp"),
+        Format::versioned::<StopList>("StopList"),
         Format::versioned::<TimeSetting>("TimeSetting"),
         Format::versioned::<UpgradeTime>("UpgradeTime"),
         Format { bytes: by_hand::table, ..Format::versioned::<Table>("Table") }

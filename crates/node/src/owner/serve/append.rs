@@ -12,8 +12,8 @@ use freshet_core::cluster::ClusterMap;
 use freshet_core::erasure_log;
 use freshet_core::stream::fork::{ForkReply, ForkStep};
 use freshet_core::stream::{
-    self, Answer, Append, Change, Context, Decision, Entry, Info, Op, Outcome, Read, Refusal,
-    Shortage, SkippedTime, Stamp, StreamHead, TailState,
+    self, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info, Op, Outcome, Read,
+    Refusal, Shortage, SkippedTime, Stamp, StreamHead, TailState,
 };
 use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
 use freshet_host::Event;
@@ -216,7 +216,7 @@ impl Sequencer {
         }
         Context {
             now,
-            skipped,
+            steps: ClockSteps { skipped, stops: &[] },
             clock_lag,
             floor: batch.floor(now),
             after: LogicalTime { epoch: call.epoch, batch: batch.number() + 1 },
@@ -468,6 +468,10 @@ impl Sequencer {
         kind: &CallKind,
         context: &Context,
     ) {
+        let ClockSteps { skipped, .. } = context.steps;
+        let stops = (!skipped.total.is_zero()).then(|| self.context.clock.stops());
+        let steps = ClockSteps { skipped, stops: stops.as_deref().unwrap_or_default() };
+        let context = &Context { steps, ..*context };
         let acknowledged = self.wal.acknowledged();
         if let Some(deadline) = stream.head.deadline() {
             let mut usage = usage(stream, kind, &self.relay_outage, context.now);

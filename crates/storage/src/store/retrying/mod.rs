@@ -156,7 +156,7 @@ impl RetryingStore {
         self.store.space()
     }
 
-    pub(crate) fn is_local(&self) -> bool {
+    pub fn is_local(&self) -> bool {
         self.store.is_local()
     }
 
