@@ -136,6 +136,23 @@ async fn inherited_records_are_as_old_as_their_fork_after_a_change_of_settings_a
     assert_eq!(inspect(node, 1).await.first, Seq(1));
 }
 
+#[tokio::test(start_paused = true)]
+async fn inherited_records_are_as_old_as_their_fork_under_a_shortened_retention() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create_with_retention(node, 86_400).await;
+    append(node, &name(0), 0, "inherited").await;
+    rig.host.sleep(SECOND * 100).await;
+    node.fork(name(1), Fork::of(name(0))).await.unwrap();
+    rig.host.sleep(SECOND * 50).await;
+    append(node, &name(1), 0, "own").await;
+    configure(node, 1, retention(64)).await;
+    rig.host.sleep(SECOND * 13).await;
+    assert_eq!(inspect(node, 1).await.first, Seq(0));
+    rig.host.sleep(SECOND * 15).await;
+    assert_eq!(inspect(node, 1).await.first, Seq(1));
+}
+
 fn append_of(producer: Option<&str>, counter: u64) -> Op {
     let Op::Append(append) = stamped(counter, "record") else { unreachable!() };
     let stamp =

@@ -18,10 +18,6 @@ pub(super) struct AgeLookup {
     steps: Vec<(Timestamp, Option<Seq>)>,
     /// The stream's own records in the runs.
     in_runs: Range<Seq>,
-    /// The end of the records that the stream has inherited, if it is a fork.
-    fork_point: Seq,
-    /// The time of the stream's last change.
-    changed: Timestamp,
 }
 
 impl AgeLookup {
@@ -35,7 +31,7 @@ impl AgeLookup {
             older => Some(start_of(older)),
         };
         let steps = retention.age_steps(now).map(|time| (time, end_before(time))).collect();
-        Self { steps, in_runs, fork_point: head.fork_point(), changed: head.changed }
+        Self { steps, in_runs }
     }
 
     pub async fn finish(
@@ -69,9 +65,7 @@ impl AgeLookup {
             };
             Ok(AgeBound { end, time })
         };
-        let mut ages = try_join_all(self.steps.iter().copied().map(look_up)).await?;
-        // Inherited records are as old as their fork. Only a change of the fork shows that it existed by some time.
-        ages.retain(|bound| bound.end > self.fork_point || self.changed < bound.time);
-        Ok(ages)
+        // A fork's inherited records precede every bound. Their cohort's beginning tells how old the fork is.
+        try_join_all(self.steps.iter().copied().map(look_up)).await
     }
 }
