@@ -64,14 +64,29 @@ The three tests named `no_fixed_expiry_is_early_in_…` were expected to fail, a
 
 The cost is that one slow clock delays fixed expiries by its lag, and that its nodes make a PUT and a HEAD each minute to notice a correction: `a_slow_clock_delays_a_fixed_expiry_by_its_lag_or_until_it_is_corrected`.
 
+## One clock, and a reboot
+
+A cluster in a directory has one clock. After a reboot, a day's downtime looks like a jump of a day, and the records must go in one case and stay in the other. To keep them destroys nothing in either.
+So a node whose store is a directory, and whose machine has had no node since it booted, goes on from the last heartbeat's time, and then steps. `a_jump_of_every_clock_across_a_reboot_expires_nothing` was expected to fail, and passes.
+
+`SkippedTime` is one growing sum. On a machine that is off each night, no retention longer than a day would have ended on time again, and the outage's grace would have brought back streams that had expired before the stop.
+So `clock/stops` lists what had been skipped when each such stop began, and [`ClockSteps`](../crates/core/src/stream/skipped_time.rs) counts only the steps between a use and its judgement.
+An entry is a fact about the past, and to lack one only delays an expiry. So the list needs no command and no new version, and release 0.2.0 goes by the sum.
+
+A fixed expiry that a step jumps over now keeps the time that it had left, up to a day. That gives a wrong clock time to be corrected. Without the limit, a clock that boots in 1970 would keep such a stream for decades.
+
+The tests are in `one_clock.rs`. [The model](../crates/node/tests/cluster/expiry_model.rs) of TTLs and retentions also runs on one clock, which jumps an hour in each reboot.
+
+**The cost.** In a directory, the downtime across a reboot ages nothing, nor does the time between a backup and its whole restore. Outside Linux that goes for every stop of over 5 s.
+A stream whose fixed expiry fell into that downtime is served for up to a day more. Such a start takes one command, and up to five more reads and writes of small files. A cluster in a bucket pays only the later fixed expiry after a step.
+
 ## What is left
 
-- **All clocks jump ahead while no node runs, and the next node's machine has had none since it booted,** or is not Linux. With SQLite and a directory, that is one clock. In one history the clocks jump by a day, and in the other the cluster is
-  stopped for a day. The node reads the same rows, objects, clocks and uptime in both. It must keep a stream with a TTL of an hour in the first, and expire it in the second. So no fix is possible, and
-  `a_jump_of_every_clock_across_a_reboot_expires_nothing` is expected to fail. The same goes for clocks that were all behind, and are corrected during such a stop.
-  To keep the records would destroy nothing in either history, if such a stop counted as a step. That has not been built. `SkippedTime` is one growing sum, so on a machine that is off each night,
-  a retention of 30 days would be half a year late after a year. It needs a list of recent steps in the map first.
-- **All of a node's clocks jump ahead while it runs,** or between two nodes of one boot. That looks like a machine that was frozen and has its clock set right. TTLs and retentions can wait, but a fixed expiry is due in one case and not in the other. It expires.
+- **A fixed expiry is early if every clock stays ahead.** In one history the only clock jumps a day ahead. In the other it had been a day slow, and is corrected. Every reading is the same in both, for ever.
+  The same holds for a clock that was ahead from the start, by any amount, and then there is no step either. So the only rule that is never early is never to expire, and a stream that is kept but refused has ended for its clients all the same.
+  `no_fixed_expiry_is_early_though_every_clock_stays_ahead` is expected to fail.
+- **The clocks of the node, the database and a bucket all jump ahead alike across a reboot,** as they can on one machine. The node then believes its three witnesses, and retentions end early.
+  The rule for a directory would be safe there too. It is not applied, since every cluster whose nodes all start on new machines would then keep records beyond their retention, with no clock wrong.
 - **`restore --prefix`** judges a fixed expiry by the cluster's time alone. If that is ahead, it reports a stream as expired that much too soon, and leaves it in the backup.
 - **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.
 

@@ -13,7 +13,21 @@ A busy failover also took about 1.6 s longer. A lost record is worse than one th
 **After a stop of all nodes, a slow clock holds the time back.** If the first node to start has a clock that is slow by less than the stop has lasted, that much of the stop counts towards no TTL or retention.
 The test is `a_stop_counts_in_full_though_the_next_nodes_clock_is_a_little_slow`, which is expected to fail.
 
-No fix keeps both halves of the promise. That node sees the same as after a shorter stop, during which the database's clock and the store's jumped ahead. To follow those two would delete records early then,
-which was [bug 1](bug-01-wrong-clocks.md), and is worse.
+**Why no fix is possible.** A record has a retention of 32 s, and the last node stops just after its append. The next node starts on another machine.
+
+| | The stop has lasted | Wrong clocks | The node's clock has advanced by | The other two by | A read must |
+|---|---|---|---|---|---|
+| A | 35 s | The node's is 20 s slow. | 15 s | 35 s | Not get the record |
+| B | 15 s | The database's and the store's are 20 s fast. | 15 s | 35 s | Get it |
+
+The promises allow two wrong clocks, so both histories count. The node reads the same in both, then and later. B is the test `a_jump_of_the_two_other_clocks_during_a_stop_hides_no_record`. The node has three choices:
+
+| Choice | Fails in |
+|---|---|
+| Serve the record. | A, by 20 s. Nothing is lost. |
+| Answer without it, whether or not it is deleted. | B. The reader goes on past an acknowledged record, which was [bug 1](bug-01-wrong-clocks.md). |
+| Wait or refuse, until all clocks agree that the record is due. | B. That moment is the record's true end, so nobody can read it again. With clocks that are a day fast, a day's records are lost to their readers. |
+
+So Freshet serves it. It is the same choice as for [a reboot with one clock](bug-01-wrong-clocks.md#one-clock-and-a-reboot): time that is in doubt ages nothing.
 
 **Two fresh seeds of 0.2.0,** 910011596 and 920000837 with three log buckets, are this case. After a rebuild the first node's clock was 16 to 17 minutes slow, and it set the time 122 s and 83 s behind the database's.

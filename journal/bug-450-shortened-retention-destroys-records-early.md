@@ -10,7 +10,7 @@ A change of the retention never moves a beginning back, and a write that takes o
 
 **The cost.** After a retention is lengthened, earlier records get the new retention's sixteenth of slack, as later ones do. They used to keep the old one's.
 
-**What is left.** Release 0.2.0 did not keep the invariant. If it lengthened a first retention, or took over 10 s for a write, and this release shortens that retention, those records can count from their timestamps ([bug 474](bug-474-retention-that-an-earlier-release-lengthened.md)).
+Release 0.2.0 did not keep the invariant. If it lengthened a first retention, or took over 10 s for a write, and this release shortens that retention, those records counted from their timestamps ([bug 474](bug-474-retention-that-an-earlier-release-lengthened.md)).
 
 **The tests** are `a_first_retention_counts_from_its_change_however_it_is_corrected` and `a_shortened_retention_counts_from_when_a_slow_write_became_durable`.
 

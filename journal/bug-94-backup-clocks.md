@@ -46,7 +46,19 @@ The tests are `a_fast_clock_expires_nothing_in_a_backup_in_a_directory_that_is_r
 A backup from the future can now be dated anew there too, so `no_backup_succeeds_that_a_prune_would_take_for_older_than_the_one_before` was given a cluster without a clock.
 It costs a HEAD in each round of a backup. And once backups to a directory stop, `--keep-within` deletes no more of them.
 
-**What is open.** If the cluster is in a directory too, there is one clock. A backup only reads the cluster's bucket, to which an idle or stopped cluster writes nothing. So a backup whose clock is a day fast reads and writes
-the same bytes as one that is taken a day later. A restore after that day must leave out what had expired in the second case, and must not in the first. No fix is possible, and
-`a_fast_clock_expires_nothing_in_a_backup_if_the_cluster_is_in_a_directory_too` is expected to fail. A prune with that clock, after such a backup, likewise deletes too much.
-And when two such backups are out of order, nothing says which clock was wrong, so the second fails.
+## The cluster in a directory too
+
+Then there is one clock, and a backup whose clock is a day fast looks like one that is taken a day later. To keep the records and the backups is safe in both cases. So only time that something else has witnessed counts:
+
+| The backup's machine | Its second time |
+|---|---|
+| Has had a node since it booted | The cluster's time by the uptime, from that node's note in `clock/boots/` |
+| Has not | The time of the newest table that the cluster itself has written |
+
+A running node follows the jump with a step, so a prune also leaves out what steps have skipped between two backups. No format changes.
+
+`a_fast_clock_expires_nothing_in_a_backup_if_the_cluster_is_in_a_directory_too` was expected to fail, and passes. The other tests are `a_prune_goes_by_the_uptime_whether_or_not_a_node_has_followed_the_clocks_jump` and `a_restore_leaves_out_just_what_had_expired_by_the_uptime`.
+
+**The cost** is two reads in each round of such a backup. `--keep-within` does not count [a reboot's downtime](bug-01-wrong-clocks.md#one-clock-and-a-reboot). Without the uptime, a restore brings back what expired unseen after the cluster's last table.
+
+If a node has followed the wrong clock, or there was no uptime, nothing gives a backup from the future its true time. The next backup then still refuses, and names the entry to delete. That loses nothing.

@@ -150,8 +150,6 @@ impl Supervisor {
         let (epoch, log_buckets) = self.join().await;
         let _clock =
             host.spawn(ThreadPool::Requests, context.clock.clone().run_forever(epoch, time));
-        let _upgrade =
-            host.spawn(ThreadPool::Requests, context.clock.clone().learn_upgrade_time(epoch));
         let owner = Owner::new(context.clone(), epoch, &log_buckets);
         let controller = Controller::new(context.clone(), self.relay.clone(), owner.clone());
         let heartbeats = controller.heartbeater.clone().run_forever(probation);

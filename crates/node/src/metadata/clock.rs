@@ -24,7 +24,7 @@ use freshet_host::{Host, watch};
 use freshet_meta::Wanted;
 use freshet_storage::time_setting::StopList;
 use freshet_storage::{RetryingStore, time_setting};
-use futures::future::join3;
+use futures::future::{join, join3};
 use parking_lot::Mutex;
 
 use super::client::MetadataClient;
@@ -115,13 +115,14 @@ impl ClusterClock {
         *self.upgraded_by.lock()
     }
 
-    /// Learns [`Self::upgraded_by`], as soon as the cluster that `node` has joined has version 2.
-    pub async fn learn_upgrade_time(self: Arc<Self>, node: NodeEpoch) {
+    /// Learns [`Self::upgraded_by`], as soon as the cluster that `node` has joined has version 2, and the node a shard.
+    async fn learn_upgrade_time(&self, node: NodeEpoch) {
         let is_upgraded = |map: &ClusterMap| map.version() >= ClusterVersion::V2;
         if !is_upgraded(&*self.map_watcher.reach(LogPosition(node.0)).await) {
             time_setting::note_upgrade(&self.store, false).await;
             self.map_watcher.wait_for(is_upgraded).await;
         }
+        self.map_watcher.wait_for(|map| map.shards_of(node).next().is_some()).await;
         *self.upgraded_by.lock() = time_setting::note_upgrade(&self.store, true).await;
     }
 
@@ -253,8 +254,12 @@ impl ClusterClock {
         latest.max(store.unwrap_or_default())
     }
 
+    pub async fn run_forever(self: Arc<Self>, node: NodeEpoch, time: LocalTime) -> ! {
+        join(self.keep_time_forever(node, time), self.learn_upgrade_time(node)).await.0
+    }
+
     /// Corrects the time for drift, and reads all clocks whenever one of them or the setting has moved.
-    pub async fn run_forever(self: Arc<Self>, node: NodeEpoch, mut time: LocalTime) -> ! {
+    async fn keep_time_forever(&self, node: NodeEpoch, mut time: LocalTime) -> ! {
         let host = self.host();
         let mut checked_at = host.now();
         loop {

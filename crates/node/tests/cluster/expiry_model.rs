@@ -56,9 +56,12 @@ impl ModelStream {
             ..put_off(self.expiry.end, possible.clone(), ttl * 17 / 16);
     }
 
-    /// No uptime has seen this `length` of time pass, so it need not count.
-    fn note_reboot(&mut self, length: Duration) {
-        self.expiry.end = self.expiry.end + length;
+    /// No uptime has seen this time pass, so it need not count. By the clock, it was an outage of an hour.
+    fn note_reboot(&mut self, Range { start, end }: Range<Instant>) {
+        let length = end - start + SECOND;
+        if start < self.expiry.end + SECOND {
+            self.expiry.end = end + CALL + self.ttl.unwrap_or_default() * 17 / 16;
+        }
         self.births.iter_mut().for_each(|birth| birth.end = birth.end + length);
     }
 
@@ -240,8 +243,8 @@ impl History {
             if self.nodes.is_empty() && self.pick(&[false, true]) {
                 self.reboots += 1;
                 machine.wall.set(3_600_000 * i64::from(self.reboots));
-                let unwitnessed = rig.host.now() - began + SECOND;
-                self.streams.iter_mut().for_each(|stream| stream.note_reboot(unwitnessed));
+                let unwitnessed = began..rig.host.now();
+                self.streams.iter_mut().for_each(|stream| stream.note_reboot(unwitnessed.clone()));
             }
             while self.nodes.len() < 2 {
                 self.nodes.push(machine.in_boot(self.reboots.into()).start(&mut self.rig).await);
