@@ -189,6 +189,26 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequ
     }
 }
 
+/// Returns the `error` of a request that a limit refuses. The request still counts as a use of its streams.
+async fn refuse_for_limit(
+    error: ApiError,
+    request: Result<ParsedRequest, ApiError>,
+    upload: Upload,
+    access: &Access,
+    node: &Node,
+    context: &RequestContext,
+) -> ApiError {
+    let (names, error) = match request {
+        Ok(ParsedRequest::Batch(call)) => (call.used_streams(upload, access, context).await, error),
+        Ok(ParsedRequest::Stream(it)) => {
+            (Vec::from_iter(it.used_stream()), upload.refuse(error).await)
+        }
+        _ => return upload.refuse(error).await,
+    };
+    streams::note_refused_uses(names, access, node, context);
+    error
+}
+
 /// The response to a CORS preflight request, which is the same for every path.
 fn preflight() -> ResponseBuilder {
     ResponseBuilder::new(StatusCode::NO_CONTENT)
@@ -251,12 +271,14 @@ impl RequestHandler for ClientRouter {
         Timeline::record(async move {
             let node = &router.get().node;
             let observer = outline.observe(node, &context);
+            let mut over_limit = None;
             if let Some(account) = access.account() {
                 let is_get = is_read && !is_head;
                 let paying = router.get().pay(account, &context, upload.declared_bytes(), is_get);
                 // Boxed, so that a request without an account carries no room for it. The wait may
                 // outlast the token.
-                if let Err(error) = Box::pin(paying).await.and_then(|()| access.check_unexpired()) {
+                over_limit = Box::pin(paying).await.err().map(Box::new);
+                if let Err(error) = access.check_unexpired() {
                     route = Err(error);
                 }
             }
@@ -272,6 +294,10 @@ impl RequestHandler for ClientRouter {
                 route = Err(Refusal::Unavailable.into());
             }
             let response = match route {
+                route if let Some(error) = over_limit => {
+                    Err(Box::pin(refuse_for_limit(*error, route, upload, &access, node, &context))
+                        .await)
+                }
                 Ok(ParsedRequest::Stream(parsed)) => {
                     parsed.respond(upload, &access, node, &context).await
                 }

@@ -10,7 +10,7 @@ mod tailer;
 use std::sync::Arc;
 
 use freshet_admission::cost;
-use freshet_core::batch::{self, Routes};
+use freshet_core::batch::{self, Item, Routes};
 use freshet_core::cluster::Moment;
 use freshet_core::stream::{Op, Refusal};
 use freshet_node::{Node, Timeline};
@@ -31,6 +31,7 @@ use crate::header::{FRESHET_AS_OF, FRESHET_ERA};
 use crate::notation;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
+use crate::streams::note_refused_uses;
 use crate::transport::{ReceivedBody, RequestContext, Upload};
 
 /// The largest request about a feed. It holds a position that has a stream's name in each of its parts.
@@ -102,6 +103,31 @@ impl BatchCall {
         response
     }
 
+    /// The streams whose TTLs the call would have renewed, had a limit not refused it.
+    pub async fn used_streams(
+        self,
+        upload: Upload,
+        access: &Access,
+        context: &RequestContext,
+    ) -> Vec<StreamName> {
+        let Some(body) = upload.receive_refused(context).await else { return Vec::new() };
+        context.acquire_cpu(cost::REQUEST + cost::of_storing(body.len())).await;
+        let names = match self {
+            Self::Batch(encoding, _) => {
+                let (mut items, _) = encoding.items(&body.bytes).unwrap_or_default();
+                items.retain(|item| access.may_perform(&item.name, &item.op).is_ok());
+                Vec::from_iter(used_by(&items))
+            }
+            Self::Tail(encoding, _) => {
+                let follows = encoding.follows(&body.bytes).unwrap_or_default().into_iter();
+                follows.map(|it| it.name).filter(|it| access.may(Right::Read, it).is_ok()).collect()
+            }
+            Self::Feed(_) | Self::FeedCommit(_) | Self::GroupStatus(_) | Self::Map => Vec::new(),
+        };
+        context.acquire_cpu(cost::BATCH_ITEM * names.len() as u32).await;
+        names
+    }
+
     /// Decodes the body, checks every item, and carries out the call. `memory` accounts for the
     /// body, and then for the items that are decoded from it.
     async fn respond_to(
@@ -131,7 +157,9 @@ impl BatchCall {
                 items.iter_mut().for_each(|item| access.confine_producer(&item.name, &mut item.op));
                 let has_reads = items.iter().any(|item| matches!(item.op, Op::Read(_)));
                 let count = items.len();
-                access.while_valid(context.pay_for_items(count, has_reads, &mut memory)).await?;
+                let paying = context.pay_for_items(count, has_reads, &mut memory);
+                let note = |_: &_| note_refused_uses(used_by(&items), access, node, context);
+                access.while_valid(paying).await.inspect_err(note)?;
                 let _for_results = context.reserve_response(count * RESULT_BYTES).await?;
                 let calls = submit(items, terms, access, node, context).await?;
                 drop(memory);
@@ -150,9 +178,15 @@ impl BatchCall {
             Self::Tail(encoding, as_of) => {
                 let follows = encoding.follows(&body)?;
                 check_each(&follows, |follow| access.may(Right::Read, &follow.name))?;
-                access
-                    .while_valid(context.pay_for_items(follows.len(), false, &mut memory))
-                    .await?;
+                let paying = context.pay_for_items(follows.len(), false, &mut memory);
+                access.while_valid(paying).await.inspect_err(|_| {
+                    note_refused_uses(
+                        follows.iter().map(|it| it.name.clone()),
+                        access,
+                        node,
+                        context,
+                    )
+                })?;
                 context.reserve_tails(follows.len()).await?;
                 context.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
                 let now = TailBeginning::Now(node.moment());
@@ -204,6 +238,12 @@ impl BatchCall {
             }
         })
     }
+}
+
+/// The streams whose TTLs these items renew.
+fn used_by(items: &[Item]) -> impl Iterator<Item = StreamName> {
+    let uses = items.iter().filter(|item| item.op.is_change() || matches!(item.op, Op::Read(_)));
+    uses.map(|item| item.name.clone())
 }
 
 /// Checks every item. One that fails makes the whole call fail, before any item is carried out.

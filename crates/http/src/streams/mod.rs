@@ -111,6 +111,13 @@ impl StreamRequest {
         Ok(Self { name, operation })
     }
 
+    /// The stream whose TTL the request would renew.
+    pub fn used_stream(self) -> Option<StreamName> {
+        let only_inspects =
+            matches!(&self.operation, StreamOperation::Bare(call) if !call.0.is_change());
+        (!only_inspects).then_some(self.name)
+    }
+
     pub async fn respond(
         self,
         upload: Upload,
@@ -146,6 +153,18 @@ impl StreamRequest {
             Answer::Deleted => Ok(ResponseBuilder::new(status)),
             _ => Err(ApiError::unexpected_answer()),
         }
+    }
+}
+
+/// Has the TTLs of these streams renewed, since a limit has refused a request that would have used them.
+pub fn note_refused_uses(
+    names: impl IntoIterator<Item = StreamName>,
+    access: &Access,
+    node: &Node,
+    context: &RequestContext,
+) {
+    if let Some(account) = access.account().filter(|_| access.check_unexpired().is_ok()) {
+        account.refused_uses.note(names, node, context.requester().tenant);
     }
 }
 

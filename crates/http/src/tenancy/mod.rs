@@ -11,6 +11,7 @@
 
 mod account;
 mod limit_sharing;
+mod refused_uses;
 mod registry;
 mod revocation;
 mod settings;

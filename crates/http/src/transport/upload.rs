@@ -101,6 +101,18 @@ impl Upload {
         }
     }
 
+    /// Receives the body of a request that is refused, if its client sends that anyway. The subject does not pay for it.
+    pub async fn receive_refused(mut self, context: &RequestContext) -> Option<ReceivedBody> {
+        if !self.is_withheld
+            && let Ok(Ok(body)) =
+                timeout(DISCARD_TIMEOUT, self.collect(MAX_REQUEST_BYTES, context)).await
+        {
+            return Some(body);
+        }
+        self.discard().await;
+        None
+    }
+
     /// Discards the body, so that the client gets to see `error`, and returns that error.
     pub async fn refuse(self, error: ApiError) -> ApiError {
         // Boxed, so that the usual request carries no room for this.

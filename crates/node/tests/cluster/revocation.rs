@@ -206,8 +206,28 @@ async fn a_node_that_has_woken_takes_tokens_while_the_tenants_shard_is_away() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 311")]
 async fn a_read_that_a_tenants_limit_refuses_renews_the_ttl() {
+    assert!(is_renewed_by_refused("GET", "/v1/stream/streams/0", "").await, "bug 311");
+}
+
+#[tokio::test]
+async fn a_batch_call_that_a_tenants_limit_refuses_renews_the_ttl() {
+    assert!(
+        is_renewed_by_refused("POST", "/v1/batch", r#"[{"read": {"stream": "streams/0"}}]"#).await
+    );
+    assert!(
+        is_renewed_by_refused("POST", "/v1/tail", r#"[{"stream": "streams/0", "from": 0}]"#).await
+    );
+}
+
+#[tokio::test]
+async fn a_refused_request_renews_no_ttl_that_it_would_not_have_renewed_otherwise() {
+    assert!(!is_renewed_by_refused("HEAD", "/v1/stream/streams/0", "").await);
+    let forbidden = r#"[{"append": {"stream": "streams/0", "records": [1]}}]"#;
+    assert!(!is_renewed_by_refused("POST", "/v1/batch", forbidden).await);
+}
+
+async fn is_renewed_by_refused(method: &str, path: &str, body: &str) -> bool {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
     let records = json!([{"subject": "", "limits": {"connections": 1}}]);
@@ -224,8 +244,14 @@ async fn a_read_that_a_tenants_limit_refuses_renews_the_ttl() {
     let only_connection =
         ask(address, &token, "GET", "/v1/stream/_freshet/tenants?offset=-1&live=sse").await;
     assert_eq!(only_connection.status(), 200);
-    assert_eq!(ask(address, &token, "GET", "/v1/stream/streams/0").await.status(), 429);
+    let mut request = Request::builder().method(method).uri(path);
+    if !body.is_empty() {
+        request = request.header("content-type", "application/json");
+    }
+    let request = request.header("authorization", format!("Bearer {token}")).body(body.to_owned());
+    let refused = send_over(TcpStream::connect(address).await.unwrap(), request.unwrap()).await;
+    assert_eq!(refused.status(), 429);
     tokio::time::pause();
     rig.host.sleep(Duration::from_secs(40)).await;
-    assert!(exists(&node, &name(0)).await, "bug 311");
+    exists(&node, &name(0)).await
 }
