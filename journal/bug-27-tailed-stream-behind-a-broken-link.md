@@ -42,18 +42,21 @@ The tests are `a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from
 
 It costs that connection, which over HTTP/2 gets a GOAWAY and finishes its other requests. If those keep it open, or a pool does not notice the close, a stream whose reader has left is kept until the connection ends. That was once a reason to give up on stalled readers after 3 minutes, but a late expiry destroys nothing.
 
-**Without any fault,** server-sent events end about once a minute, and a stream expired while a stalled client had yet to read that end. Over HTTP/1.1 these ends now leave a stand-in too:
-`a_stream_is_kept_until_its_reader_has_read_the_regular_end_of_its_events`. So such a response says `Connection: close` if its stream has a TTL, and its reader needs a new connection each minute.
+## Without any fault
+
+Server-sent events ended about once a minute, and a stream expired while a stalled client had yet to read that end. A stand-in helped only over HTTP/1.1, and not behind a proxy: a proxy or a library takes the end whether or not its client does.
+To keep the response open is safe for a client that has stalled, and for one that reads. So the events of a stream with a TTL now have no regular end, and the client's leaving closes the proxy's connection as usual.
+The protocol only recommends that end. `a_stalled_client_behind_a_proxy_keeps_its_stream_until_it_leaves` fails without the fix, and replaces a test that demanded the end.
+
+A reader whose socket was full counted only until the node closed its connection as unused, after about two minutes. A connection with a live reader of a stream with a TTL is now never unused.
+`a_reader_whose_socket_is_full_keeps_its_stream_for_as_long_as_it_is_connected` fails without that. TCP's probes of the full window end the connection of a client that is gone, which no test shows.
+
+**The cost.** Such readers stay with their node until it sends them away, and a stalled one keeps its memory until the node needs that.
 
 ## What is left
 
-A proxy, or an HTTP library that reads ahead, takes the end and closes the connection for a client that has read nothing. The node then sees the same bytes as from a client that has read the end and left.
-That one's stream must expire, and the other's must not. So once a node ends a tail, no fix is possible:
-`a_stalled_client_behind_a_proxy_that_has_taken_its_tails_end_keeps_its_stream` is expected to fail.
+A node must still end a tail when it shuts down, runs out of memory, or is cut from both the database and the owner. Its readers that have not stalled are owed their records, and only an end sends them elsewhere.
+A proxy then takes the end, and closes the connection. From then on the cluster sees the same from a client that has stalled as from one that has read the end and left: nothing, for any length of time.
+A stream that is kept for a further time T is lost to a stall of over T, and one that is kept for ever breaks the TTL for each reader that leaves so. There is no connection left to probe.
 
-That covers the regular end of server-sent events over HTTP/2, which leaves no stand-in: a library must read the connection for its other requests, and so takes the end whether or not its caller does.
-
-A reader whose socket fills before the end of its response has no stand-in yet. It counts only until the node closes that connection as unused, about two minutes later.
-
-A node that is cut off could end no batch tail, and send its reads through the peer that reaches the owner. That has not been tried, since calls cannot take such a route.
-It would not help server-sent events, which the protocol has end within 70 s.
+`a_stalled_client_behind_a_proxy_that_has_taken_its_tails_end_keeps_its_stream` is expected to fail. Its twin, `a_stream_expires_once_its_reader_at_a_node_that_is_cut_off_has_read_the_end`, sends the node the same bytes, and passes.

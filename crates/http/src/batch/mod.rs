@@ -10,6 +10,7 @@ mod tailer;
 use std::sync::Arc;
 
 use freshet_admission::cost;
+use freshet_core::StreamName;
 use freshet_core::batch::{self, Item, Routes};
 use freshet_core::cluster::Moment;
 use freshet_core::stream::{Op, Refusal};

@@ -29,6 +29,7 @@ mod state;
 mod upload;
 mod wakeups;
 
+pub use connection::TtlReader;
 pub use context::RequestContext;
 pub use evictable::EvictableMemory;
 pub use executor::ConnectionExecutor;

@@ -52,6 +52,8 @@ pub(super) struct ConnectionState {
     pub cancelled_tails: AtomicUsize,
     /// The bytes that have been read in this poll of the connection.
     pub read_in_poll_bytes: AtomicUsize,
+    /// Each live response that keeps a stream's TTL from running has a clone.
+    pub ttl_readers: Arc<()>,
     /// Whether the connection is to take no more requests, and to close after its open ones.
     is_draining: AtomicBool,
     /// The number of [`ReadPause`]s that exist. The socket is not read while there is one.
@@ -143,6 +145,7 @@ impl ConnectionState {
             tailing_requests: Arc::default(),
             cancelled_tails: 0.into(),
             read_in_poll_bytes: 0.into(),
+            ttl_readers: Arc::default(),
             is_draining: false.into(),
             pauses: 0.into(),
             used: false.into(),

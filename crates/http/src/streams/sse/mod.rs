@@ -30,7 +30,7 @@ use crate::error::ApiError;
 use crate::header::STREAM_SSE_DATA_ENCODING;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::{SSE_COMMENT_INTERVAL, SSE_LIFETIME_JITTER_MS, SSE_MIN_LIFETIME};
-use crate::transport::{RequestContext, only_when_woken};
+use crate::transport::{RequestContext, TtlReader, only_when_woken};
 
 /// Responds with the events of `tail`, until the stream ends, the token expires or the response's
 /// lifetime is over.
@@ -54,6 +54,7 @@ pub async fn respond(
         begins_within_character: is_within_character,
         unfinished: None,
         ended: false,
+        ttl_reader: None,
     });
     let (opening, is_text, charset, has_ttl) = loop {
         let first = tokio::select! {
@@ -98,7 +99,9 @@ pub async fn respond(
     let deadline = Instant::now()
         + SSE_MIN_LIFETIME
         + Duration::from_millis(host.random() % SSE_LIFETIME_JITTER_MS);
-    let deadline = (!quirks.never_reconnects).then_some(deadline);
+    // A proxy or a library takes the end for a client that has stalled, whose stream would then expire.
+    let deadline = (!quirks.never_reconnects && !has_ttl).then_some(deadline);
+    reader.ttl_reader = has_ttl.then(|| TtlReader::of(context));
     // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
     // a fan-out.
     let context = context.clone();
@@ -155,6 +158,7 @@ struct SseReader {
     unfinished: Option<UnfinishedCharacter>,
     /// Whether the response is over, because the stream has ended.
     ended: bool,
+    ttl_reader: Option<TtlReader>,
 }
 
 impl SseReader {

@@ -111,6 +111,11 @@ impl Tail {
         &self.name
     }
 
+    /// Whether the stream is known to have a TTL, which this reader keeps from running.
+    pub fn has_ttl(&self) -> bool {
+        self.buffer.has_ttl()
+    }
+
     /// The tag that makes offsets of the numbers in a refusal from [`Self::next`].
     pub fn tag(&self) -> StreamTag {
         self.tag
