@@ -381,19 +381,38 @@ async fn a_stream_expires_once_its_reader_at_a_node_that_is_cut_off_has_read_the
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stream_is_kept_until_its_reader_has_read_the_regular_end_of_its_events() {
+async fn a_stalled_client_behind_a_proxy_keeps_its_stream_until_it_leaves() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
-    let mut client = ask_for_events(&node).await;
+    let mut upstream = ask_for_events(&node).await;
+    let read_ahead = async move { upstream.read_to_end(&mut Vec::new()).await.unwrap() };
+    let proxy = rig.host.spawn(ThreadPool::Requests, read_ahead);
     rig.host.sleep(Duration::from_secs(70) + LONG).await;
     assert!(exists(&node, &name(0)).await);
-
-    let mut response = String::new();
-    soon(client.read_to_string(&mut response)).await.unwrap();
-    assert!(response.contains("connection: close") && response.ends_with("0\r\n\r\n"));
-    drop(client);
+    drop(proxy);
     rig.host.sleep(TTL + Duration::from_secs(1)).await;
     assert!(!exists(&node, &name(0)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_whose_socket_is_full_keeps_its_stream_for_as_long_as_it_is_connected() {
+    for is_batch in [false, true] {
+        let rig = Rig::new();
+        let node = rig.start(1).await.remove(0);
+        let mut readers = (Some(ask_for_events(&node).await), None);
+        if is_batch {
+            let follows = json!([{"stream": name(0).as_str(), "from": 0}]);
+            readers = (None, Some(post(&node, "/v1/tail", follows).await));
+        }
+        for counter in 0..20 {
+            node.call(name(0), stamped(counter, &"x".repeat(64 << 10))).await.unwrap();
+        }
+        rig.host.sleep(Duration::from_secs(300)).await;
+        assert!(exists(&node, &name(0)).await, "{is_batch}");
+        drop(readers);
+        rig.host.sleep(TTL + Duration::from_secs(1)).await;
+        assert!(!exists(&node, &name(0)).await, "{is_batch}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
