@@ -19,6 +19,10 @@ Its other readers take that time only as a lower bound.
 
 A call that an owner refuses for a full WAL renews the TTL as any other call does.
 
+So does a request that a tenant's limit refuses. Its relay [collects the names](../crates/http/src/tenancy/refused_uses.rs), and reads nothing from each stream, at up to 1,000 streams a second for each subject.
+For that it now parses the body of a refused batch call, which it used to read and drop. To count such refusals as an outage would have let one tenant stop all expiry.
+The tests are `a_read_that_a_tenants_limit_refuses_renews_the_ttl`, which was expected to fail, and the two after it.
+
 | Option | Why not |
 |---|---|
 | No expiry for a while after a shard opens | Expiry is lazy, so a stream that had lapsed a day before could be read and renewed. |
@@ -39,9 +43,7 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 **What is left.**
 
 - A backup [has no outages](bug-442-rebuild-ends-ttls.md), and a node of 0.2.0 [neither writes nor ends any](bug-438-upgrade-revives-expired-streams.md).
-- A request that its relay refuses, for a tenant's limit or its own overload, is not known to the owner. Nor is one at a relay that is cut from the database too.
-  `a_read_that_a_tenants_limit_refuses_renews_the_ttl` is expected to fail, and nothing has been built. A relay could pass on the names of single requests, but refuses a batch before it has read the names.
-  To count such refusals as an outage would let one tenant stop all expiry.
+- A request that a relay refuses for its own overload is not known to the owner. Nor is one at a relay that is cut from the database too, which is like a dead node to its clients.
 
 **The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.
 

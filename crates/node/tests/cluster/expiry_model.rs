@@ -209,6 +209,17 @@ impl History {
         stream.note_use(&(began..host.now()));
     }
 
+    async fn start_nodes(&mut self) {
+        let Some(machine) = &self.machine else {
+            return self.nodes.extend(self.rig.start(2 - self.nodes.len()).await);
+        };
+        while self.nodes.len() < 2 {
+            self.nodes.push(machine.in_boot(self.reboots.into()).start(&mut self.rig).await);
+        }
+        // A use just after a step may count from when all nodes must have made the step.
+        self.rig.host.sleep(CALL).await;
+    }
+
     async fn disturb(&mut self) {
         let kind =
             self.pick(&["move", "move", "split", "pause", "stop", "crash", "crash", "failover"]);
@@ -239,21 +250,17 @@ impl History {
                 rig.host.sleep(length).await;
             }
         }
-        if let Some(machine) = &self.machine {
-            if self.nodes.is_empty() && self.pick(&[false, true]) {
-                self.reboots += 1;
-                machine.wall.set(3_600_000 * i64::from(self.reboots));
-                let unwitnessed = began..rig.host.now();
-                self.streams.iter_mut().for_each(|stream| stream.note_reboot(unwitnessed.clone()));
-            }
-            while self.nodes.len() < 2 {
-                self.nodes.push(machine.in_boot(self.reboots.into()).start(&mut self.rig).await);
-            }
-            // A use just after a step may count from when all nodes must have made the step.
-            self.rig.host.sleep(CALL).await;
+        if let Some(machine) = &self.machine
+            && self.nodes.is_empty()
+            && self.pick(&[false, true])
+        {
+            self.reboots += 1;
+            println!("{began:?}: with a reboot");
+            machine.wall.set(3_600_000 * i64::from(self.reboots));
+            self.streams.iter_mut().for_each(|stream| stream.note_reboot(began..rig.host.now()));
         }
+        self.start_nodes().await;
         let rig = &self.rig;
-        self.nodes.extend(rig.start(2 - self.nodes.len()).await);
         rig.until("balance", async || self.nodes.iter().all(Node::is_balanced)).await;
         // This meets no stream, and is answered once every shard is open.
         self.nodes[0].list("none/", None, 1).await.unwrap();
@@ -310,7 +317,7 @@ async fn run_history(has_one_clock: bool) -> (usize, usize) {
     history.rig.config.checkpoint_every = SECOND * history.pick(&[1, 5]);
     history.rig.config.idle_after = SECOND * history.pick(&[1, 1, 1000]);
     history.rig.config.reclaim_within = SECOND * history.pick(&[60, 86_400]);
-    history.nodes = history.rig.start(2).await;
+    history.start_nodes().await;
     for _ in 0..200 {
         match history.rig.host.random() % 16 {
             _ if history.streams.len() < STREAMS => history.create(None).await,

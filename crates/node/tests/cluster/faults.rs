@@ -317,6 +317,9 @@ impl Store for Faults {
     }
 
     async fn date(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        if self.is_local() {
+            return Ok(None);
+        }
         self.store().date(key).await
     }
 

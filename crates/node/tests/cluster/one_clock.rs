@@ -145,16 +145,13 @@ async fn a_prune_goes_by_the_uptime_whether_or_not_a_node_has_followed_the_clock
     for is_running in [true, false] {
         let (mut rig, machine) = rig_with_one_clock();
         let _node = is_running.then_some(reboot(&mut rig, &machine, 0).await);
-        let mut vault = vault_on(&machine, &rig);
+        let vault = vault_on(&machine, &rig);
         for pause in [100, 10] {
             vault.take().await;
             rig.host.sleep(SECOND * pause).await;
         }
         machine.wall.set(DAY_MS);
         rig.host.sleep(SECOND * 5).await;
-        let host = Host::new(machine.in_boot(0));
-        (vault.backups, vault.rig.host) =
-            (BackupStore::new(vault.own_faults.clone(), host.clone()), host);
         vault.take().await;
         let pruned = backup::prune(&vault.backups, |age, _| age < SECOND * 60).await;
         assert_eq!(pruned.unwrap().backups, 1);
@@ -177,8 +174,7 @@ async fn a_restore_leaves_out_just_what_had_expired_by_the_uptime() {
         let backup = vault.take().await;
         drop(node);
         let node = machine.in_boot(0).start(&mut rig).await;
-        let outcomes = restore(&node, (&vault, &backup), select("streams/", true)).await;
-        println!("{is_running}: {outcomes:?} from {backup:?}");
+        restore(&node, (&vault, &backup), select("streams/", true)).await;
         assert_eq!([has_record(&node, 0).await, has_record(&node, 1).await], [false, true]);
     }
 }

@@ -253,5 +253,6 @@ async fn is_renewed_by_refused(method: &str, path: &str, body: &str) -> bool {
     assert_eq!(refused.status(), 429);
     tokio::time::pause();
     rig.host.sleep(Duration::from_secs(40)).await;
+    tokio::time::resume();
     exists(&node, &name(0)).await
 }
