@@ -10,7 +10,7 @@ The change's entry has always carried all cohorts, so no format changes. To cap 
 **The cost.** The stream's calls wait for up to 33 parallel reads of the runs, once for each such change. An append has one more test of its kind.
 
 **What stays late.** A retention counts from the acknowledgement, which can follow the timestamp by 10 s, so earlier records get that much more.
-No head has a fork's time of creation, so inherited records count as no older than the fork's first own record. If the runs are damaged, the change goes ahead without ages.
+If the runs are damaged, the change goes ahead without ages.
 
 **The test** is `records_keep_their_ages_under_a_far_shorter_retention`.
 The review's script `shortened_retention_keeps_old_records.py` gives 0.

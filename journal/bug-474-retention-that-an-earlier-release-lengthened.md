@@ -14,3 +14,4 @@ A mark in each cohort would have been a new format of tables and of the WAL. To 
 **The cost** is one GET after a node gets its first shard, for which nothing waits, and one PUT for each cluster. Records from before the upgrade, or a whole restore, can count as up to a sixteenth of the old retention younger, as under 0.2.0.
 
 **The tests** are `a_first_retention_that_an_earlier_release_has_lengthened_counts_from_its_change`, which was expected to fail, and `a_shortened_retention_counts_from_no_earlier_than_the_upgrade_under_any_later_node`.
+The finder's script gives 0, and 10 without the fix.
