@@ -23,7 +23,7 @@ pub struct SkippedTime {
 /// came before them and what came after. Without a stop, more steps count against a use, so it only ends later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStop {
-    /// The last time that any node is known to have had.
+    /// A time just after the last heartbeat, and before the end of the step.
     pub began: Timestamp,
     /// What had been skipped by then.
     pub skipped: SkippedTime,

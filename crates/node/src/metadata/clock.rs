@@ -205,7 +205,9 @@ impl ClusterClock {
                 && reached > Timestamp(0);
             let steady = if is_unwitnessed { reached_origin } else { steady };
             if is_unwitnessed && !has_late_node {
-                StopList::update(&self.store, ClusterStop { began: reached, skipped }, true).await;
+                // A node may have noted an outage after its last heartbeat. The step goes further than this.
+                let began = reached + CLOCK_TOLERANCE;
+                StopList::update(&self.store, ClusterStop { began, skipped }, true).await;
             }
             let mut time = LocalTime {
                 bounds: steady,
