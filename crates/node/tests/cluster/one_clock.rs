@@ -101,7 +101,7 @@ async fn a_rebuild_after_a_reboot_counts_the_time_up_to_the_last_checkpoint() {
     rig.until_trimmed().await;
     drop(node);
     rig.host.sleep(SECOND * 100).await;
-    lose_and_rebuild(&mut rig).await;
+    lose_and_rebuild(&rig).await;
     let node = machine.in_boot(2).start(&mut rig).await;
     assert_eq!([has_record(&node, 0).await, has_record(&node, 1).await], [false, true]);
 }
