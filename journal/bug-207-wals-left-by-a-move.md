@@ -10,8 +10,14 @@ By reading, a restore in the place of a lost cluster leaves them too.
 **The fix for a move.** `adopt-copy` also notes each folder under `old-logs/`, and no purge is confirmed while a noted folder has a WAL object or cannot be listed. An operator deletes the folders if the original is given up, and the notes if it goes on.
 It costs each purge one listing, and one more for each note. The test is `a_purge_after_a_move_waits_until_the_originals_wals_are_deleted_or_disowned`.
 
-**What is left.** A whole restore writes no such notes, since a backup does not name its cluster's log buckets. `no_purge_after_a_restore_is_confirmed_beside_the_lost_clusters_wals` is expected to fail.
-Nor does a cluster have any that was moved by an earlier release.
+**The fix for a restore.** Each backup keeps such notes in its place: of the cluster's own folders, and of those that the cluster has noted. A restore copies them into the new bucket, and names them.
+If it can read the original's bucket, it takes the folders from there. The rebuild of a bucket under another name notes them too. No format changes.
+`adopt-copy` now writes its notes before it records its claim, since it cannot be run again afterwards.
+
+The tests are `no_purge_after_a_restore_is_confirmed_beside_the_lost_clusters_wals`, which was expected to fail, and `no_purge_after_the_rebuild_of_a_copy_is_confirmed_beside_the_originals_wals`.
+It costs a backup two listings. A drill's cluster confirms no purge until its operator has deleted `old-logs/`.
+
+Nothing names the folders of a cluster that 0.2.0 has moved or restored, or that was lost before its first backup by this release. The changelog has their operators delete those by hand.
 
 **Nothing deletes the folders by itself.** The copy must not. It sees the same if the original is to be started again, or backed up, and then those WALs are needed.
 Nor does `--same-address` tell a move from a copy, since it is also for a copy on another machine whose original is running.

@@ -61,12 +61,6 @@ async fn run(locations: Locations, adoption: Adoption) -> anyhow::Result<()> {
     let folders =
         freshet_node::adopt(host, store, log_store::opener(), database, config, adoption).await?;
     println!("The database now goes with {name}. Start nodes with the same --sql and --store.");
-    if !folders.is_empty() {
-        println!(
-            "The original's log buckets may still have records, and this cluster confirms no purge while they do. \
-             If the original goes on, delete old-logs/ in this bucket. If it is given up, delete them with its bucket: {}",
-            folders.join(" ")
-        );
-    }
+    log_store::advice_on_old_folders(folders).inspect(|advice| println!("{advice}"));
     Ok(())
 }

@@ -25,6 +25,16 @@ pub fn opener_for_command() -> StoreOpener {
     Arc::new(move |url| stall::watch(open(url)))
 }
 
+/// What to tell the operator of a copied or restored cluster, if its original has `folders` in log buckets.
+pub fn advice_on_old_folders(folders: impl IntoIterator<Item = String>) -> Option<String> {
+    let folders = folders.into_iter().reduce(|all, folder| format!("{all} {folder}"))?;
+    Some(format!(
+        "The original's log buckets may still have records, and this cluster confirms no purge while they do. \
+         If the original goes on, or those buckets are gone, delete old-logs/ in this cluster's bucket. \
+         Otherwise delete these folders with the original's bucket: {folders}"
+    ))
+}
+
 /// A bucket that is opened by its first request, and whose connections run on that request's runtime.
 struct LazyBucket {
     url: String,

@@ -8,7 +8,7 @@ use freshet_core::cluster::{ClusterMap, Shard};
 use freshet_host::Host;
 use freshet_meta::{Database, Pairing, Wanted};
 use freshet_storage::wal::{
-    KnownLog, ProgressReport, StoreOpener, end_copied_wal, gap_in_copied_wal, note_old_log_folder,
+    KnownLog, ProgressReport, StoreOpener, end_copied_wal, gap_in_copied_wal, note_old_log_folders,
 };
 use freshet_storage::{Store, keys};
 
@@ -75,17 +75,18 @@ async fn adopt_copies(context: &NodeContext, consent: CopyConsent) -> Vec<String
     if !consent.same_address && !consent.is_known_copy {
         refuse_original_address(context).await;
     }
-    let original = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
-    let prepare = || detach_from_original(context, &original, consent);
-    context.claims.prepare_and_claim(Claimant::AdoptCopy, prepare).await;
+    let snapshot = context.metadata.snapshot(&Wanted::Epochs).await;
+    let (original, map) = (&snapshot.pairing, context.map_watcher.reach_snapshot(&snapshot).await);
     let folder =
         keys::log_bucket_folder(context.identity.seed, &original.bucket_name, original.life);
-    let locate = |url: &&str| format!("{}/{folder}/", url.trim_end_matches('/'));
-    let folders = Vec::from_iter(context.map().uncleared_log_buckets().iter().map(locate));
-    for url in &folders {
-        note_old_log_folder(&context.bucket, url).await;
-    }
-    folders
+    let locate = |url| keys::log_folder_url(url, &folder);
+    let folders = map.uncleared_log_buckets().into_iter().map(locate).collect();
+    let prepare = || async {
+        detach_from_original(context, original, consent).await;
+        note_old_log_folders(&context.bucket, &folders).await;
+    };
+    context.claims.prepare_and_claim(Claimant::AdoptCopy, prepare).await;
+    Vec::from_iter(folders)
 }
 
 /// Ends all that the copies hold of the running original. It may be repeated.

@@ -27,7 +27,7 @@ use freshet_storage::lsm::{LostWalEnd, Manifest, RunOrder, RunReader, TableSizes
 use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
 use freshet_storage::upload_proof::{CommittedObjects, UploadProofs};
-use freshet_storage::wal::{
+use freshet_storage::wal::{note_old_log_folders, 
     BatchRange, DeferredReader, GapReport, LogStores, ReadPurpose, RecoveryBudget, StoreOpener,
     WalReader, WantedEntries, add_stored_witnesses, fence_all_keys,
 };
@@ -207,6 +207,11 @@ async fn rebuild_from(
     let budget = RecoveryBudget::new(config.recovery_bytes());
     let seed = roots.latest_body().seed;
     let life = life_under_name(&host, &roots, &config.bucket_name, consent)?;
+    if let Some(name) = &roots.latest_body().bucket_name
+        && *name != config.bucket_name
+    {
+        note_old_log_folders(&bucket, &roots.log_folders(name)).await;
+    }
     let log_stores = LogStores::new(&bucket, open_log_store);
     log_stores.set_folder(keys::log_bucket_folder(seed, &config.bucket_name, life));
     let runs = UnnamedRuns::read(&bucket, &roots).await;

@@ -236,6 +236,11 @@ pub fn log_bucket_folder(
     digest.finalize()[..8].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+/// The URL of that `folder` in the log bucket at `bucket`, as an operator is told it.
+pub fn log_folder_url(bucket: &str, folder: &str) -> String {
+    format!("{}/{folder}/", bucket.trim_end_matches('/'))
+}
+
 pub fn cookie(number: u64) -> String {
     format!("{COOKIES}{number:016x}")
 }

@@ -10,7 +10,6 @@ use freshet_node::{Adoption, CopyConsent, Node, adopt};
 use futures::future::{join, join_all};
 
 use crate::backups::Vault;
-use crate::erasure::purge;
 use crate::faults::Faults;
 use crate::log_stores::{LogStores, ZONES};
 use crate::rebuild::lose_and_rebuild;
@@ -646,17 +645,47 @@ async fn a_purge_after_a_move_waits_until_the_originals_wals_are_deleted_or_diso
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 207")]
 async fn no_purge_after_a_restore_is_confirmed_beside_the_lost_clusters_wals() {
+    for restores in 1..=2 {
+        let mut rig = rig_with(&ZONES);
+        stream_at(&rig.start(1).await[0]).await;
+        let earlier = rig.log_stores.wal_objects("").await;
+        for _ in 0..restores {
+            let (vault, mut restored) = (Vault::of(&rig), rig.empty_beside());
+            restored.config.checkpoint_every = Duration::from_secs(1);
+            vault.restore_into(&vault.take().await, &restored).await.unwrap();
+            rig = restored;
+            drop(rig.start(1).await);
+        }
+        assert_purge_awaits_noted_folders(&rig).await;
+        let left = rig.log_stores.wal_objects("").await;
+        assert!(!earlier.is_empty() && !left.iter().any(|object| earlier.contains(object)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_purge_after_the_rebuild_of_a_copy_is_confirmed_beside_the_originals_wals() {
     let rig = rig_with(&ZONES);
     stream_at(&rig.start(1).await[0]).await;
-    let (vault, mut restored) = (Vault::of(&rig), rig.empty_beside());
-    restored.config.checkpoint_every = Duration::from_secs(1);
-    vault.restore_into(&vault.take().await, &restored).await.unwrap();
-    let earlier = rig.log_stores.wal_objects("").await;
-    purge(&restored, &restored.start(1).await[0]).await;
-    let left = rig.log_stores.wal_objects("").await;
-    assert!(!left.iter().any(|object| earlier.contains(object)), "bug 207");
+    let mut copy = rig.copy().await;
+    copy.config.bucket_name = "copy".to_owned();
+    copy.config.checkpoint_every = Duration::from_secs(1);
+    let consent = freshet_node::RebuildConsent { accept_loss: true, ..crate::rebuild::REPLACE };
+    crate::rebuild::try_rebuild(&copy, consent).await.unwrap();
+    assert_purge_awaits_noted_folders(&copy).await;
+}
+
+/// Begins a purge, and sees it completed only once the folders under `old-logs/` are empty.
+async fn assert_purge_awaits_noted_folders(rig: &Rig) {
+    let node = rig.start(1).await.remove(0);
+    node.request_purge().await.unwrap();
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert_eq!(node.map().purges().completed, None);
+    for note in rig.keys("old-logs/").await {
+        let folder = rig.store.get(&note, None).await.unwrap();
+        rig.log_stores.empty_folder(str::from_utf8(&folder).unwrap());
+    }
+    rig.until("the purge", async || node.map().purges().completed.is_some()).await;
 }
 
 #[tokio::test(start_paused = true)]

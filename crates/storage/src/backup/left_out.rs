@@ -1,6 +1,6 @@
 //! Keeping the streams that have been erased since a backup, and the tokens that have been revoked, out of a new cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::{Era, NodeEpoch, StreamId, StreamName, Timestamp, erasure_log};
@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, future};
 
 use super::ancestry::Ancestry;
 use super::carried_logs::CarriedLog;
+use super::cut::read_roots;
 use super::deletions::{UnloggedDeletion, log_in_new_epoch};
 use super::erasures::{ErasedStreams, KnownErasures};
 use super::error::BackupError;
@@ -18,7 +19,7 @@ use super::store::{Backup, BackupStore};
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::MarkedShard;
-use crate::wal::BatchRange;
+use crate::wal::{BatchRange, old_log_folders};
 use crate::{ObjectIdAllocator, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 64;
@@ -31,6 +32,8 @@ pub struct LeftOut {
     logs: Vec<CarriedLog>,
     /// The last era that the original is known to have reached, as by a move.
     pub latest_era: Era,
+    /// The folders in log buckets in which the original may have left records.
+    pub log_folders: BTreeSet<String>,
 }
 
 #[derive(Debug)]
@@ -65,6 +68,7 @@ impl LeftOut {
         }
         let era_of = |later: BackupReader| future::ok(later.latest_era());
         let mut latest_era = reader.read_latest(store, era_of).await?.unwrap_or_default();
+        let mut log_folders = old_log_folders(&store.bucket).await;
         if let Some(original) = original {
             let (names, erasures, earlier) = (&names, &erasures, &logs.clone());
             let read = || async move {
@@ -85,12 +89,13 @@ impl LeftOut {
                     read => break read.map_err(|it| BackupError::NoOriginal(it.to_string()))?,
                 }
             };
+            log_folders = original.log_folders(&read_roots(&original.bucket).await?).await;
         }
         let streams = match erasures.filter(|it| !it.is_empty()) {
             Some(erasures) => Self::find_streams(reader, &erasures).await?,
             None => BTreeMap::new(),
         };
-        Ok(Self { streams, logs, latest_era })
+        Ok(Self { streams, logs, latest_era, log_folders })
     }
 
     async fn find_streams(

@@ -13,6 +13,7 @@ use super::reader::BackupReader;
 use super::shard::{EarlierCopies, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity, is_empty_but_for};
 use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
+use crate::wal::note_old_log_folders;
 use crate::{RetryingStore, keys, time_setting};
 
 /// Reads every block of the backup, and checks its checksum and the order of its names.
@@ -72,6 +73,7 @@ async fn copy_and_mark(
     progress: BackupProgress,
 ) -> Result<(), BackupError> {
     copy_all(store, backup, bucket, progress).await?;
+    note_old_log_folders(bucket, &left_out.log_folders).await;
     if backup.time_setting.version > 0 {
         time_setting::save(bucket, &backup.time_setting).await;
     }

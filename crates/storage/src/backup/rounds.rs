@@ -23,7 +23,7 @@ use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
 use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker, Roots, UnnamedRuns};
-use crate::wal::{GapReport, LogStores, StoreOpener};
+use crate::wal::{GapReport, LogStores, StoreOpener, old_log_folders, replace_old_log_folders};
 use crate::{Put, ReadError, RetryingStore, claim, keys, time_setting, timing};
 
 /// The cluster to back up.
@@ -48,6 +48,11 @@ impl BackupSource {
             Some(range) => Err(BackupError::NoRoot(range)),
             None => Ok((log_stores, runs)),
         }
+    }
+
+    /// The folders in log buckets that may have records of this cluster: its own, and those of its originals.
+    pub(super) async fn log_folders(&self, roots: &Roots) -> BTreeSet<String> {
+        &roots.log_folders(&self.bucket_name) | &old_log_folders(&self.bucket).await
     }
 }
 
@@ -103,11 +108,13 @@ async fn take_from(
         return Err(BackupError::AuditedGap(report.reason));
     }
     let (log_stores, runs) = source.find_wals(&roots).await?;
+    let log_folders = source.log_folders(&roots).await;
     let BackupSource { bucket: source, bucket_name, .. } = source;
     let seed = roots.latest_body().seed;
     let first_claim = claim::read(&source, Generation(1)).await.and_then(|found| found.claim);
     store.reserve_for(&SourceIdentity { bucket_name, first_claim }).await?;
-    let copy = |store| async move {
+    let copy = |store: BackupStore| async move {
+        replace_old_log_folders(&store.bucket, &log_folders).await;
         take_into(&store, source, log_stores, runs, seed, earlier_copies, progress).await
     };
     store.with_landmark(copy).await

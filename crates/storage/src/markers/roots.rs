@@ -13,7 +13,7 @@ use super::receipt::MarkerReceipt;
 use crate::keys::WalKeys;
 use crate::pack_sweep::may_use_packs_of;
 use crate::wal::KnownLog;
-use crate::{ReadError, RetryingStore};
+use crate::{ReadError, RetryingStore, keys};
 
 /// What a rebuild of the database would start from.
 #[derive(Default)]
@@ -169,6 +169,16 @@ impl Roots {
     pub fn latest_body(&self) -> &MarkerBody {
         let latest = self.roots.iter().max_by_key(|root| root.shard().adoption());
         &latest.expect("the caller has checked that no range is uncovered").body
+    }
+
+    /// The URLs of the folders in log buckets that may have WALs of the cluster, whose main bucket has this name.
+    pub fn log_folders(&self, bucket_name: &str) -> BTreeSet<String> {
+        let MarkerBody { seed, life, .. } = *self.latest_body();
+        let folder = keys::log_bucket_folder(seed, bucket_name, life);
+        let buckets = self.roots.iter().flat_map(|Root { body, .. }| {
+            body.log_buckets.iter().map(|it| &it.url).chain(&body.uncleared_log_buckets)
+        });
+        buckets.map(|url| keys::log_folder_url(url, &folder)).collect()
     }
 
     /// Whether a bucket of this `lineage` is a copy of the one in which the latest adoption was made.

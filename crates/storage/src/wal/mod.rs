@@ -46,7 +46,8 @@ pub use object::{
     BLANK_BYTES, BatchPiece, Contents, FENCE_BYTES, PREAMBLE_BYTES, Preamble, SlotObject,
     WalHeader, WalObjectKind, blank_body, decode_batch, encode_batch, fence_body,
 };
-pub use old_logs::note_old_log_folder;
+pub use old_logs::note_old_log_folders;
+pub(crate) use old_logs::{old_log_folders, replace_old_log_folders};
 pub use progress::{ProgressReport, REPORT_KEYS, UncommittedCheckpoint};
 pub use protocol::{CutSlot, WalShape, WriterProtocol};
 pub use reader::{BatchRange, WalReader};

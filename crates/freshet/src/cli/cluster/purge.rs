@@ -38,7 +38,7 @@ impl fmt::Display for RunningPurgeStatus {
             return f.write_str(
                 "a purge has deleted its objects, but the bucket keeps old versions of them. Turn \
                  off its versioning and soft deletion, and delete the old versions or let them \
-                 expire. After adopt-copy, also delete the original's folders in its log buckets, \
+                 expire. After a move or a restore, also delete the original's folders in its log buckets, \
                  which the nodes' logs name. `freshet cluster status` confirms the purge once none is left",
             );
         }
