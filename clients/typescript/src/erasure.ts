@@ -9,6 +9,8 @@ export interface Erased {
   deleted: number;
   /** The streams whose records stay readable, through a fork that the token may not delete. */
   kept: string[];
+  /** Forks that are left and may descend from an erased stream, if a loss has destroyed the ancestry of any. */
+  untraced?: string[];
 }
 
 interface ErasurePlan {
@@ -43,7 +45,7 @@ export async function erase(cluster: Cluster, stream: string): Promise<Erased> {
  */
 export async function erasePrefix(cluster: Cluster, prefix: string): Promise<Erased> {
   if (typeof prefix !== "string") throw new TypeError("give a prefix, such as users/42/");
-  const all: Erased = { deleted: 0, kept: [] };
+  let all: Erased = { deleted: 0, kept: [] };
   let mayHaveDeleted = false;
   try {
     for (let after: string | null = ""; after !== null;) {
@@ -52,9 +54,8 @@ export async function erasePrefix(cluster: Cluster, prefix: string): Promise<Era
         await fence(cluster, plan);
         plan = await getPlan(cluster, { prefix, after });
       }
-      const { deleted, kept } = await erasePlanned(cluster, plan, "idempotent");
-      all.deleted += deleted;
-      all.kept.push(...kept);
+      const page = await erasePlanned(cluster, plan, "idempotent");
+      all = { ...page, deleted: all.deleted + page.deleted, kept: all.kept.concat(page.kept) };
       after = plan.next_after;
       mayHaveDeleted ||= plan.streams.length > 0;
     }
@@ -85,5 +86,6 @@ async function erasePlanned(cluster: Cluster, plan: ErasurePlan, effect: Effect)
   const body = JSON.stringify(plan.streams);
   const reply = await cluster.callWithRetries<Erased>({ method: "POST", path, body, effect });
   if (!Array.isArray(reply?.kept)) throw foreignAnswer();
-  return { deleted: reply.deleted, kept: reply.kept };
+  const { deleted, kept, untraced } = reply;
+  return { deleted, kept, ...(untraced && { untraced }) };
 }

@@ -140,6 +140,10 @@ pub struct ErasedPage {
     /// Streams that are deleted, but whose records can still be read through a fork that the token may
     /// not delete.
     pub kept: Vec<StreamName>,
+    /// Some of the forks whose ancestry an accepted loss has destroyed. They are left alone, but may descend from an
+    /// erased stream. `_freshet/untraced` stands for those that the token may not delete.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub untraced: Vec<StreamName>,
     /// The erasure is complete up to this name. `None` at the end.
     pub next_after: Option<StreamName>,
 }

@@ -21,6 +21,11 @@ const KEPT_BYTES: usize = MAX_NAME_BYTES - HASH_BYTES;
 /// A content type's beginning, which the rest of a longer name follows in hexadecimal.
 const REST_OF_NAME: &str = "application/octet-stream;rest=";
 
+/// Takes the place of ancestors whose very names are lost. Its stand-in refers to their *untraced* forks.
+pub fn unknown_ancestor() -> StreamName {
+    StreamName::new("_freshet/untraced").expect("it is a constant")
+}
+
 pub fn name_for(source: &StreamName, seed: HashSeed) -> StreamName {
     in_folder(source, || seed.hash(source).to_string())
 }

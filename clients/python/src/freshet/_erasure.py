@@ -1,7 +1,7 @@
 """Erasure: the deletion of streams together with every fork that could still read their records."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlencode
 
@@ -16,6 +16,8 @@ class Erased:
     """How many streams were deleted, forks included. An attempt whose answer was lost is left out."""
     kept: list[str]
     """The streams whose records stay readable, through a fork that the token may not delete."""
+    untraced: list[str] = field(default_factory=list[str])
+    """Forks that are left and may descend from an erased stream: a loss has destroyed their ancestry."""
 
 
 async def erase(cluster: Cluster, stream: str) -> Erased:
@@ -35,7 +37,7 @@ async def erase(cluster: Cluster, stream: str) -> Erased:
             break
         missed = plan["streams"]
         reply = await _erase_planned(cluster, plan, "destructive")
-    return Erased(reply["deleted"], reply["kept"])
+    return Erased(reply["deleted"], reply["kept"], reply.get("untraced", []))
 
 
 async def erase_prefix(cluster: Cluster, prefix: str) -> Erased:
@@ -47,6 +49,7 @@ async def erase_prefix(cluster: Cluster, prefix: str) -> Erased:
         raise TypeError("give a prefix, such as users/42/")
     deleted = 0
     kept: list[str] = []
+    untraced: list[str] = []
     after = ""
     may_have_deleted = False
     try:
@@ -59,11 +62,12 @@ async def erase_prefix(cluster: Cluster, prefix: str) -> Erased:
             reply = await _erase_planned(cluster, plan, "idempotent")
             deleted += reply["deleted"]
             kept += reply["kept"]
+            untraced = reply.get("untraced", [])
             after = plan["next_after"]
             may_have_deleted |= bool(plan["streams"])
     except FreshetError as error:
         raise after_doubt(error) if may_have_deleted else error
-    return Erased(deleted, kept)
+    return Erased(deleted, kept, untraced)
 
 
 async def _fence(cluster: Cluster, plan: dict[str, Any]) -> dict[str, Any]:

@@ -81,6 +81,7 @@ pub async fn erase(EraseFlags { selection, format, connection }: EraseFlags) -> 
             bar.inc(page.deleted);
             all.deleted += page.deleted;
             all.kept.extend(page.kept);
+            all.untraced = page.untraced;
             all.next_after = page.next_after;
             if all.next_after.is_none() {
                 break;
@@ -91,12 +92,23 @@ pub async fn erase(EraseFlags { selection, format, connection }: EraseFlags) -> 
         "deleted {}, forks included; `freshet cluster purge` removes the records from the bucket",
         count(all.deleted, "stream")
     );
-    format.print(json!({ "deleted": all.deleted, "kept": all.kept }), text)?;
-    let Some(first) = all.kept.first() else { return Ok(()) };
-    let advice = format!(
-        "{}, such as {first}, can still be read through forks that this token may not delete; \
-         run this again with one that may",
-        count(all.kept.len() as u64, "stream")
-    );
+    let mut json = json!({ "deleted": all.deleted, "kept": all.kept });
+    if !all.untraced.is_empty() {
+        json["untraced"] = json!(all.untraced);
+    }
+    format.print(json, text)?;
+    let advice = match (all.kept.first(), all.untraced.is_empty()) {
+        (None, true) => return Ok(()),
+        (Some(first), _) => format!(
+            "{}, such as {first}, can still be read through forks that this token may not delete; \
+             run this again with one that may",
+            count(all.kept.len() as u64, "stream")
+        ),
+        (None, false) => format!(
+            "an accepted loss has hidden whose forks these are: {}. Copy what must stay to other \
+             streams, and erase them by name",
+            Vec::from_iter(all.untraced.iter().map(StreamName::as_str)).join(", ")
+        ),
+    };
     Err(FailureCode::Denied.because(advice).into())
 }

@@ -8,7 +8,7 @@ use freshet_core::erasure::{
 };
 use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
-use freshet_core::{StreamId, StreamName};
+use freshet_core::{stand_in, StreamId, StreamName};
 use freshet_node::Node;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
@@ -188,12 +188,15 @@ fn parse_page<T: DeserializeOwned>(body: &[u8]) -> Option<Vec<T>> {
 }
 
 fn parse_restored_forks(body: &[u8], access: &Access) -> Result<Vec<RestoredFork>, ApiError> {
-    let Some(forks) = parse_page::<RestoredFork>(body) else {
+    let Some(mut forks) = parse_page::<RestoredFork>(body) else {
         return Err(ApiError::bad_request(format_args!(
             "send an array of at most {MAX_LIMIT} streams, each with its name, id and ancestor"
         )));
     };
     forks.iter().try_for_each(|fork| access.may(Right::Append, &fork.name))?;
+    // An untraced fork shows in every tenant's erasures, so no tenant may declare one.
+    let unknown = stand_in::unknown_ancestor();
+    forks.retain(|fork| fork.ancestor != unknown || access.may(Right::Append, &unknown).is_ok());
     Ok(forks)
 }
 

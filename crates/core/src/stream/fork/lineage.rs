@@ -97,12 +97,16 @@ impl Lineage {
         as_many_as_fit(self.ancestors(), MAX_ANCESTRY_BYTES)
     }
 
+    /// Whether the fork has ancestors beyond those that this names.
+    pub fn has_unnamed(&self) -> bool {
+        self.distant.len() + 1 < self.depth.into()
+    }
+
     /// The last ancestor that it names, if there are further ones and it is sure to have room for the next.
     /// That is so only for the forks of earlier releases, and for their descendants.
     pub fn last_before_unnamed(&self) -> Option<Ancestor> {
         let has_room = self.distant_bytes() + Ancestor::MAX_BYTES <= MAX_ANCESTRY_BYTES;
-        let has_unnamed = self.distant.len() + 1 < self.depth.into();
-        (has_room && has_unnamed).then(|| self.ancestors().last())?
+        (has_room && self.has_unnamed()).then(|| self.ancestors().last())?
     }
 
     /// Adds the ancestors in the lineage of the last one that it names.
@@ -122,7 +126,7 @@ impl Lineage {
             source: name,
             stream: id,
             fork_ref: inherited.narrowed_to(needed.ranges()),
-            depth: distant.len() as u8 + 1,
+            depth: self.depth.saturating_sub((self.distant.len() - distant.len()) as u8),
             offset: fork_point,
             sub_offset: 0,
             distant,

@@ -4,7 +4,8 @@
 //! until all of its forks are gone. So an erasure keeps no state of its own: one that is cut short
 //! leaves every stream that it has yet to delete within reach of the next.
 //!
-//! A source that has been lost is erased through its [stand-in](stand_in).
+//! A source that has been lost is erased through its [stand-in](stand_in). If not even its name is left, its forks may be
+//! anybody's. To delete them could destroy a stranger's records, so every erasure names them instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -71,10 +72,36 @@ impl Erasure<'_> {
     ) -> Result<ErasedPage, Refusal> {
         let host = &self.calls.context.host;
         let now = host.now();
+        let erase = async {
+            let erased = erase.await?;
+            Ok(ErasedPage { untraced: self.find_untraced().await?, ..erased })
+        };
         match host.timeout(self.requester.deadline(now) - now, erase).await {
             Some(erased @ (Ok(_) | Err(Refusal::Damaged(_)))) => erased,
             _ => Err(Refusal::Unknown),
         }
+    }
+
+    /// Some of the untraced forks, if any is left.
+    async fn find_untraced(&self) -> Result<Vec<StreamName>, Refusal> {
+        let unknown = stand_in::unknown_ancestor();
+        let stand_in = self.stand_in_for(&unknown);
+        let mut untraced = BTreeSet::new();
+        // Unlike a listing, the search for a root waits for a repair. The stand-in goes with its last reference.
+        while untraced.is_empty() && self.find_root(&unknown, &stand_in).await?.is_some() {
+            let step = ForkStep::ListRelatives { after: None, limit: FEW_FORKS };
+            let found = self.relatives(&stand_in, step).await?;
+            let Some(found) = found.filter(|it| !it.fork_refs.is_empty()) else { break };
+            let checks = found.fork_refs.iter().map(|(id, it)| it.ref_check(&stand_in, *id));
+            let checks = Vec::from_iter(checks);
+            let drop_ref = |check| drop_ref_unless_alive(self.calls, self.requester, check);
+            let alive = try_join_all(checks.iter().map(drop_ref)).await?;
+            for (check, _) in checks.into_iter().zip(alive).filter(|&(_, is_alive)| is_alive) {
+                let may_know = (self.may_delete)(&check.fork);
+                untraced.insert(if may_know { check.fork } else { unknown.clone() });
+            }
+        }
+        Ok(Vec::from_iter(untraced))
     }
 
     /// The stream that is stored under this name now, and the stand-in for the name.

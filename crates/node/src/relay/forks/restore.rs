@@ -29,7 +29,12 @@ pub(crate) async fn restore_refs(
         };
         // A fork whose creation is lost no longer knows that it is one.
         let above = source.lineage.or_else(|| lineage.made_up_for(&ancestor, &fork_ref));
-        let Some(mut above) = above else { break };
+        let Some(mut above) = above else {
+            if lineage.has_unnamed() {
+                note_untraced(calls, requester, ancestor.name, ancestor.id).await?;
+            }
+            break;
+        };
         if source.is_soft_deleted {
             above.fork_ref = above.fork_ref.narrowed_to(fork_ref.ranges());
         }
@@ -81,13 +86,28 @@ async fn restore_ref(
             return Ok(Some((ancestor, fork_ref)));
         }
         if fork == ForkReply::Aborted {
-            break;
+            return Ok(None);
         }
         fork_ref.is_incomplete = true;
         let empty = fork_ref.narrowed_to(std::iter::empty());
         add_to_stand_in(calls, requester, (&name, source), id, empty, loss).await?;
     }
+    if lineage.has_unnamed() {
+        note_untraced(calls, requester, fork_ref.fork, id).await?;
+    }
     Ok(None)
+}
+
+/// Has every erasure name this fork, which has ancestors that nothing names any more.
+async fn note_untraced(
+    calls: &CallTable,
+    requester: Requester,
+    name: StreamName,
+    id: StreamId,
+) -> Result<(), Refusal> {
+    let empty = ForkRef::new(name, Seq(0)..Seq(0), LogicalTime::default());
+    let ancestor = (&stand_in::unknown_ancestor(), calls.next_id());
+    add_to_stand_in(calls, requester, ancestor, id, empty, calls.context.map().last_loss()).await
 }
 
 /// Makes an erasure of the ancestor's name delete the restored fork too.

@@ -88,6 +88,20 @@ impl Scene {
         self.node.call(self.names[stream].clone(), Op::Inspect).await == Err(Refusal::NotFound)
     }
 
+    /// Every erasure must name this fork of stream 0, and none may delete it for a stranger's sake.
+    async fn assert_named_until_erased(&self, fork: usize) {
+        for _ in 0..2 {
+            assert_eq!(self.erase(0).await.unwrap().untraced, [self.names[fork].clone()]);
+            assert!(self.is_erased(0).await && !self.is_erased(fork).await);
+        }
+        let streams = self.node.streams(Tenant::DEFAULT);
+        let by_stranger = streams.erase_prefix("stranger/", None, &|_| false).await.unwrap();
+        assert_eq!(by_stranger.untraced, [freshet_core::stand_in::unknown_ancestor()]);
+        assert_eq!(self.erase(fork).await.unwrap().untraced, []);
+        assert!(self.is_erased(fork).await);
+        assert_eq!(self.erase(0).await.unwrap(), ErasedPage::default());
+    }
+
     async fn until_repaired(&self) {
         self.rig.until("the repair", async || self.node.map().ref_repair().is_none()).await;
     }
@@ -340,15 +354,27 @@ async fn an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_
 
 /// Nothing that is stored links the two streams any more.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
-async fn an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref() {
+async fn an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref() {
     let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
     let first_fork_ref = scene.manifest().await.tables().nth(1).unwrap().clone();
     let at = first_fork_ref.offset + u64::from(first_fork_ref.directory);
     scene.flip_bit(&first_fork_ref.object_key(), at).await;
     let scene = scene.lose_middle_fork(&fork_ref).await;
-    assert_eq!(scene.erase(0).await.unwrap().kept, []);
-    assert!(scene.is_erased(2).await, "bug 107");
+    scene.assert_named_until_erased(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 107")]
+async fn an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_before_the_upgrade() {
+    let scene = Scene::before_a_fork().await;
+    scene.fork(1, 0).await;
+    let creation = scene.newest_table().await;
+    scene.append(1, "own").await;
+    let scene = scene.without_newer_links(0).await.damage(&creation, Block::Index).await;
+    scene.accept_loss().await;
+    assert!(!scene.is_erased(1).await);
+    let untraced = scene.erase(0).await.unwrap().untraced;
+    assert!(scene.is_erased(1).await || untraced == [scene.names[1].clone()], "bug 107");
 }
 
 #[tokio::test(start_paused = true)]
@@ -514,8 +540,7 @@ async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_all_
 
 /// With names this long, the last fork's later rows name only its two nearest ancestors.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
-async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_ancestors() {
+async fn an_erasure_names_a_fork_that_has_lost_its_creation_together_with_two_ancestors() {
     let mut scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
     let shard = scene.shard();
     let long = (0..).map(|number| StreamName::new(&format!("{number:g>500}")).unwrap());
@@ -530,9 +555,7 @@ async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_
     scene.add_run(&[3], "own").await;
     let scene = scene.damage(&creations, Block::Index).await;
     scene.accept_loss().await;
-    assert_eq!(scene.erase(0).await.unwrap().kept, []);
-    assert!(scene.is_erased(0).await);
-    assert!(scene.is_erased(3).await, "bug 107");
+    scene.assert_named_until_erased(3).await;
 }
 
 #[tokio::test(start_paused = true)]
