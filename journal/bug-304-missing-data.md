@@ -15,11 +15,13 @@
 
 **The cost.** A new installation of the package or the image takes one more command. A first start that is killed between making the folder and its database needs `freshet init`.
 
-## What is left
+## PostgreSQL beside an object store
 
-The review's script `missing_data_gives_an_empty_cluster.py` finds no harm. But a node that is started by hand without `--must-exist` still creates a cluster in an unused PostgreSQL database beside an empty bucket of an object store,
-so `a_node_whose_postgresql_database_and_bucket_are_both_lost_creates_no_cluster` is expected to fail. That takes two services that both answer, and have both lost everything.
-To demand `init` there too is one line in `ServeFlags::config`. It would break every script that begins a production cluster as 0.2.0's manual says.
+A node that was started by hand still created a cluster there. Now any node with a `--sql` refuses to, and `a_node_whose_postgresql_database_and_bucket_are_both_lost_creates_no_cluster`, which was expected to fail, passes.
+That breaks scripts which begin a cluster as 0.2.0's manual says. They need `freshet init` once, and the refusal says so. A script that must also run earlier releases can set `FRESHET_CREATE=true`, which those ignore.
+The review's scripts need that variable, but for `missing_data_gives_an_empty_cluster.py`, which finds no harm.
+
+## What is left
 
 Without any flag, a node also begins a cluster if `freshet-data/` is missing altogether. That is the README's first start.
 

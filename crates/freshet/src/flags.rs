@@ -13,7 +13,6 @@ use freshet_client::Bodies;
 use freshet_meta::{Database, OpenPolicy};
 use freshet_node::NodeConfig;
 
-use crate::bucket_name::has_bucket_scheme;
 use crate::logging::LogFormat;
 use crate::memory_limit::memory_limit_bytes;
 use crate::security::{PortKind, SecurityFlags};
@@ -92,16 +91,14 @@ pub struct ServeFlags {
     #[command(flatten)]
     pub locations: LocationFlags,
 
-    // Lets a first start succeed. Off because a missing volume looks the same, and the node would
-    // serve an empty cluster. Give it for the first start only. See
-    // `journal/bug-27-missing-volume-and-adopt-copy.md`.
-    /// Create a new cluster in a SQLite file or a directory, as `freshet init` does. Give it only once
-    #[arg(long, conflicts_with = "must_exist")]
+    // Spares a throwaway cluster its `freshet init`. Off because missing data looks like a first start, and the
+    // node would serve an empty cluster. Give it for the first start only. See `journal/bug-304-missing-data.md`.
+    /// Create a new cluster if there is none, as `freshet init` does. Give it only once
+    #[arg(long, env = "FRESHET_CREATE", conflicts_with = "must_exist")]
     create: bool,
-    // Gains an error in place of an empty cluster. Off because a first start looks the same, and
-    // needs no flag there. Turn it on after the first start, or after `freshet init`, as the package, the
-    // image and the chart do. See `journal/bug-304-missing-data.md`.
-    /// Create no cluster in PostgreSQL and an empty bucket either, or in freshet-data/
+    // Gains an error in place of an empty cluster, for a node without --sql. Off because a first trial looks the
+    // same, and needs no flag. The package, the image and the chart turn it on. See `journal/bug-304-missing-data.md`.
+    /// Create no cluster in freshet-data/ either, if that folder is missing
     #[arg(long, env = "FRESHET_MUST_EXIST")]
     must_exist: bool,
 
@@ -242,17 +239,12 @@ impl ServeFlags {
         let memory_bytes = self.memory.map_or_else(|| memory_limit_bytes() / 2, |size| size.0);
         let default_log_puts_per_s = if self.log_store.is_empty() { 50 } else { 100 };
         // A first start has no `freshet-data/` yet. An empty one is most likely a volume's mount point.
-        let may_have_lost_volume = match &self.locations.sql {
-            Some(sql) => {
-                let store = self.locations.store.as_deref();
-                freshet_meta::sqlite_path(sql).is_some() || !store.is_some_and(has_bucket_scheme)
-            }
-            None => std::fs::symlink_metadata(LOCAL_FOLDER).is_ok(),
-        };
+        let may_have_lost_data =
+            self.locations.sql.is_some() || std::fs::symlink_metadata(LOCAL_FOLDER).is_ok();
         Ok(NodeConfig {
             url,
             peer_address,
-            must_exist: self.must_exist || may_have_lost_volume && !self.create,
+            must_exist: self.must_exist || may_have_lost_data && !self.create,
             log_stores: self.log_stores()?,
             zone: self.zone.clone().unwrap_or_default(),
             weight: self.weight,

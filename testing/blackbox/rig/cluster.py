@@ -95,6 +95,7 @@ class Cluster:
         return {
             "PATH": os.environ["PATH"],
             "NO_COLOR": "1",
+            "FRESHET_CREATE": "true",
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.routes[f'store{node}'][0]}",
             "AWS_REGION": "us-east-1",
             "AWS_ACCESS_KEY_ID": "any",

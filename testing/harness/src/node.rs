@@ -120,6 +120,7 @@ impl Node {
             .envs(recipe.store.client_env(self.store))
             // Not a flag, so that a `--zone` in the recipe overrides it, and older servers still start.
             .envs([("FRESHET_ZONE", format!("zone-{}", self.zone))])
+            .envs([("FRESHET_CREATE", "true".to_owned())])
             .envs(recipe.env.clone())
             .spawn(dir.path(), &self.log)?;
         self.pid = process.pid();

@@ -57,7 +57,6 @@ async fn a_node_whose_postgresql_database_and_directory_are_both_lost_creates_no
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 304")]
 async fn a_node_whose_postgresql_database_and_bucket_are_both_lost_creates_no_cluster() {
-    assert!(!starts_after_losing_both("s3://freshet", &[]).await, "bug 304");
+    assert!(!starts_after_losing_both("s3://freshet", &[]).await);
 }
