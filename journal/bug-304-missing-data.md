@@ -25,4 +25,4 @@ The review's scripts need that variable, but for `missing_data_gives_an_empty_cl
 
 Without any flag, a node also begins a cluster if `freshet-data/` is missing altogether. That is the README's first start.
 
-**A later independent check.** An empty folder, an empty database file, a lost bucket, another cluster's bucket and the backups' place were all refused, also after init. But init with a used database and a mistyped store succeeds, and names that store. No chart or image was run.
+**A later independent check.** An empty folder, an empty database file, a lost bucket, another cluster's bucket and the backups' place were all refused, also after init. But init with a used database and a mistyped store succeeded, which is [bug 478](bug-478-init-beside-a-mistyped-store.md). No chart or image was run.

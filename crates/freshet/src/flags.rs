@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -68,6 +69,13 @@ impl Locations {
     }
 }
 
+/// systemd and Docker keep a comment in a variable's value, which would then name another place.
+pub fn refuse_comment(place: &str) -> anyhow::Result<()> {
+    let has_comment = place.replace('\t', " ").contains(" #");
+    ensure!(!has_comment, "the value ends in a comment; put that on a line of its own");
+    Ok(())
+}
+
 impl LocationFlags {
     /// Fills in the defaults. Both flags or neither must be given, so that a cluster's database is
     /// never paired with the local bucket, or the reverse.
@@ -77,6 +85,9 @@ impl LocationFlags {
             (None, None) => (LOCAL_SQL, LOCAL_STORE),
             _ => bail!("give both --sql and --store, or neither to keep the data in freshet-data/"),
         };
+        if let Some(path) = freshet_meta::sqlite_path(sql).filter(|it| !Path::new(it).exists()) {
+            refuse_comment(path).context("cannot use --sql")?;
+        }
         Ok(Locations {
             sql: sql.into(),
             store: store.into(),
@@ -212,6 +223,7 @@ impl ServeFlags {
     fn log_stores(&self) -> anyhow::Result<Vec<String>> {
         let urls =
             Vec::from_iter(self.log_store.iter().map(|url| url.trim_end_matches('/').to_owned()));
+        urls.iter().try_for_each(|url| refuse_comment(url)).context("cannot use --log-store")?;
         ensure!(matches!(urls.len(), 0 | 1 | 3), "give --log-store once, or three times");
         ensure!(
             BTreeSet::from_iter(&urls).len() == urls.len(),

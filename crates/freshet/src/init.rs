@@ -1,4 +1,4 @@
-//! `freshet init`, which creates a cluster once, for nodes that run with `--must-exist`.
+//! `freshet init`, which creates a cluster once, so that no node has to.
 
 use freshet_host::{Host, RealMachine};
 
@@ -12,7 +12,7 @@ pub async fn run(flags: LocationFlags) -> anyhow::Result<()> {
     let (store, name) = store::open(&locations, StoreUser::Command).await?;
     let database = stall::watch_database(locations.open_or_create_database().await?);
     let host = Host::new(RealMachine::on_current_runtime());
-    freshet_node::init(host, store, log_store::opener(), database).await?;
-    println!("The database has a cluster. Start its nodes on {name}, with --must-exist.");
+    freshet_node::init(host, store, log_store::opener(), database, name.clone()).await?;
+    println!("The database has a cluster. Start its nodes on {name}.");
     Ok(())
 }

@@ -16,7 +16,7 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use tokio::time::{Instant, sleep};
 
 use crate::bucket_name::has_bucket_scheme;
-use crate::flags::Locations;
+use crate::flags::{Locations, refuse_comment};
 use crate::{aws, bucket_name, stall, timing};
 
 /// What the names of the backups' own settings begin with, as in `FRESHET_BACKUPS_AWS_REGION`.
@@ -148,14 +148,12 @@ enum CloudProvider {
 
 impl<'a> StoreUrl<'a> {
     fn parse(url: &'a str) -> anyhow::Result<Self> {
-        // systemd and Docker keep such a comment in a variable's value. A prefix with one is refused later.
+        // A prefix with a comment is refused later.
         let place = url.split_once("://").filter(|_| has_bucket_scheme(url));
         let place = place.and_then(|(_, path)| path.split('/').next()).unwrap_or(url);
-        ensure!(
-            !place.replace('\t', " ").contains(" #")
-                || Path::new(url.trim_start_matches("file://")).exists(),
-            "the value ends in a comment; put that on a line of its own"
-        );
+        if !Path::new(url.trim_start_matches("file://")).exists() {
+            refuse_comment(place)?;
+        }
         let Some((scheme, path)) = url.split_once("://") else {
             ensure!(
                 !has_bucket_scheme(url),

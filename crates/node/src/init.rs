@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_host::Host;
-use freshet_meta::Database;
+use freshet_meta::{Database, Wanted};
 use freshet_storage::Store;
 use freshet_storage::wal::StoreOpener;
 
@@ -13,15 +13,20 @@ use crate::fatal::Fatal;
 use crate::metadata::IfEmpty;
 
 /// Gives the database a cluster's identity, unless it has one. The first node then claims the bucket, as it does
-/// after creating the cluster itself. Fails if the database is unused and the bucket is not.
+/// after creating the cluster itself. Fails if only one of the two is used, or if they are not used together.
 pub async fn init(
     host: Host,
     store: Arc<dyn Store>,
     open_log_store: StoreOpener,
     database: Arc<dyn Database>,
+    bucket_name: String,
 ) -> Result<(), Fatal> {
-    let config = NodeConfig::default();
-    NodeContext::open(host, store, open_log_store, database, config, IfEmpty::CreateCluster)
-        .await
-        .map(drop)
+    let config = NodeConfig { bucket_name, ..NodeConfig::default() };
+    let if_empty = IfEmpty::CreateCluster;
+    let context = NodeContext::open(host, store, open_log_store, database, config, if_empty).await?;
+    let pairing = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
+    if pairing.has_bucket() {
+        context.claims.check_pairing(&pairing).await?;
+    }
+    Ok(())
 }

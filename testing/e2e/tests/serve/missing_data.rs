@@ -24,6 +24,15 @@ async fn a_node_whose_default_folder_is_empty_creates_no_cluster_unless_told_to(
     node.restart().await;
 }
 
+#[tokio::test]
+async fn an_init_refuses_a_used_database_beside_another_store() {
+    let mut node = Solo::start().await;
+    node.crash().await;
+    let sql = "--sql=sqlite:freshet-data/meta.db";
+    assert!(!node.run(&["init", sql, "--store=freshet-data/buckte"]).await.success());
+    assert!(node.run(&["init", sql, "--store=freshet-data/bucket"]).await.success());
+}
+
 /// Whether a node that has served with these `flags` starts again on a new database and an empty bucket.
 async fn starts_after_losing_both(store: &str, flags: &[&str]) -> bool {
     let logs = TempDir::new().unwrap();
