@@ -6,6 +6,7 @@
 
 **Cause.** Since [bug 324's fix](bug-324-export-lacked-inherited-records.md), an export reads what a fork has inherited, and every read is a use.
 
-**It is open.** A fix needs a read that is no use, in the batch call and between peers, and neither has one. To leave those records out would bring bug 324 back, and an export that lacks records is worse than a late expiry.
+**Fix.** The export reads from `Start::PeekAt`, which an owner does not count as a use. That is a new variant in the binary batch call and between peers. A relay makes it a plain read until the cluster has version 2,
+and the export does so if a node of 0.2.0 rejects it.
 
-**Test.** `a_fork_expires_though_it_is_exported_again_and_again` is expected to fail.
+**Test.** `a_fork_expires_though_it_is_exported_again_and_again` was expected to fail.

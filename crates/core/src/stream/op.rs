@@ -202,6 +202,9 @@ pub enum Start {
     Time(Timestamp),
     /// A saved position. A later stream of the name [refuses](super::Refusal::OtherStream) it.
     Offset(Offset),
+    /// Like [`At`](Self::At), for a read that renews no TTL, such as an export's. It does renew one in a tail, and
+    /// until the upgrade from release 0.2.0 is finalised.
+    PeekAt(Seq),
 }
 
 impl From<Offset> for Start {

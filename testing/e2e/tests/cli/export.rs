@@ -155,7 +155,6 @@ async fn an_export_has_all_that_a_fork_reads_though_its_source_is_deleted() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 460")]
 async fn a_fork_expires_though_it_is_exported_again_and_again() {
     let (cluster, shell) = start(1).await;
     succeeded(shell.feed("append source --create --type json --ttl 10s", "0").await);
@@ -169,7 +168,7 @@ async fn a_fork_expires_though_it_is_exported_again_and_again() {
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
     cluster.stop().await.unwrap();
-    assert!(!is_there, "bug 460");
+    assert!(!is_there);
 }
 
 #[tokio::test]

@@ -33,7 +33,7 @@ pub fn micros(time: Duration) -> Micros {
 
 pub fn start_of(from: Start) -> Option<u64> {
     match from {
-        Start::At(seq) => Some(seq.0),
+        Start::At(seq) | Start::PeekAt(seq) => Some(seq.0),
         Start::Offset(offset) => Some(offset.seq.0),
         Start::Oldest | Start::Last(_) | Start::Time(_) => None,
     }

@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use freshet_core::stream::{Op, StreamUsage, TailState, Use};
+use freshet_core::stream::{Op, Read, Start, StreamUsage, TailState, Use};
 use freshet_core::{StreamName, Timestamp};
 use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
@@ -67,6 +67,7 @@ pub(super) fn usage(
         }
         CallKind::Subscribe(..) => Use::Tail,
         CallKind::Do(Op::Inspect | Op::LookUp | Op::LookUpName | Op::LookUpToReplace)
+        | CallKind::Do(Op::Read(Read { from: Start::PeekAt(_), .. }))
         | CallKind::Fork(_)
         | CallKind::Unsubscribe => Use::None,
         CallKind::Do(_) => Use::Once,

@@ -69,6 +69,7 @@ impl Tail {
         let hash = subscriptions.context.hash(&name);
         let buffer = Arc::<UpdateBuffer>::default();
         let (from, offset) = match from {
+            Start::PeekAt(seq) => (Start::At(seq), None),
             Start::Offset(offset) => (Start::At(offset.seq), Some(Box::new(offset))),
             from => (from, None),
         };
