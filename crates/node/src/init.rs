@@ -23,7 +23,8 @@ pub async fn init(
 ) -> Result<(), Fatal> {
     let config = NodeConfig { bucket_name, ..NodeConfig::default() };
     let if_empty = IfEmpty::CreateCluster;
-    let context = NodeContext::open(host, store, open_log_store, database, config, if_empty).await?;
+    let context =
+        NodeContext::open(host, store, open_log_store, database, config, if_empty).await?;
     let pairing = context.metadata.snapshot(&Wanted::Epochs).await.pairing;
     if pairing.has_bucket() {
         context.claims.check_pairing(&pairing).await?;

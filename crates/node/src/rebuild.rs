@@ -27,9 +27,9 @@ use freshet_storage::lsm::{LostWalEnd, Manifest, RunOrder, RunReader, TableSizes
 use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
 use freshet_storage::time_setting;
 use freshet_storage::upload_proof::{CommittedObjects, UploadProofs};
-use freshet_storage::wal::{note_old_log_folders, 
+use freshet_storage::wal::{
     BatchRange, DeferredReader, GapReport, LogStores, ReadPurpose, RecoveryBudget, StoreOpener,
-    WalReader, WantedEntries, add_stored_witnesses, fence_all_keys,
+    WalReader, WantedEntries, add_stored_witnesses, fence_all_keys, note_old_log_folders,
 };
 use freshet_storage::{ObjectIdAllocator, ObjectIdLease, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};

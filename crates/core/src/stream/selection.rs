@@ -27,7 +27,9 @@ impl Selection {
             Start::Oldest => (info.first, Timestamp(0)),
             Start::Time(since) => (info.first, since),
             Start::Last(count) => (Seq(end.0.saturating_sub(count)).max(info.first), Timestamp(0)),
-            Start::At(seq) | Start::PeekAt(seq) | Start::Offset(Offset { seq, .. }) => (seq, Timestamp(0)),
+            Start::At(seq) | Start::PeekAt(seq) | Start::Offset(Offset { seq, .. }) => {
+                (seq, Timestamp(0))
+            }
         };
         if start < info.first {
             Err(Refusal::Trimmed { first: info.first })

@@ -123,7 +123,8 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
             eprintln!("`freshet cluster purge` removes their records from the new bucket.");
             counts["erased"] = erased.into();
         }
-        crate::log_store::advice_on_old_folders(left_out.log_folders).inspect(|it| eprintln!("{it}"));
+        crate::log_store::advice_on_old_folders(left_out.log_folders)
+            .inspect(|it| eprintln!("{it}"));
         let text = "The cluster is restored. Start its nodes with the same --sql and --store.";
         return flags.output.print(counts, text);
     };

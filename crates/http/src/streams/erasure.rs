@@ -8,7 +8,7 @@ use freshet_core::erasure::{
 };
 use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
-use freshet_core::{stand_in, StreamId, StreamName};
+use freshet_core::{StreamId, StreamName, stand_in};
 use freshet_node::Node;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;

@@ -53,9 +53,11 @@ async fn a_comment_is_taken_for_no_part_of_a_bucket_a_prefix_or_a_directory() ->
 async fn a_comment_is_taken_for_no_part_of_a_sqlite_file_or_a_log_bucket() -> Result<()> {
     let (cluster, folder) = (start(0).await?, tempfile::tempdir()?);
     let sql = format!("--sql=sqlite:{}/meta.db", folder.path().display());
-    refuses(&cluster, &["init", &format!("{sql} # ours"), "--store=s3://freshet"], "comment").await?;
+    refuses(&cluster, &["init", &format!("{sql} # ours"), "--store=s3://freshet"], "comment")
+        .await?;
     let ports = ["listen", "admin-listen", "peer-listen"].map(|it| format!("--{it}=127.0.0.1:0"));
-    let mut serve = vec!["serve", &sql, "--store=s3://freshet", "--log-store=s3://freshet/a # ours"];
+    let mut serve =
+        vec!["serve", &sql, "--store=s3://freshet", "--log-store=s3://freshet/a # ours"];
     serve.extend(ports.iter().map(String::as_str));
     refuses(&cluster, &serve, "comment").await?;
     cluster.stop().await

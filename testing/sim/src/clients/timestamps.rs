@@ -14,7 +14,9 @@ pub struct Timestamps(BTreeMap<(StreamId, Seq), Timestamp>);
 impl Timestamps {
     pub fn check_start(&self, from: Start, Chunk { info, start, spans }: &Chunk) {
         let is_right = match from {
-            Start::At(seq) | Start::PeekAt(seq) | Start::Offset(freshet_core::Offset { seq, .. }) => *start == seq,
+            Start::At(seq)
+            | Start::PeekAt(seq)
+            | Start::Offset(freshet_core::Offset { seq, .. }) => *start == seq,
             Start::Oldest => *start == info.first,
             Start::Last(count) => *start == Seq(info.next.0.saturating_sub(count)).max(info.first),
             Start::Time(since) => {
@@ -32,7 +34,9 @@ impl Timestamps {
         let paging = read.paging.expect("only a read with paging gets a page");
         let last = paging.before.map_or(info.next, |before| before.seq.min(info.next));
         let (first, since) = match read.from {
-            Start::At(seq) | Start::PeekAt(seq) | Start::Offset(freshet_core::Offset { seq, .. }) => (seq, Timestamp(0)),
+            Start::At(seq)
+            | Start::PeekAt(seq)
+            | Start::Offset(freshet_core::Offset { seq, .. }) => (seq, Timestamp(0)),
             Start::Oldest => (info.first, Timestamp(0)),
             Start::Last(count) => (Seq(last.0.saturating_sub(count)).max(info.first), Timestamp(0)),
             Start::Time(since) => (info.first, since),

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use freshet_admission::{MemoryPool, Patience};
 use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::ForkReply;
-use freshet_core::stream::{Read, Start, Answer, Op, Read, Refusal, Shortage, Terms};
+use freshet_core::stream::{Answer, Op, Read, Refusal, Shortage, Start, Terms};
 use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use hashbrown::HashTable;
@@ -192,7 +192,9 @@ impl CallTable {
             CallKind::Do(Op::ConfigureOnly(_, change)) if is_earlier() => {
                 CallKind::Do(Op::Configure(change))
             }
-            CallKind::Do(Op::Read(read @ Read { from: Start::PeekAt(seq), .. })) if is_earlier() => {
+            CallKind::Do(Op::Read(read @ Read { from: Start::PeekAt(seq), .. }))
+                if is_earlier() =>
+            {
                 CallKind::Do(Op::Read(Read { from: Start::At(seq), ..read }))
             }
             _ => kind,
