@@ -49,13 +49,7 @@ pub trait Versioned: Serialize + for<'de> Deserialize<'de> {
     /// Encodes the value for a cluster of this version. A type whose [`VERSION`](Self::VERSION) has risen
     /// since the last release overrides this, to write the earlier format until the upgrade is finalised.
     fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        let mut bytes = vec![Self::VERSION];
-        encode(self, &mut bytes);
-        if cluster.is_mock() {
-            bytes[0] += 1;
-            mock_release::scramble(&mut bytes[1..]);
-        }
-        bytes.into()
+        with_version(Self::VERSION, self, cluster)
     }
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -74,6 +68,33 @@ pub trait Versioned: Serialize + for<'de> Deserialize<'de> {
     fn from_earlier_version(version: u8, _bytes: &[u8]) -> Result<Self, DecodeError> {
         Err(DecodeError::Version(version))
     }
+}
+
+/// Encodes `value` after the byte of its `version`.
+pub fn with_version(version: u8, value: &impl Serialize, cluster: ClusterVersion) -> Bytes {
+    let mut bytes = vec![version];
+    encode(value, &mut bytes);
+    if cluster.is_mock() {
+        bytes[0] += 1;
+        mock_release::scramble(&mut bytes[1..]);
+    }
+    bytes.into()
+}
+
+/// Encodes a value whose last field was `added` by the cluster's version 2. An earlier cluster gets the version before,
+/// which ends without that field.
+pub fn with_added_field<T: Versioned>(
+    value: &T,
+    added: &impl Serialize,
+    cluster: ClusterVersion,
+) -> Bytes {
+    if cluster >= ClusterVersion::V2 {
+        return with_version(T::VERSION, value, cluster);
+    }
+    let (bytes, mut field) = (with_version(T::VERSION - 1, value, cluster), Vec::new());
+    encode(added, &mut field);
+    assert!(bytes.ends_with(&field), "the added field is the last");
+    bytes.slice(..bytes.len() - field.len())
 }
 
 /// Adds `value` to the end of `bytes`.

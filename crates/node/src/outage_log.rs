@@ -3,6 +3,8 @@
 //! Each outage is a row beside the shard's manifest. The commit that takes a shard from its owner, a release or the
 //! end of a recovery, adds an outage without an end. The next owner reads the rows with the manifest, and ends that
 //! outage when it opens the shard. So no handoff waits for a further request.
+//!
+//! Markers have the outages too, for backups and rebuilds.
 
 use std::time::Duration;
 
@@ -81,6 +83,11 @@ impl OutageLog {
     /// Notes that damage keeps a stream's clients from renewing its TTL. The shard is out until that is repaired.
     pub fn note_unreadable_head(&mut self, stream: NameHash, now: Instant) {
         self.unreadable_head = Some((stream, now));
+    }
+
+    /// The outages as of the last look.
+    pub fn as_slice(&self) -> &[ShardOutage] {
+        self.outages.as_slice()
     }
 
     pub fn is_stored(&self) -> bool {

@@ -32,6 +32,7 @@ use freshet_storage::wal::{
     WalReader, WantedEntries, add_stored_witnesses, fence_all_keys, note_old_log_folders,
 };
 use freshet_storage::{ObjectIdAllocator, ObjectIdLease, ReadError, RetryingStore, Store, claim};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::config::NodeConfig;
@@ -203,6 +204,8 @@ async fn rebuild_from(
     let mut by_node = BTreeMap::<NodeEpoch, Vec<Root>>::new();
     roots.all().iter().for_each(|root| by_node.entry(root.node).or_default().push(root.clone()));
     let wals = by_node.len();
+    let outages = join_all(by_node.values().map(|roots| Root::outages_of(roots, &bucket))).await;
+    let outages = BTreeMap::from_iter(by_node.keys().copied().zip(outages));
     report(format!("Found {} shards, and {wals} write-ahead logs to recover", roots.all().len()));
     let budget = RecoveryBudget::new(config.recovery_bytes());
     let seed = roots.latest_body().seed;
@@ -263,11 +266,12 @@ async fn rebuild_from(
     // The bucket does not tell when the old nodes stopped serving, only that they ran until their last table.
     // A backup's own tables show nothing of that, since it may have been taken during the outage.
     let backed_up = replayer.time_of_backup(&roots.all()[0]).await;
-    if let Some(time) = last_written(&roots, backed_up) {
-        let outage = ShardOutage::since(time);
-        tables.extend(
-            roots.all().iter().map(|root| outage_row(root.range, root.shard().epoch, outage)),
-        );
+    let last_outage = last_written(&roots, backed_up).map(ShardOutage::since);
+    for root in roots.all() {
+        let mut outages = outages[&root.node].of(root.range.start);
+        last_outage.inspect(|&outage| outages.add(outage));
+        let row = |&outage| outage_row(root.range, root.shard().epoch, outage);
+        tables.extend(outages.as_slice().iter().map(row));
     }
 
     let wait = leases_end - host.now();

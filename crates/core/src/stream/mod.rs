@@ -42,7 +42,7 @@ pub use fork_rules::decide_fork_step;
 pub use head::{Origin, StreamHead};
 pub use info::{Activity, Info};
 pub use op::{Append, Configure, Create, Op, Paging, Read, Start};
-pub use outages::{OutageRow, ShardOutage, ShardOutages};
+pub use outages::{OutageRow, OutagesByShard, ShardOutage, ShardOutages};
 pub use producer::{ProducerState, Producers, Stamp};
 pub use replay::renew_replayed;
 pub use retention::{AgeBound, BadRetention, CohortChoice, Cohorts, Retention};

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Versioned;
-use crate::{StreamEpoch, Timestamp};
+use crate::{HashRange, NameHash, StreamEpoch, Timestamp};
 
 /// The number of a shard's outages beyond which the oldest two are joined.
 const MAX_OUTAGES: usize = 8;
@@ -53,6 +53,26 @@ impl ShardOutage {
     /// The end of the grace for a TTL with this `lifetime`.
     fn grace_end(self, lifetime: Duration) -> Timestamp {
         self.end + self.end.since(self.start).min(lifetime)
+    }
+}
+
+/// The outages of several shards, as a marker or a backup has them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutagesByShard(Vec<(HashRange, ShardOutage)>);
+
+impl OutagesByShard {
+    pub fn add(&mut self, shard: HashRange, outages: &[ShardOutage]) {
+        self.0.extend(outages.iter().map(|&outage| (shard, outage)));
+    }
+
+    pub fn remove(&mut self, shard: HashRange) {
+        self.0.retain(|&(range, _)| range != shard);
+    }
+
+    pub fn of(&self, hash: NameHash) -> ShardOutages {
+        let mut outages = ShardOutages::default();
+        self.0.iter().filter(|(range, _)| range.contains(hash)).for_each(|it| outages.add(it.1));
+        outages
     }
 }
 

@@ -293,14 +293,15 @@ where
     /// An expiry is logged only once somebody looks, so the backup may lack one that was due when it was `taken`.
     async fn has_expired(&self, saved: &SavedStream, taken: Timestamp) -> Result<bool, Error> {
         let SavedStream { name, head } = saved;
-        let is_due =
-            |now| due_expiry_change(head, StreamUsage::default(), &self.context_at(now)).is_some();
+        let outages = self.backup.outages_of(name);
+        let usage = StreamUsage { outages, ..StreamUsage::default() };
+        let is_due = |now| due_expiry_change(head, usage, &self.context_at(now)).is_some();
         if head.ttl().is_none() {
             return Ok(is_due(self.now));
         } else if head.is_tailed() || !is_due(taken) {
             return Ok(false);
         }
-        // No TTL ends in an outage, and only the cluster knows of those.
+        // A backup that was taken while all nodes were dead cannot know of that outage.
         let item = Item { name: name.clone(), op: Op::Inspect };
         let live = (self.send)(vec![item.into()]).await?.remove(0);
         Ok(!matches!(live, Ok(Ok(Answer::Found(info))) if info.id == head.id))

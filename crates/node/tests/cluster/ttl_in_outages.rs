@@ -147,9 +147,60 @@ async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_t
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 442")]
 async fn a_restore_has_a_stream_that_outlasted_an_outage_and_was_deleted_since() {
-    assert!(is_restored_from_a_backup_in_the_grace(true).await, "bug 442");
+    assert!(is_restored_from_a_backup_in_the_grace(true).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_and_a_whole_restore_know_of_a_grace_in_which_other_streams_were_written() {
+    for is_restored in [false, true] {
+        let rig = Rig::new();
+        let node = restarted(&rig).await;
+        crate::rig::create(&node, &name(3)).await;
+        rig.host.sleep(TTL / 4).await;
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+        drop(node);
+        if is_restored {
+            let (rig, node) = vault.restore(&backup).await;
+            assert_one_grace(&rig, &node).await;
+        } else {
+            lose_and_rebuild(&rig).await;
+            assert_one_grace(&rig, &rig.start(1).await[0]).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 442")]
+async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_while_no_node_ran() {
+    let rig = Rig::new();
+    create_streams(&rig, &rig.start(1).await[0]).await;
+    rig.host.sleep(OUTAGE).await;
+    let (vault, other) = (Vault::of(&rig), rig.empty_beside());
+    let backup = vault.take().await;
+    let node = other.start(1).await.remove(0);
+    restore(&node, (&vault, &backup), select("again/", false)).await;
+    assert!(!exists(&node, &StreamName::new("again/2").unwrap()).await);
+    assert!(exists(&node, &StreamName::new("again/0").unwrap()).await, "bug 442");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_while_its_recovery_hung() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create_streams(&rig, &node).await;
+    let faults = crate::faults::Faults::new(rig.store.clone(), rig.database.clone());
+    let _hung = faults.hold(format!("get log/{}-", node.epoch().unwrap()).leak());
+    drop(node);
+    let _survivor = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    rig.host.sleep(OUTAGE).await;
+    let (vault, other) = (Vault::of(&rig), rig.empty_beside());
+    let backup = vault.take().await;
+    let node = other.start(1).await.remove(0);
+    restore(&node, (&vault, &backup), select("again/", false)).await;
+    assert!(!exists(&node, &StreamName::new("again/2").unwrap()).await);
+    assert!(exists(&node, &StreamName::new("again/0").unwrap()).await);
 }
 
 /// Adds a member of release 0.2.0, which has no process.

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_core::cluster::{ClusterVersion, DeferredLog, Ownership, Shard, deferred_logs};
-use freshet_core::stream::Entry;
+use freshet_core::stream::{Entry, ShardOutages};
 use freshet_core::{BatchNo, Generation, HashRange, HashSeed, LogicalTime, NodeEpoch};
 use freshet_host::ThreadPool;
-use futures::future::{join, try_join_all};
+use futures::future::{join, join3, try_join_all};
 use parking_lot::Mutex;
 
 use super::copier::run_objects;
@@ -52,6 +52,7 @@ pub(super) struct ShardCut {
     pub shard: MarkedShard,
     /// A logical time after every change that was acknowledged before the cut was asked for.
     pub end: LogicalTime,
+    pub outages: ShardOutages,
 }
 
 /// How far a WAL went when its cut was asked for.
@@ -178,13 +179,8 @@ impl ShardCutter {
             let (cuts, ends) = join(try_join_all(cuts), try_join_all(listings)).await;
             wal_ends.extend(ends?);
             for (roots, cut) in listed.iter().zip(cuts?) {
-                let batch = wal_ends[&roots[0].node].written;
-                let with_end = |shard: MarkedShard| ShardCut {
-                    end: LogicalTime { epoch: shard.epoch, batch },
-                    shard,
-                };
                 match cut {
-                    Some(cut) => shards.extend(cut.into_iter().map(with_end)),
+                    Some(cut) => shards.extend(cut),
                     None => ranges.extend(roots.iter().map(|root| root.range)),
                 }
             }
@@ -203,13 +199,20 @@ impl ShardCutter {
         self: Arc<Self>,
         roots: Vec<Root>,
         wal_end: WalEnd,
-    ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
+    ) -> Result<Option<Vec<ShardCut>>, BackupError> {
         let now = self.source.host().wall();
         let tables = roots.iter().flat_map(|root| &root.shard().tables);
         let young = run_objects(tables.filter(|table| now < table.written + timing::YOUNG_RUN));
         // A failure shows again when the shard is copied.
         let young = self.copier.objects.copy_run_objects(young);
-        join(self.replay_wal(&roots, wal_end), young).await.0
+        let (batch, outages) = (wal_end.written, Root::outages_of(&roots, &self.source));
+        let (shards, outages, _) = join3(self.replay_wal(&roots, wal_end), outages, young).await;
+        let cut = |shard: MarkedShard| ShardCut {
+            end: LogicalTime { epoch: shard.epoch, batch },
+            outages: outages.of(shard.range.start),
+            shard,
+        };
+        Ok(shards?.map(|shards| shards.into_iter().map(cut).collect()))
     }
 
     async fn replay_wal(

@@ -6,6 +6,7 @@
 //! So a held backup can be whole, and yet off the list. A hold that has passed the check is therefore
 //! *confirmed* with a second object, by which later runs find the backup.
 
+use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec::{self, DecodeError, Versioned};
@@ -33,17 +34,27 @@ pub struct BackupHold {
 
 impl Versioned for BackupHold {
     /// Raise it with that of [`Backup`].
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 
     fn cluster_version(&self) -> ClusterVersion {
         self.backup.version
     }
 
-    fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
-        if version != 3 {
-            return Err(DecodeError::Version(version));
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        if cluster >= ClusterVersion::V2 {
+            return codec::with_version(Self::VERSION, self, cluster);
         }
-        let backup = Backup::take_earlier_version(5, &mut bytes)?;
+        let mut bytes = [&[4], &self.backup.to_bytes_in(cluster)[1..]].concat();
+        codec::encode(&(self.restore_id, &self.prefix, self.since), &mut bytes);
+        bytes.into()
+    }
+
+    fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let backup = match version {
+            3 => Backup::take_earlier_version(5, &mut bytes)?,
+            4 => Backup::take_earlier_version(6, &mut bytes)?,
+            _ => return Err(DecodeError::Version(version)),
+        };
         let (restore_id, prefix, since) = codec::decode(bytes)?;
         Ok(Self { backup, restore_id, prefix, since })
     }

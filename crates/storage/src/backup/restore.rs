@@ -88,6 +88,7 @@ async fn copy_and_mark(
         window: 1,
         floor: MarkerBody::FLOOR_OF_RESTORE,
         shards,
+        outages: backup.outages.clone(),
         life: Some(ClusterLife::new(|| bucket.host().random())),
         ..MarkerBody::default()
     };

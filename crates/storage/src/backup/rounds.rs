@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::SupportedVersions;
+use freshet_core::stream::OutagesByShard;
 use freshet_core::{Generation, HashRange, HashSeed, LogPosition, NodeEpoch, Timestamp};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -65,6 +66,7 @@ struct CopyRound {
     /// How much later the last cut ended.
     window: Duration,
     shards: Vec<MarkedShard>,
+    outages: OutagesByShard,
     contents: ShardContents,
     /// The keys of its own [cut notes](mod@super::prune), and of those that were there before it.
     cut_notes: Vec<String>,
@@ -255,6 +257,7 @@ impl BackupJob {
             },
             window: Duration::ZERO,
             shards: Vec::new(),
+            outages: OutagesByShard::default(),
             contents: ShardContents::default(),
             cut_notes: self.store.keys_in(keys::BACKUP_CUTS).await,
         };
@@ -269,12 +272,13 @@ impl BackupJob {
                 async move { (cut, task.await) }
             };
             let mut copies = FuturesUnordered::from_iter(cuts.into_iter().map(copy));
-            while let Some((ShardCut { shard, end }, copied)) = copies.next().await {
+            while let Some((ShardCut { shard, end, outages }, copied)) = copies.next().await {
                 match copied {
                     Ok(mut contents) => {
                         contents.forks.note_cut(end);
                         progress.update(|counts| counts.share_done += shard.range.share());
                         round.contents.add(contents);
+                        round.outages.add(shard.range, outages.as_slice());
                         round.shards.push(shard);
                     }
                     // If a later root still refers to the object, it was not collected, but lost.
@@ -315,7 +319,7 @@ impl BackupJob {
         let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
         let position = reached.max().ok_or(BackupError::NoCluster)?;
         self.delete_dangling_forks(NodeEpoch(position.0), &mut round).await;
-        let CopyRound { time, window, shards, contents, .. } = round;
+        let CopyRound { time, window, shards, outages, contents, .. } = round;
         let ShardContents { streams, bytes, .. } = contents;
         Ok(Backup {
             version: self.cutter.version(),
@@ -329,6 +333,7 @@ impl BackupJob {
             store_time,
             // It is read after the cuts, so that it has every step that came before them.
             time_setting: time_setting::read(&self.source).await.unwrap_or_default(),
+            outages,
         })
     }
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterVersion, TimeSetting};
 use freshet_core::codec::{self, DecodeError, Versioned};
-use freshet_core::{Generation, HashSeed, LogPosition, Timestamp};
+use freshet_core::stream::{OutagesByShard, ShardOutages};
+use freshet_core::{Generation, HashSeed, LogPosition, StreamName, Timestamp};
 use freshet_host::Host;
 use freshet_meta::BucketClaim;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub struct Backup {
     pub(super) store_time: Option<Timestamp>,
     /// How the cluster's time, in which its streams' deadlines are, stood to the clocks.
     pub time_setting: TimeSetting,
+    /// Those that could still put off an expiry when the shards were cut. Empty before version 7.
+    pub(super) outages: OutagesByShard,
 }
 
 impl Backup {
@@ -48,16 +51,19 @@ impl Backup {
         version: u8,
         bytes: &mut &[u8],
     ) -> Result<Self, DecodeError> {
-        if !matches!(version, 3 | 5) {
-            return Err(DecodeError::Version(version));
-        }
+        let cluster_version = match version {
+            3 | 5 => ClusterVersion::default(),
+            6 => codec::take(bytes)?,
+            _ => return Err(DecodeError::Version(version)),
+        };
         let (time, until, streams, size, seed, position, shards) = codec::take(bytes)?;
         let (store_time, time_setting) = match version {
             3 => Default::default(),
-            _ => (codec::take(bytes)?, TimeSetting::take_version_1(bytes)?),
+            5 => (codec::take(bytes)?, TimeSetting::take_version_1(bytes)?),
+            _ => codec::take(bytes)?,
         };
         Ok(Self {
-            version: ClusterVersion::default(),
+            version: cluster_version,
             time,
             until,
             streams,
@@ -67,7 +73,12 @@ impl Backup {
             shards,
             store_time,
             time_setting,
+            outages: OutagesByShard::default(),
         })
+    }
+
+    pub fn outages_of(&self, name: &StreamName) -> ShardOutages {
+        self.outages.of(self.seed.hash(name))
     }
 
     /// When it was taken, by its machine's clock or the store's, whichever says earlier.
@@ -83,10 +94,14 @@ impl Backup {
 }
 
 impl Versioned for Backup {
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 
     fn cluster_version(&self) -> ClusterVersion {
         self.version
+    }
+
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        codec::with_added_field(self, &self.outages, cluster)
     }
 
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -8,6 +8,7 @@ use freshet_core::cluster::{
     ClusterMap, ClusterVersion, DeferredLog, Fingerprint, LogBuckets, Rings,
 };
 use freshet_core::codec::{self, DecodeError, Versioned};
+use freshet_core::stream::OutagesByShard;
 use freshet_core::{
     BatchNo, ClusterLife, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamEpoch,
 };
@@ -66,6 +67,8 @@ pub struct MarkerBody {
     /// The WALs of earlier owners that lie between a shard's manifest and the node's own WAL.
     pub deferred: Vec<DeferredShard>,
     pub bucket_lineage: Option<BucketLineage>,
+    /// Those that may still put off an expiry. Empty before version 7.
+    pub outages: OutagesByShard,
 }
 
 /// The identity of a bucket that its copies do not have. Only a directory has one: the time of its creation.
@@ -123,10 +126,14 @@ impl MarkerBody {
 }
 
 impl Versioned for MarkerBody {
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 
     fn cluster_version(&self) -> ClusterVersion {
         self.version
+    }
+
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        codec::with_added_field(self, &self.outages, cluster)
     }
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -134,10 +141,16 @@ impl Versioned for MarkerBody {
         let missing: &[u8] = match version {
             3 => &[0; 4],
             5 => &[],
+            6 => return codec::decode(&[bytes, &[0]].concat()),
             _ => return Err(DecodeError::Version(version)),
         };
         let mut extended = [&[0], bytes, missing].concat();
-        let added = (Rings::default(), Vec::<DeferredShard>::new(), None::<BucketLineage>);
+        let added = (
+            Rings::default(),
+            Vec::<DeferredShard>::new(),
+            None::<BucketLineage>,
+            OutagesByShard::default(),
+        );
         codec::encode(&added, &mut extended);
         codec::decode(&extended)
     }

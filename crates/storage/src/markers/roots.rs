@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshet_core::cluster::{ClusterMap, ClusterVersion, DeferredLog, Ownership, Shard};
 use freshet_core::codec::DecodeError;
+use freshet_core::stream::{OutagesByShard, ShardOutage};
 use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
@@ -12,7 +13,7 @@ use super::marker::{BucketLineage, MarkedShard, MarkerBody, ProgressMarker};
 use super::receipt::MarkerReceipt;
 use crate::keys::WalKeys;
 use crate::pack_sweep::may_use_packs_of;
-use crate::wal::KnownLog;
+use crate::wal::{KnownLog, has_seal_notice};
 use crate::{ReadError, RetryingStore, keys};
 
 /// What a rebuild of the database would start from.
@@ -57,6 +58,21 @@ impl Root {
     pub fn free_shard(&self) -> Shard {
         let shard = Shard::new(self.range, self.shard().epoch, Ownership::Free);
         Shard { deferred: self.deferred().to_vec(), ..shard }
+    }
+
+    /// The outages of some `roots` of one node. If that node has been sealed, nobody has served them since. The bucket
+    /// does not tell when it stopped, only that it ran until its last table.
+    pub async fn outages_of(roots: &[Self], bucket: &RetryingStore) -> OutagesByShard {
+        let Self { node, body, .. } = &roots[0];
+        let tables = body.shards.iter().flat_map(|shard| &shard.tables);
+        let last = ShardOutage::since(tables.map(|table| table.written).max().unwrap_or_default());
+        let last = has_seal_notice(bucket, *node).await.then_some(last);
+        let mut outages = OutagesByShard::default();
+        for Self { range, .. } in roots {
+            outages.add(*range, body.outages.of(range.start).as_slice());
+            outages.add(*range, last.as_slice());
+        }
+        outages
     }
 
     /// The node's own WAL, which follows those.

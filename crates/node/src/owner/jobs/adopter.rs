@@ -412,12 +412,14 @@ impl Adopter {
         self.start_warming(manifests.clone());
         let generation = snapshot.generation();
         server.change_shards(|set| {
-            for (&Shard { range, epoch, ref deferred, .. }, manifest) in
-                shards.iter().zip(&manifests)
+            for ((&Shard { range, epoch, ref deferred, .. }, manifest), outages) in
+                shards.iter().zip(&manifests).zip(&outages)
             {
                 set.arriving.push(manifest.clone());
                 set.also_marked.retain(|it| it.range != range);
                 set.also_marked.push(MarkedShard::new(manifest, generation, epoch));
+                set.marked_outages.remove(range);
+                set.marked_outages.add(range, outages);
                 set.deferred.retain(|it| it.range != range);
                 if !deferred.is_empty() {
                     set.deferred.push(DeferredShard { range, epoch, logs: deferred.clone() });
@@ -471,6 +473,7 @@ impl Adopter {
                 owned.meter.start_from(ops_per_s);
             }
             set.also_marked.retain(|it| it.range != shard.range);
+            set.marked_outages.remove(shard.range);
             set.shards.push(owned);
         }
         set.shards.sort_by_key(OwnedShard::id);

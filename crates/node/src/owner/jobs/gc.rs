@@ -218,6 +218,7 @@ impl GarbageCollector {
                 let dropped = set.also_marked.extract_if(.., |it| roots.supersede(it));
                 for marked in Vec::from_iter(dropped) {
                     set.handed_over += 1;
+                    set.marked_outages.remove(marked.range);
                     set.deferred.retain(|it| (it.range, it.epoch) != (marked.range, marked.epoch));
                 }
             };

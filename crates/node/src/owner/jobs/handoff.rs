@@ -199,6 +199,7 @@ impl Handoff {
                 context.host.note(Event::ShardReleased);
                 context.run_reader.forget(released.manifest.tables(), |_| true);
                 set.also_marked.push(released.as_marked());
+                set.marked_outages.add(released.range(), released.outage_log.lock().as_slice());
             }
         });
         tracing::info!(shards = shards.len(), "released shards");

@@ -136,6 +136,8 @@ impl Markers {
         let owned = set.shards.iter().map(OwnedShard::as_marked);
         let map = self.context.map();
         let uncleared = map.uncleared_log_buckets().into_iter().map(str::to_owned);
+        let mut outages = set.marked_outages.clone();
+        set.shards.iter().for_each(|it| outages.add(it.range(), it.outage_log.lock().as_slice()));
         MarkerBody {
             version: map.version(),
             seed: self.context.identity.seed,
@@ -151,6 +153,7 @@ impl Markers {
             uncleared_log_buckets: uncleared.collect(),
             rings: self.rings.current(),
             deferred: set.deferred.clone(),
+            outages,
         }
     }
 

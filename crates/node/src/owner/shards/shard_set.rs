@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{DeferredLog, Ownership, Shard};
+use freshet_core::stream::OutagesByShard;
 use freshet_core::{
     BatchNo, Generation, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, StreamEpoch,
 };
@@ -28,6 +29,8 @@ pub(crate) struct ShardSet {
     /// Shards that are not owned, but belong in this node's progress markers: those that it has begun
     /// to adopt, and those that it has released, until a later owner has marked them.
     pub also_marked: Vec<MarkedShard>,
+    /// The outages of the shards in `also_marked`.
+    pub marked_outages: OutagesByShard,
     /// The owned and the marked shards whose committed runs lack the entries of earlier owners' WALs. An owned
     /// one has those entries in runs that are only in memory.
     pub deferred: Vec<DeferredShard>,
