@@ -7,6 +7,7 @@ use std::time::Duration;
 use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
 use freshet_core::cluster::writers::FEWEST_WRITERS;
+use freshet_storage::RetryingStore;
 use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
 use freshet_storage::lsm::compaction::{PackPolicy, SpillPolicy, Tiers};
 use freshet_storage::lsm::{CacheSizes, TableSizes};
@@ -128,6 +129,14 @@ impl LazyLineage {
 
     pub fn get(&self) -> Option<BucketLineage> {
         **self.0
+    }
+
+    /// The directory's lineage, or else the one that the `bucket` itself shows.
+    pub(crate) async fn or_of(&self, bucket: &RetryingStore) -> Option<BucketLineage> {
+        match self.get() {
+            None => BucketLineage::of_first_claim(bucket).await,
+            known => known,
+        }
     }
 }
 

@@ -74,7 +74,7 @@ pub enum Mismatch {
     OtherLineage,
     #[error(
         "neither the database nor the bucket holds a cluster; check --sql and --store, and that their \
-         volume is mounted. To begin a new cluster, run `freshet init`"
+         volume is mounted. To begin a new cluster, run `freshet init`, or give --create once"
     )]
     NoCluster,
     #[error(

@@ -18,6 +18,7 @@ use freshet_meta::Wanted;
 use freshet_meta::{Database, Unavailable};
 use freshet_storage::Store;
 use freshet_storage::wal::StoreOpener;
+use futures::future::{OptionFuture, join};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use sha2::Sha256;
@@ -105,7 +106,11 @@ impl Node {
                 .stopped_members(&context.host, &context.metadata, &context.map_watcher)
                 .await;
             context.fatal.unwrap_or_stop(checked).await;
-            context.claims.claim_bucket(Claimant::Starting).await
+            let claims = &context.claims;
+            // A new bucket has a lineage only once it has a claim.
+            let early_read = snapshot.pairing.has_bucket().then(|| claims.read_bucket_lineage());
+            join(claims.claim_bucket(Claimant::Starting), OptionFuture::from(early_read)).await;
+            claims.read_bucket_lineage().await;
         };
         context.run_unjoined(claim).await?;
         context.open_log_folder(&context.claims.pairing());

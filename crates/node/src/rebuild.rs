@@ -225,8 +225,8 @@ async fn rebuild_from(
     let sizes = TableSizes { version, ..config.sizes() };
     let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
     let reached = reached.max().unwrap_or_default();
-    let is_copy =
-        life != roots.latest_body().life || roots.are_copied_to(config.bucket_lineage.get());
+    let lineage = config.bucket_lineage.or_of(&bucket).await;
+    let is_copy = life != roots.latest_body().life || roots.latest_body().is_copied_to(lineage);
     let is_same_cluster = !is_copy && !roots.latest_body().is_of_restore();
     let last_era = reached.max(old_end).era();
     let start = match reserved_era.filter(|&reserved| reserved > last_era) {

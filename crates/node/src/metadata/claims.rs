@@ -17,7 +17,7 @@
 //! others gets the bucket only from running nodes, or by an operator's command. It then waits until the
 //! [leases](ClaimLease) of the other database's nodes have run out.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_core::cluster::ClusterMap;
@@ -25,7 +25,7 @@ use freshet_core::{ClusterLife, Generation, NodeEpoch};
 use freshet_host::{Event, Host};
 use freshet_meta::{BucketClaim, Incarnation, MetadataSnapshot, Pairing, Wanted};
 use freshet_storage::claim::{self, LastClaim};
-use freshet_storage::markers::{ProgressMarker, Roots};
+use freshet_storage::markers::{BucketLineage, MarkerBody, ProgressMarker};
 use freshet_storage::{RetryingStore, keys};
 use futures::future::join;
 use parking_lot::Mutex;
@@ -51,7 +51,9 @@ pub(crate) struct BucketClaims {
     bucket: RetryingStore,
     /// The name that this process was given for the bucket.
     bucket_name: String,
-    bucket_lineage: LazyLineage,
+    directory_lineage: LazyLineage,
+    /// The lineage of the bucket, once that has been read.
+    pub bucket_lineage: OnceLock<BucketLineage>,
     /// The addresses at which this process reaches the database.
     database_addresses: Vec<String>,
     metadata: Arc<MetadataClient>,
@@ -87,7 +89,8 @@ impl BucketClaims {
             host: rollback_check.bucket.host().clone(),
             bucket: rollback_check.bucket.clone(),
             bucket_name: config.bucket_name.clone(),
-            bucket_lineage: config.bucket_lineage.clone(),
+            directory_lineage: config.bucket_lineage.clone(),
+            bucket_lineage: OnceLock::new(),
             database_addresses: config.database_addresses.clone(),
             metadata: rollback_check.metadata.clone(),
             map_watcher: rollback_check.map_watcher.clone(),
@@ -107,6 +110,13 @@ impl BucketClaims {
     /// The claim of [`Self::pairing`].
     pub fn claim(&self) -> BucketClaim {
         self.pairing.lock().claim
+    }
+
+    pub async fn read_bucket_lineage(&self) -> Option<BucketLineage> {
+        if self.bucket_lineage.get().is_none() {
+            _ = self.bucket_lineage.set(self.directory_lineage.or_of(&self.bucket).await?);
+        }
+        self.bucket_lineage.get().copied()
     }
 
     pub fn nonces(&self) -> Vec<u64> {
@@ -473,11 +483,14 @@ impl BucketClaims {
             Claimant::Running => false,
             Claimant::AdoptCopy => true,
             // A folder with both needs no command.
-            Claimant::Starting => old.is_in_one_folder() && old.is_copied_to(new.lineage),
-            // The operator says that the database is this cluster's own, so only the bucket can tell.
-            Claimant::AdoptDatabase => {
-                self.bucket_lineage.get().is_some()
-                    && Roots::read(&self.bucket).await.are_copied_to(self.bucket_lineage.get())
+            Claimant::Starting if old.is_in_one_folder() && old.is_copied_to(new.lineage) => true,
+            // The database passes for this cluster's own, so only the bucket can tell.
+            Claimant::Starting | Claimant::AdoptDatabase => {
+                let lineage = self.read_bucket_lineage().await.filter(|_| old.has_bucket());
+                lineage.is_some()
+                    && MarkerBody::read_youngest(&self.bucket)
+                        .await
+                        .is_some_and(|it| it.is_copied_to(lineage))
             }
         }
     }

@@ -53,6 +53,10 @@ impl ClockedStore {
         Timestamp(millis - millis % 1000)
     }
 
+    pub fn set_written_at(&self, key: &str, time: Timestamp) {
+        self.written_at.lock().insert(key.to_owned(), time);
+    }
+
     pub fn install(rig: &mut Rig) -> Arc<Self> {
         let store = Self::over(rig.store.clone(), &rig.host);
         rig.store = store.clone();

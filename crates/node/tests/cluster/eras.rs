@@ -118,6 +118,24 @@ async fn an_adopted_copy_refuses_only_the_originals_later_offsets() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_put_back_under_its_own_name_refuses_only_the_later_offsets() {
+    for database in ["rebuilt", "adopted", "put back with its files"] {
+        let parted = Parted::from(Rig::new()).await;
+        let copy = &parted.copy;
+        for key in copy.keys("").await {
+            let body = copy.store.get(&key, None).await.unwrap();
+            copy.store.put(&key, vec![body], Put::Overwrite).await.unwrap();
+        }
+        match database {
+            "rebuilt" => try_rebuild(copy, REPLACE).await.unwrap(),
+            "adopted" => copy.adopt(copy, Adoption::Database).await.unwrap(),
+            _ => copy.database.set_lineage(parted.original.pairing().await.lineage),
+        }
+        parted.assert_told_apart().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_whose_first_node_dies_while_it_ends_the_era_refuses_only_later_offsets() {
     for is_rebuilt in [false, true] {
         let parted = Parted::with_another_name().await;

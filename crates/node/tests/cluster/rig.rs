@@ -234,12 +234,19 @@ impl Rig {
     }
 
     /// A rig on the same network, with copies of the database and the main bucket as they are now.
+    /// The claims keep their times, as in a snapshot.
     pub async fn copy(&self) -> Self {
-        let copy = self.empty_beside();
+        let store = new_store(&self.host);
+        let copy = Self { store: store.clone(), ..self.empty_beside() };
         copy.database.restore(self.database.backup());
         for key in self.keys("").await {
             let body = self.store.get(&key, None).await.unwrap();
-            copy.store.put(&key, vec![body], Put::Overwrite).await.unwrap();
+            store.put(&key, vec![body], Put::Overwrite).await.unwrap();
+            if key.starts_with("claims/")
+                && let Ok(Some(time)) = self.store.written_at(&key).await
+            {
+                store.set_written_at(&key, time);
+            }
         }
         copy
     }
@@ -261,7 +268,7 @@ async fn divert_witness_connections(
     select(pin!(others.closed()), pin!(divert)).await;
 }
 
-fn new_store(host: &Host) -> Arc<dyn Store> {
+fn new_store(host: &Host) -> Arc<ClockedStore> {
     ClockedStore::over(Arc::new(ObjectStoreBackend::in_memory()), host)
 }
 

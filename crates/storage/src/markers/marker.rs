@@ -71,9 +71,17 @@ pub struct MarkerBody {
     pub outages: OutagesByShard,
 }
 
-/// The identity of a bucket that its copies do not have. Only a directory has one: the time of its creation.
+/// The identity of a bucket that its copies do not have. It is the time of a directory's creation, or else the time at
+/// which the store got the first claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketLineage(pub u64);
+
+impl BucketLineage {
+    /// No node writes a claim twice, but a tool that puts a bucket back from a copy does.
+    pub async fn of_first_claim(bucket: &RetryingStore) -> Option<Self> {
+        Some(Self(bucket.written_at(&keys::claim(Generation(1))).await?.0))
+    }
+}
 
 /// One adoption of a shard, whose manifest lacks the entries of these WALs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +130,23 @@ impl MarkerBody {
 
     pub fn is_of_restore(&self) -> bool {
         self.floor == Self::FLOOR_OF_RESTORE
+    }
+
+    /// Whether a bucket of this `lineage` is a copy of the one in which the marker was saved.
+    pub fn is_copied_to(&self, lineage: Option<BucketLineage>) -> bool {
+        self.bucket_lineage.zip(lineage).is_some_and(|(recorded, given)| recorded != given)
+    }
+
+    /// The last readable marker with shards, of the youngest node that has one.
+    pub async fn read_youngest(bucket: &RetryingStore) -> Option<Self> {
+        let mut markers = ProgressMarker::list(bucket).await;
+        markers.sort_by_key(|it| (it.generation, it.node, it.serial));
+        for marker in markers.iter().rev().filter(|it| it.shards > 0) {
+            if let Ok(Some(body)) = Self::read(bucket, &marker.to_string()).await {
+                return Some(body);
+            }
+        }
+        None
     }
 }
 

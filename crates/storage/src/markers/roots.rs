@@ -9,7 +9,7 @@ use freshet_core::stream::{OutagesByShard, ShardOutage};
 use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, ObjectId, StreamEpoch};
 use futures::future::join_all;
 
-use super::marker::{BucketLineage, MarkedShard, MarkerBody, ProgressMarker};
+use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
 use super::receipt::MarkerReceipt;
 use crate::keys::WalKeys;
 use crate::pack_sweep::may_use_packs_of;
@@ -195,12 +195,6 @@ impl Roots {
             body.log_buckets.iter().map(|it| &it.url).chain(&body.uncleared_log_buckets)
         });
         buckets.map(|url| keys::log_folder_url(url, &folder)).collect()
-    }
-
-    /// Whether a bucket of this `lineage` is a copy of the one in which the latest adoption was made.
-    pub fn are_copied_to(&self, lineage: Option<BucketLineage>) -> bool {
-        let recorded = self.roots.first().and_then(|_| self.latest_body().bucket_lineage);
-        recorded.zip(lineage).is_some_and(|(recorded, given)| recorded != given)
     }
 
     /// The cluster's version, as far as the markers know it. Fails if this release is too old for it.

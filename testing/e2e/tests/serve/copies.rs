@@ -89,7 +89,7 @@ async fn a_directorys_markers_tell_it_from_a_copy_from_its_first_start_on() {
     let host = Host::new(RealMachine::on_current_runtime());
     let roots = Roots::read(&RetryingStore::new(store, host)).await;
     let can_tell = bucket.metadata().unwrap().created().is_ok();
-    assert_eq!(roots.are_copied_to(Some(BucketLineage(1))), can_tell);
+    assert_eq!(roots.latest_body().is_copied_to(Some(BucketLineage(1))), can_tell);
 }
 
 #[tokio::test]

@@ -203,9 +203,10 @@ impl Store for RetryingStore {
         Ok(listed)
     }
 
-    /// Nodes ask only about what they have just written, so this gives the present second.
-    async fn written_at(&self, _key: &str) -> Result<Option<Timestamp>, StoreError> {
-        let Some(clock) = self.audit.store_clock.get().cloned() else { return Ok(None) };
+    /// Gives the present second, since nodes ask about what they have just written. A claim is older, and has no time.
+    async fn written_at(&self, key: &str) -> Result<Option<Timestamp>, StoreError> {
+        let clock = self.audit.store_clock.get().filter(|_| !key.starts_with("claims/"));
+        let Some(clock) = clock.cloned() else { return Ok(None) };
         self.call(move |_| Ok(Some(Timestamp(clock.time().0 / 1000 * 1000)))).await
     }
 

@@ -148,7 +148,7 @@ impl Markers {
             shards: owned.chain(set.also_marked.iter().cloned()).collect(),
             handed_over: set.handed_over,
             bucket_name: Some(bucket_name),
-            bucket_lineage: self.context.config.bucket_lineage.get(),
+            bucket_lineage: self.context.claims.bucket_lineage.get().copied(),
             life,
             uncleared_log_buckets: uncleared.collect(),
             rings: self.rings.current(),
