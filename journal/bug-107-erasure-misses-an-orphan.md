@@ -74,16 +74,24 @@ At first the copy named only the source. A trial lost one run with two creations
 **The cost.** For each batch in which a fork changes, the WAL gets its name twice, its source's name, those ancestors and about 50 bytes. Its row in each run grows likewise. A repair makes a write for each fork, so erasures wait longer for it.
 Neither was measured. No format changes.
 
+## Forks whose ancestors have no names left
+
+One loss can take a fork's creation, every ancestor that its later rows name, and the reference to the last of those. An earlier release's fork needs only the loss of its source, and of the reference to that.
+Nothing then tells whose fork it is. But its lineage still has its depth, so a repair knows that the chain is cut.
+
+To delete such an *untraced* fork could destroy a stranger's records, and to confirm an erasure beside it could be wrong. To name it is right in both cases.
+The repair gives it a reference in the stand-in of `_freshet/untraced`. Every erasure does its work, and then lists those forks in `untraced`, and `freshet erase` exits with 5. That ends when the forks are gone.
+
+The tests are `an_erasure_names_a_fork_that_has_lost_its_creation_together_with_two_ancestors` and `an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref`.
+They replace two expected failures that demanded the fork's deletion. It costs each request of an erasure one more read, for which that stand-in's shard must be up. No stored format changes.
+
 ## What is left
 
-If both halves of a link were lost before the upgrade's repair had ended, nothing that is stored links an earlier release's fork to its ancestor. So no fix is possible.
+Two kinds of stream can lose every sign of having an ancestor, and then look like any other stream:
 
-- **A's reference to B, and B's creation,** while B has no fork to tell of A. B looks the same if it never was a fork. So it does if a loss also takes every row of B since the upgrade.
-- **A's reference to B, and all of B,** before C has been given its ancestors. C looks the same if B was a fork of another stream. An erasure of B's name finds C.
-  `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref` is expected to fail.
-
-A newer fork is missed likewise if one loss takes its creation, all rows of every ancestor that its copies name, and the reference to the last of those.
-A trial showed it at a depth of three, with names of 500 bytes. `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_ancestors` does the same, and is expected to fail.
+- A fork of release 0.1.0, if a loss takes its source's reference, its creation, and any rows since the upgrade: `an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_before_the_upgrade`.
+  A salvage could note every stream that has lost its creation as untraced. But a lost table has thousands of those, and each erasure would exit with 5 until all had been copied and deleted.
+- A stream that was restored by prefix, if a loss takes its stand-in's row.
 
 | Not kept | Why |
 |---|---|

@@ -12,12 +12,12 @@
 
 ## What is left
 
-A restore by prefix still leaves such a stream out if it has been deleted since, or if the restore is into another cluster. And a rebuild or [a whole restore](bug-455-restore-ends-ttls-in-an-outage.md) brings back streams that lapsed unseen in an idle cluster, for one grace.
+[Markers and backups now have the outages](bug-480-rebuild-forgets-the-grace.md). But if a backup is taken while no node runs, a restore by prefix still leaves such a stream out if it has been deleted since, or if the restore is into another cluster. And a rebuild or [a whole restore](bug-455-restore-ends-ttls-in-an-outage.md) brings back streams that lapsed unseen in an idle cluster, for one grace.
 
 Both have one cause. An idle cluster makes no PUT, so its bucket is the same whether its nodes have served for the last hour or were down. A TTL of a minute has ended in one case, and must be kept in the other.
 No reader of the bucket alone can be right in both. A rebuild and a whole restore keep the stream. A restore by prefix names it, and leaves it in the backup.
-A fix needs a sign of life that idle nodes write to the bucket, and the outages in the markers. The first would break the promise that an idle cluster writes nothing.
+A fix needs a sign of life that idle nodes write to the bucket. That would break the promise that an idle cluster writes nothing.
 
-**The tests** are `a_ttl_outlasts_an_outage_that_a_rebuild_ends` and `a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup`. `a_restore_has_a_stream_that_outlasted_an_outage_and_was_deleted_since` and `a_restore_of_an_idle_cluster_brings_back_no_stream_that_expired_unseen` are expected to fail.
+**The tests** are `a_ttl_outlasts_an_outage_that_a_rebuild_ends` and `a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_in_an_outage_before_the_backup`. `a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_while_no_node_ran` and `a_restore_of_an_idle_cluster_brings_back_no_stream_that_expired_unseen` are expected to fail.
 
 **A later independent check.** Expired streams that had been erased or deleted stayed away after a rebuild, and unseen ones came back, as admitted. A rebuild of a copied bucket still ends TTLs (455), and so does a damaged run (456).

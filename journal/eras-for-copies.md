@@ -55,6 +55,6 @@ Two nodes that joined the last one after 6 s took over none of the work.
 
 - The scan takes about 3 µs of CPU for each stream, so 100 minutes for two billion. Nothing reports that it is running, and it is committed only after each 32 shards.
 - The offsets of `67822936` have no tag, so every copy accepts them.
-- A copy that has all of the original's names and lineages: a snapshot of a volume, a bucket that is put back under its own name, or a directory from before its lineage was recorded.
+- A copy that has all of the original's names and lineages: a snapshot of a volume, a bucket that is put back [without its first claim being written again](bug-208-positions-in-a-copied-folder.md), or a directory from before its lineage was recorded.
 - A stream keeps its ends of the last 128 eras, and refuses older offsets.
 - Two copies of one original get the same era once in 4,096 times, and then accept each other's offsets. That chance doubles with every 22 copies in a chain.
