@@ -129,7 +129,7 @@ export class ChatHistory<Message extends UIMessage> {
         throw new Error("This answer has gone on since the page read it. Load the chat again.");
       }
       // A chat that has lost the answer, by an erasure or to age, has also lost what has run.
-      if (pendingApprovals(copy).some((id) => !stored || used.has(id))) {
+      if (pendingApprovals(copy).some((id) => !hasOrigin || used.has(id))) {
         throw new Error(
           "An approved call of this answer may have run already. Ask a new question.",
         );
@@ -236,14 +236,25 @@ export function groupTurns<Message extends UIMessage>(
   return [...turns.values()];
 }
 
-/** Moves each turn that a slow route has stored late before the first turn that follows it. */
+/** Moves each turn that a slow route has stored late before the first turn that names it, and leaves late copies out. */
 function inPostedOrder<Message extends UIMessage>(turns: Turn<Message>[]): Turn<Message>[] {
   const byRequest = new Map<string, Turn<Message>>();
-  for (const turn of [...turns].reverse())
-    for (const request of requestsOf(turn.posted)) byRequest.set(request, turn);
-  const followed = ({ posted }: Turn<Message>) =>
-    (posted.follows ?? []).flatMap(requestsOf).flatMap((it) => byRequest.get(it) ?? []);
-  return [...new Set(turns.flatMap((turn) => [...followed(turn), turn]))];
+  const kept: Turn<Message>[] = [];
+  for (const turn of turns) {
+    // Without marks, an edit looks like a copy of the question.
+    const [request] = turn.posted.afterTurn === undefined ? [] : requestsOf(turn.posted);
+    if (request !== undefined) {
+      // A copy that comes next is a gateway's retry, whose answer the page has got.
+      if ((byRequest.get(request) ?? kept.at(-1)) !== kept.at(-1)) continue;
+      byRequest.set(request, turn);
+    }
+    kept.push(turn);
+  }
+  const named = ({ posted: { follows = [], drops = [] } }: Turn<Message>) =>
+    [...follows.flatMap((it) => [...requestsOf(it), ...(it.drops ?? [])]), ...drops].flatMap(
+      (it) => byRequest.get(it) ?? [],
+    );
+  return [...new Set(kept.flatMap((turn) => [...named(turn), turn]))];
 }
 
 /** The place of the earliest turn at which a replay may begin, though older turns have not been read. */
@@ -284,11 +295,23 @@ function replay<Message extends UIMessage>(turns: Turn<Message>[]): Message[] {
   // Whatever a page has posted, a call keeps the furthest state that it has been stored in.
   const update = (copy: Message, dropsRest = false) =>
     put(withCallsOf(copy, callsOf(find(copy.id))), dropsRest);
-  // Where a message's place cannot tell what to drop, since its post has failed or its first version has
-  // expired, only what its page has dropped goes, and nothing that the chat has gone on from.
-  const dropNamed = ({ id, drops = [] }: PostedMessage<Message>) => {
+  // A post that has failed drops only what its page has dropped, and nothing that the chat has gone on from.
+  const dropFromEnd = ({ id, drops = [] }: PostedMessage<Message>) => {
     const isDropped = (last?: Message) => last && last.id !== id && drops.includes(last.id);
     while (isDropped(messages.at(-1))) places.delete(messages.pop()!.id);
+  };
+  // A stored one drops what it names, with their answers, even if its own message has expired. Any other
+  // messages behind it have been stored since it was posted, so they are returned, to go behind its answer.
+  const cutBehind = ({ id, drops }: PostedMessage<Message>): Message[] => {
+    if (!drops) return [];
+    const isNamed = (message: Message) => drops.includes(message.id);
+    const start = places.has(id) ? places.get(id)! + 1 : messages.findIndex(isNamed);
+    let isDropped = true;
+    return messages.splice(start < 0 ? messages.length : start).filter((message) => {
+      places.delete(message.id);
+      isDropped = isNamed(message) || (isDropped && message.role === "assistant");
+      return !isDropped;
+    });
   };
   const applied = new Set<string>();
   for (const { posted, answer } of turns) {
@@ -296,11 +319,12 @@ function replay<Message extends UIMessage>(turns: Turn<Message>[]): Message[] {
     for (const earlier of posted.follows ?? []) {
       // If only the response to its request was lost, the message is here, and keeps its answer.
       if (requestsOf(earlier).every((it) => applied.has(it))) continue;
-      dropNamed(earlier);
-      if (earlier.repeats || !find(earlier.id)) update(withoutMarks(earlier));
+      dropFromEnd(earlier);
+      const isLast = messages.at(-1)?.id === earlier.id;
+      if ((earlier.repeats && isLast) || !find(earlier.id)) update(withoutMarks(earlier));
     }
     for (const it of [...(posted.follows ?? []), posted].flatMap(requestsOf)) applied.add(it);
-    dropNamed(posted);
+    const storedSince = cutBehind(posted);
     for (const copy of [posted.amends ?? []].flat()) {
       const stored = find(copy.id);
       if (stored) put(withCallsOf(stored, callsOf(copy)));
@@ -313,16 +337,18 @@ function replay<Message extends UIMessage>(turns: Turn<Message>[]): Message[] {
     } else {
       update(message, posted.regenerates || message.role !== "assistant");
     }
-    if (!answer) continue;
-    // The answer was built on its page's copy. Where that was up to date, the answer has the last word.
-    const postedCalls = callsOf(continuedBy(posted));
-    put(
-      withCallsOf(
-        withoutMarks(answer),
-        callsOf(find(answer.id)),
-        (it) => !postedCalls.includes(it),
-      ),
-    );
+    if (answer) {
+      // The answer was built on its page's copy. Where that was up to date, the answer has the last word.
+      const postedCalls = callsOf(continuedBy(posted));
+      put(
+        withCallsOf(
+          withoutMarks(answer),
+          callsOf(find(answer.id)),
+          (it) => !postedCalls.includes(it),
+        ),
+      );
+    }
+    for (const later of storedSince) put(later);
   }
   return messages;
 }

@@ -27,7 +27,7 @@ export interface MessageRecord {
   follows?: PostedMessage<UIMessage>[];
   requests?: string[];
   drops?: string[];
-  afterTurn?: number;
+  afterTurn?: number | null;
   /** The mark of this name, if the route has heeded it: see `isOvertaken`. */
   ifNext?: number;
   /** The message and its marks were too large for a record. Their JSON follows in this many pieces, and the turn counts once all are there. */
@@ -79,8 +79,8 @@ export type PostedMessage<Message> = Message & {
   rescues?: Rescue<Message>[];
   /** The earlier messages whose own requests have failed, so that the chat may lack them. */
   follows?: PostedMessage<Message>[];
-  /** The newest turn that the page had loaded or posted, or -1. If this one is stored late, a later one may follow it. */
-  afterTurn?: number;
+  /** The newest turn that the page had loaded or posted: -1 for none, and null if unknown. If this one is stored late, a later one may follow it. */
+  afterTurn?: number | null;
   /** Where the chat ended when the page found its copy of the continued answer up to date. */
   ifNext?: number;
 };
@@ -103,7 +103,7 @@ export function withoutMarks<Message extends UIMessage>(posted: PostedMessage<Me
 
 /** A message's first post is named by the message's ID. */
 export function requestsOf(posted: PostedMessage<UIMessage>): string[] {
-  return posted.requests ?? (posted.repeats ? [] : [posted.id]);
+  return posted.requests ?? (posted.repeats || continuedBy(posted) ? [] : [posted.id]);
 }
 
 export function isSameMessage(one: UIMessage, other: UIMessage | undefined): boolean {

@@ -46,7 +46,7 @@ export class ChatState<Message extends UIMessage> {
   #unconfirmed: PostedMessage<Message>[] = [];
   /** False while the page has only messages from elsewhere, as when a server has rendered it. */
   #knowsPage = false;
-  #newestTurn: number | undefined;
+  #newestTurn: number | null = null;
 
   /** Begins again, for a page that has loaded the chat up to `newest`. */
   reset(newest: Turn<Message> | undefined): void {

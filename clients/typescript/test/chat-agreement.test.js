@@ -265,6 +265,21 @@ const CASES = {
     assert.match(behind.error.message, /may have run already/);
   },
 
+  async "nor does it once a denial has stored its answer again"(app) {
+    const [chat, behind] = [await askToPay(app, ["one", "two"]), await app.open()];
+    await decide(chat, "one", false);
+    await decide(chat, "two", true);
+    await chat.sendMessage();
+    await Promise.all(app.outcomes);
+    await app.client.delete(app.stream);
+    for (const id of ["one", "two"]) {
+      await decide(behind, id, id === "two");
+      await behind.sendMessage();
+      await Promise.all(app.outcomes);
+    }
+    assert.deepEqual(app.payments, ["two"]);
+  },
+
   async "a question or an edit whose request has failed is stored with the next"(app) {
     const failing = (url, init) =>
       JSON.parse(init.body).fails ? new Response("down", { status: 502 }) : app.route(url, init);

@@ -3,21 +3,23 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { startCluster } from "../../../testing/clients/rig.js";
-import { App, gist } from "./chat-rig.js";
+import { startCluster, until } from "../../../testing/clients/rig.js";
+import { App, gist, words } from "./chat-rig.js";
 
-const [UNSENT, UNANSWERED, LATE] = ["unsent", "unanswered", "late"].map((fault) => ({
-  body: { fault },
-}));
+const [UNSENT, UNANSWERED, LATE, TWICE] = ["unsent", "unanswered", "late", "twice"].map(
+  (fault) => ({
+    body: { fault },
+  }),
+);
 
 /** A page whose requests fail as their options say. Its `late` ones reach the route when they are called. */
 async function openFaulty(app) {
   const late = [];
   const fetch = async (url, init) => {
     const { fault } = JSON.parse(init.body);
-    if (!fault) return app.route(url, init);
+    if (fault === "late" || fault === "twice") late.push(() => app.route(url, init));
+    if (!fault || fault === "twice") return app.route(url, init);
     if (fault === "unanswered") await app.route(url, init).then(() => app.outcomes.at(-1));
-    if (fault === "late") late.push(() => app.route(url, init));
     return new Response(fault, { status: 504 });
   };
   return { chat: await app.open({ fetch }), late };
@@ -98,6 +100,62 @@ const CASES = {
     await ask(chat, "B");
     await late[0]();
     await assertHistory(app, "A ok B ok");
+  },
+
+  async "a late copy of a post drops nothing"(app) {
+    const { chat, late } = await openFaulty(app);
+    await chat.sendMessage({ text: "A" }, TWICE);
+    await ask(chat, "B", "C");
+    await late[0]();
+    await assertHistory(app, "A ok B ok C ok");
+  },
+
+  async "a late regeneration keeps the turns of a page that has reloaded meanwhile"(app) {
+    const { chat, late } = await openFaulty(app);
+    await ask(chat, "A");
+    await chat.regenerate(LATE);
+    await ask(await app.open(), "B", "C");
+    app.script.push(words("anew"));
+    await late[0]();
+    await assertHistory(app, "A anew B ok C ok");
+  },
+
+  async "a late question stays away if an edit has dropped it"(app) {
+    const { chat, late } = await openFaulty(app);
+    await ask(chat, "typo");
+    await chat.sendMessage({ text: "dropped" }, LATE);
+    await chat.sendMessage({ text: "A", messageId: chat.messages[0].id });
+    await late[0]();
+    await assertHistory(app, "A ok");
+  },
+
+  async "a failed edit overwrites no later edit of another tab"(app) {
+    const { chat } = await openFaulty(app);
+    await ask(chat, "typo");
+    const messageId = chat.messages[0].id;
+    await chat.sendMessage({ text: "old", messageId }, UNSENT);
+    await (await app.open()).sendMessage({ text: "A", messageId });
+    await ask(chat, "B");
+    await assertHistory(app, "A ok B ok");
+  },
+
+  async "an edit drops an unfinished answer with its question, also after a trim"(app) {
+    const chat = await app.open();
+    await ask(chat, "typo");
+    let mayEnd = false;
+    async function* slowly() {
+      yield* words("slow");
+      await until(() => mayEnd);
+    }
+    app.script.push(slowly());
+    const other = await app.open();
+    const asked = ask(other, "dropped");
+    await until(() => other.messages.length === 4);
+    await chat.sendMessage({ text: "A", messageId: chat.messages[0].id });
+    mayEnd = true;
+    await asked;
+    await app.client.trim(app.stream, { before: 2 });
+    await assertHistory(app, "A ok");
   },
 
   async "what an edit has dropped stays away once the question's first version is gone"(app) {
