@@ -10,4 +10,4 @@
 
 **Cost.** An edit stores the IDs that it drops. A transport knows only the messages that it has loaded, read or posted, so a failed edit leaves others in the history.
 
-**Tests.** The first four of `chat-failed-posts.test.js`. Three fail without the fix, and the fourth guards the new rule. The finder's script shows no harm in its three modes.
+**Tests.** The first four cases of `chat-failed-posts.test.js`. Three fail without the fix, and the fourth guards the new rule. The finder's script shows no harm in its three modes.

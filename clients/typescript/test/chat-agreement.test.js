@@ -224,6 +224,35 @@ const CASES = {
     });
   },
 
+  async "a page that a server has rendered gets an answer that has finished since"(app) {
+    const goOn = sayInTwoParts(app, words("before"));
+    const chat = await app.open();
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1] === "before");
+    const rendered = await app.openRendered();
+    goOn();
+    await Promise.all([sent, ...app.outcomes]);
+    await rendered.resumeStream();
+    return expectFailure("bug 508", "a_rendered_page_gets_a_finished_answer", async () => {
+      assert.deepEqual(rendered.texts, chat.texts, "bug 508");
+    });
+  },
+
+  async "such a page that has the answer already keeps it, and runs and posts nothing"(app) {
+    app.tools.search = { execute: () => "found" };
+    app.script.push([call("search")]);
+    await (await app.open()).sendMessage({ text: "Q" });
+    const seen = [];
+    const rendered = await app.openRendered({
+      onToolCall: () => seen.push("call"),
+      onFinish: () => seen.push("finish"),
+      sendAutomaticallyWhen: () => void seen.push("asked to post"),
+    });
+    const before = gist(rendered.messages);
+    await rendered.resumeStream();
+    assert.deepEqual([gist(rendered.messages), seen], [before, []]);
+  },
+
   async "a page that resumes shows a denied call as denied"(app) {
     const goOn = sayInTwoParts(app, words("then"));
     const chat = await askToPay(app);

@@ -125,6 +125,12 @@ export class App {
     return new Chat({ id: this.id, transport, messages: await transport.loadMessages(this.id) });
   }
 
+  /** Opens the chat with messages that a server has loaded. */
+  async openRendered(options) {
+    const transport = new FreshetChatTransport({ client: this.client, fetch: this.route });
+    return new Chat({ id: this.id, transport, messages: (await this.open()).messages, ...options });
+  }
+
   /** The stored messages, once every route has ended. */
   async history() {
     await Promise.all(this.outcomes);
