@@ -88,6 +88,7 @@ impl KeyCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::New { signing, trusted } => {
+                let _lock = trusted.lock()?;
                 let mut set = trusted.read()?;
                 let public = public_half(&signing.create()?)?;
                 let id = public.common.key_id.clone().unwrap_or_default();
@@ -99,6 +100,7 @@ impl KeyCommand {
                 println!("{id}");
             }
             Self::Retire { id, trusted } => {
+                let _lock = trusted.lock()?;
                 let mut set = trusted.read()?;
                 let file = trusted.auth_keys.display();
                 ensure!(set.find(&id).is_some(), "no key in {file} has that `kid`");
@@ -158,6 +160,14 @@ impl SigningKey {
 }
 
 impl TrustedKeys {
+    /// Makes other commands wait, whose changes this one's would undo. The file itself is replaced, so its folder is locked.
+    fn lock(&self) -> anyhow::Result<File> {
+        let folder = std::path::absolute(&self.auth_keys)?.with_file_name("");
+        File::open(&folder)
+            .and_then(|it| it.lock().map(|()| it))
+            .with_context(|| format!("cannot lock {}", folder.display()))
+    }
+
     fn read(&self) -> anyhow::Result<JwkSet> {
         let file = self.auth_keys.display();
         match crate::text::read(&self.auth_keys) {

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use crate::expect::Expect;
 use crate::hostile::{get, http2};
 use crate::node::{AUTH, CLIENTS, Node, TLS, eventually, status_of};
-use crate::vault::ALL_RIGHTS;
+use crate::vault::{ALL_RIGHTS, Vault};
 
 async fn node_with_a_stream() -> Node {
     let node = Node::start(AUTH).await;
@@ -243,4 +243,17 @@ async fn a_node_with_many_clients_checks_each_ones_signature_once() {
     let misses =
         metrics.lines().find_map(|it| it.strip_prefix("freshet_token_cache_misses_total "));
     assert_eq!(misses.unwrap().parse(), Ok(TOKENS));
+}
+
+#[test]
+fn commands_that_change_the_keys_at_once_undo_none_of_each_others_changes() {
+    let vault = Vault::new();
+    let lines = (0..16).map(|number| format!("key new --signing-key {number}.pem"));
+    let lines = lines.chain([format!("key retire {}", vault.key_id)]);
+    let vault = &vault;
+    std::thread::scope(|scope| {
+        lines.for_each(|line| drop(scope.spawn(move || vault.freshet(&line))))
+    });
+    let keys = vault.read("auth-keys.json");
+    assert_eq!((keys.matches("\"kid\"").count(), keys.contains(&vault.key_id)), (16, false));
 }
