@@ -20,7 +20,6 @@ The map keeps one gap for a shard, so one `resume` covers the gaps of all its WA
 
 - Sound batches that follow a gap in the *same* WAL are still given up, as the manual says.
 - A stream whose earlier rows are in a damaged run gets no bridge, since that run may be restored. A read of its hole answers 500 until the shard is salvaged.
-- If a fork's reference was lost, and the next owner deleted the source, the source stays soft-deleted, and its name answers 410. This is from reading alone.
 - A node of 0.2.0 that carries out the resume still discards the later WALs.
 
 **The tests** are `a_resume_keeps_what_the_next_owner_has_appended_to_a_stream_that_lost_nothing`, which was the expected failure, and `crates/node/tests/cluster/later_wals.rs`.

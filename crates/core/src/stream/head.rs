@@ -1,5 +1,7 @@
 //! The stream head: all of a stream's state except its records.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -8,9 +10,11 @@ use super::producer::StampCheck;
 use super::skips::{SKIPPED_NUMBERS, records_before, start_of_last};
 use super::{
     Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
-    Producers, Settings, Stamp, TailState, Ttl,
+    Producers, Read, Settings, Stamp, Start, TailState, Ttl,
 };
-use crate::{Era, LogicalTime, Offset, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
+use crate::{
+    Era, LogicalTime, Offset, Seq, StreamEpoch, StreamId, StreamName, StreamTag, Timestamp,
+};
 
 /// A stream's state, or a *delta* to it: the effect of some consecutive entries under one name.
 ///
@@ -404,6 +408,14 @@ impl StreamHead {
             self.cohorts.replace_lost(self.next, &later.cohorts, later.touched, retention);
         }
     }
+
+    /// Adds a reference to a fork that never was, in place of any that are lost. Only the dropping of a last reference
+    /// completes a soft deletion, and this one's check waits until the forks that exist have theirs again.
+    pub fn stand_in_for_lost_fork_refs(&mut self, own_name: StreamName, records: Range<Seq>) {
+        let fork_ref = ForkRef::new(own_name, records, LogicalTime::default());
+        let nobody = StreamId { serial: u64::MAX, ..self.id };
+        self.fork_links.get_or_insert_default().add_fork_ref(nobody, fork_ref);
+    }
 }
 
 /// Offsets.
@@ -418,6 +430,12 @@ impl StreamHead {
     pub(super) fn will_accept(&self, offset: Offset, era: Era) -> bool {
         self.unfinished_restore(era).is_some()
             && self.ends_to_copy(era).any(|end| end.reaches(offset))
+    }
+
+    /// Whether the stream is being restored, and has yet to reach this number of its original's.
+    pub(super) fn will_reach(&self, seq: Seq, era: Era) -> bool {
+        self.unfinished_restore(era).is_some()
+            && self.ends_to_copy(era).any(|end| self.next < seq && seq <= end.seq)
     }
 
     /// The last offset that the stream shares with each stream of its ancestry, nearest first.
@@ -453,15 +471,21 @@ impl StreamHead {
     /// The producer of the restore that has begun the stream, while that has yet to append some of its records.
     /// A copy that has grown in another way has none, since it may never be finished: it may have skipped numbers
     /// after a loss.
-    pub(super) fn unfinished_restore(&self, era: Era) -> Option<&ProducerId> {
+    pub fn unfinished_restore(&self, era: Era) -> Option<&ProducerId> {
         let original_end = self.ends_to_copy(era).next()?.seq;
         let is_unfinished = self.producers.end_of_first()? == self.next && self.next < original_end;
         self.producers.parts().0.map(|(producer, _)| producer).filter(|_| is_unfinished)
     }
 
-    /// Whether the stream is empty only because its restore has not got further.
-    pub(super) fn awaits_first_restored_record(&self, era: Era) -> bool {
-        self.first == self.next && self.unfinished_restore(era).is_some()
+    /// Whether the stream is empty, or ends before a number that `read` names, only because its restore has not got further.
+    pub(super) fn awaits_restored_records(&self, read: &Read, era: Era) -> bool {
+        let from = match read.from {
+            Start::At(seq) | Start::Offset(Offset { seq, .. }) => Some(seq),
+            _ => None,
+        };
+        let before = read.paging.and_then(|paging| paging.before).map(|it| it.seq);
+        (self.first == self.next || from.max(before) > Some(self.next))
+            && self.unfinished_restore(era).is_some()
     }
 
     /// The delta with which the stream goes on accepting, in a later era, the offsets that it has had in this `era`.

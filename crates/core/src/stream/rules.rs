@@ -146,7 +146,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             }
         }
         (_, None) => refuse(Refusal::NotFound),
-        (Op::Read(_), Some(_)) if head.awaits_first_restored_record(context.era()) => {
+        (Op::Read(read), Some(_)) if head.awaits_restored_records(&read, context.era()) => {
             refuse(Refusal::Unavailable)
         }
         (Op::Read(read), Some(info)) => Decision::Read(read, info),
@@ -320,7 +320,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     if append.writer_seq.is_some() && append.writer_seq <= head.writer_seq {
         return refuse(Refusal::WriterSeqRegressed);
     }
-    if has_other_end {
+    if has_other_end && !append.if_next.is_some_and(|it| head.will_reach(it, context.era())) {
         return refuse(Refusal::NotNext { next });
     }
     // The next numbers belong to records in the backup.

@@ -351,8 +351,12 @@ where
         is_fork: bool,
     ) -> Result<StreamCopy, StreamOutcome> {
         let StreamSelection { overwrite, restore_id, spool, .. } = &self.selection;
-        // Like an expiry, a trim may have been due and not logged.
         let head = &saved.head;
+        if head.unfinished_restore(self.reader.era_of(&saved.name)).is_some() {
+            let why = "this backup has only a part of it, since it was being restored then; use an earlier or a later backup";
+            return Err(StreamOutcome::Failed(why.to_owned()));
+        }
+        // Like an expiry, a trim may have been due and not logged.
         let first = match due_retention_trim(head, head.next, &self.context_at(taken)) {
             Some(Change::Trim { before, .. }) => before.max(head.first),
             _ => head.first,

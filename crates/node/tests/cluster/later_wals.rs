@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::Command;
-use freshet_core::stream::Op;
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Op, Refusal};
 use freshet_meta::MemoryBackup;
 use freshet_node::{Node, RebuildConsent};
 
@@ -132,5 +134,41 @@ async fn a_stop_names_every_wal_that_a_resume_would_cut_short() {
     let stop = map.shards().iter().find_map(|shard| map.stop_reason(shard)).unwrap();
     for node in [first, second] {
         assert!(stop.reason.contains(&freshet_storage::keys::log_prefix(node)), "{}", stop.reason);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_erasure_counts_on_a_deletion_that_only_an_earlier_owners_wal_has() {
+    let rig = without_checkpoints();
+    let damaged = start_with_a_stream(&rig).await;
+    create(&damaged, &name(1)).await;
+    damaged.call(name(1), Op::Delete).await.unwrap();
+    kill(&rig, damaged).await;
+    let erase = async |node: &Node| {
+        node.streams(Tenant::DEFAULT).erase_prefix("streams/1", None, &|_| true).await.is_ok()
+    };
+    assert!(!erase(&take_over(&rig, 1, "kept").await).await);
+    assert!(erase(&rig.start(1).await[0]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_sources_name_is_freed_though_its_fork_was_lost_with_a_wal() {
+    for is_rebuilt in [false, true] {
+        let mut rig = without_checkpoints();
+        let damaged = start_with_a_stream(&rig).await;
+        damaged.fork(name(1), Fork::of(name(0))).await.unwrap();
+        let lost = kill(&rig, damaged).await;
+        let next = take_over(&rig, 1, "kept").await;
+        next.call(name(0), Op::Delete).await.unwrap();
+        assert_eq!(read_all(&next, &name(0)).await, Err(Refusal::Gone));
+        drop(next);
+
+        rig.config.checkpoint_every = Duration::from_secs(1);
+        let last = give_up(&rig, lost, is_rebuilt).await;
+        purge(&rig, &last).await;
+        for stream in [0, 1] {
+            assert_eq!(read_all(&last, &name(stream)).await, Err(Refusal::NotFound));
+        }
+        assert_eq!(rig.verify().await.problems, [""; 0]);
     }
 }

@@ -10,7 +10,7 @@ use freshet_core::batch::{ConditionalItem, Item, check_op};
 use freshet_core::erasure::RestoredFork;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Expiry, Info, Op, ProducerId, Refusal, Retention,
+    Answer, Append, ContentType, Create, Expiry, Info, Op, Paging, ProducerId, Refusal, Retention,
     Settings, Stamp, Start,
 };
 use freshet_core::{Bodies, Headers, Offset, Record, Seq, StreamName};
@@ -672,22 +672,7 @@ async fn a_restored_stream_accepts_its_originals_offsets_up_to_the_backups_end()
 async fn an_unfinished_copy_accepts_no_other_clients_record_and_no_offset_beyond_its_own() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    create(node, &name(0)).await;
-    // Each record fills one of the restore's appends.
-    for counter in 0..2 {
-        append(node, &name(0), counter, &"x".repeat(600 << 10)).await;
-    }
-    let vault = Vault::of(&rig);
-    let backup = vault.take().await;
-    let until_second_append = async |items: Vec<ConditionalItem>| {
-        let is_second = |it: &Item| it.name == renamed(0) && matches!(it.op, Op::Append(_));
-        if items.iter().any(|it| is_second(&it.item)) {
-            return Err(BackupError::NoCluster);
-        }
-        Ok(send(node, items).await)
-    };
-    let selection = select("again/", false);
-    restore_through(until_second_append, node, (&vault, &backup), selection).await.unwrap_err();
+    restore_half(&rig, node).await;
     assert_eq!(
         node.call(renamed(0), stamped(0, "another client's")).await,
         Err(Refusal::Unavailable)
@@ -700,6 +685,53 @@ async fn an_unfinished_copy_accepts_no_other_clients_record_and_no_offset_beyond
         let read = Op::read(end.at_most(Seq(seq)).into());
         assert_eq!(node.call(renamed(0), read).await.err(), refusal);
     }
+}
+
+/// Leaves `renamed(0)` with one of its two records.
+async fn restore_half(rig: &Rig, node: &Node) {
+    create(node, &name(0)).await;
+    // Each record fills one of the restore's appends.
+    for counter in 0..2 {
+        append(node, &name(0), counter, &"x".repeat(600 << 10)).await;
+    }
+    let vault = Vault::of(rig);
+    let backup = vault.take().await;
+    let until_second_append = async |items: Vec<ConditionalItem>| {
+        let is_second = |it: &Item| it.name == renamed(0) && matches!(it.op, Op::Append(_));
+        if items.iter().any(|it| is_second(&it.item)) {
+            return Err(BackupError::NoCluster);
+        }
+        Ok(send(node, items).await)
+    };
+    let selection = select("again/", false);
+    restore_through(until_second_append, node, (&vault, &backup), selection).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unfinished_copy_denies_no_number_that_it_has_yet_to_reach() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    restore_half(&rig, node).await;
+    let paging = Paging { before: Some(Seq(2).into()), ..Paging::default() };
+    let bodies = Bodies::one(b"next").unwrap();
+    let append = Append { bodies, if_next: Some(Seq(2)), ..Append::default() };
+    for op in [Op::read(Start::At(Seq(2))), Op::page(Start::Last(1), paging), Op::Append(append)] {
+        assert_eq!(node.call(renamed(0), op).await.err(), Some(Refusal::Unavailable));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_was_unfinished_in_its_backup_is_not_restored_as_a_whole_stream() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    restore_half(&rig, node).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    node.call(renamed(0), Op::Delete).await.unwrap();
+    let selection = StreamSelection { prefix: "again/".to_owned(), ..select("again/", false) };
+    let outcomes = restore(node, (&vault, &backup), selection).await;
+    assert!(format!("{outcomes:?}").contains("only a part of it"), "{outcomes:?}");
+    assert_eq!(read_all(node, &renamed(0)).await.err(), Some(Refusal::NotFound));
 }
 
 #[tokio::test(start_paused = true)]

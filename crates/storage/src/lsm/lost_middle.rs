@@ -8,6 +8,7 @@
 //! |---|---|
 //! | Goes on from a higher number than the earlier rows reach | Marks the numbers in between as lost |
 //! | Is of a stream that no earlier row creates | Also creates the stream, in place of any earlier one of its name |
+//! | Deletes a stream that has forks | Adds a reference in place of theirs, which may be lost |
 
 use std::slice;
 
@@ -58,7 +59,13 @@ impl LaterRow {
         };
         bridge.next = reached.max(known_end);
         let lost = (known_end < reached).then(|| Extent::lost(known_end..reached, latest));
-        (bridge.is_fresh_start() || lost.is_some()).then_some((bridge, lost))
+        let may_lack_refs =
+            later.is_soft_deleted() && (bridge.is_fresh_start() || !earlier.is_soft_deleted());
+        if may_lack_refs {
+            let first = if bridge.is_fresh_start() { bridge.first } else { earlier.first };
+            bridge.stand_in_for_lost_fork_refs(self.stream.name.clone(), first..bridge.next);
+        }
+        (bridge.is_fresh_start() || lost.is_some() || may_lack_refs).then_some((bridge, lost))
     }
 }
 

@@ -117,8 +117,11 @@ impl Lister {
         // only after it has joined the runs.
         let batches = self.wal.durable_batches(BatchNo(0)).await;
         let set = self.shards.current();
-        // An erasure must not take a lost source for absent before it has its stand-in.
-        if with_soft_deleted && self.context.map().ref_repair().is_some() {
+        // An erasure must not take a lost source for absent before it has its stand-in. Nor may it count on a deletion in
+        // an earlier owner's WAL, which may yet be lost while this one's is kept.
+        if with_soft_deleted
+            && (self.context.map().ref_repair().is_some() || set.serves_uncommitted_replay())
+        {
             return Err(Refusal::Unavailable);
         }
         let parts = split_by_shard(&set, &request.hashes).ok_or(Refusal::Unavailable)?;
