@@ -8,4 +8,4 @@
 
 **Fix.** It fails that stream before it changes anything, and says to use another backup.
 
-**Test.** `a_copy_that_was_unfinished_in_its_backup_is_not_restored_as_a_whole_stream`.
+**Test.** `a_copy_that_was_unfinished_in_its_backup_is_not_restored_as_a_whole_stream`. The finder's script now gets that failure, which it still counts as harm.
