@@ -144,6 +144,11 @@ impl WalKeys {
         format!("{}r{:012}-{index:05}", self.folder(), ring.0)
     }
 
+    /// Sorts after the keys of the `ring` that begins at this slot, and before those of all later rings.
+    pub(crate) fn after_ring(self, ring: BatchNo) -> String {
+        format!("{}r{:012}", self.folder(), ring.0 + 1)
+    }
+
     pub fn parse_key(key: &str) -> Option<(Self, RingKey)> {
         let (log, name) = Self::parse_folder(key)?;
         let (ring, index) = name.strip_prefix('r')?.split_once('-')?;

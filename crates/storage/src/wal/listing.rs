@@ -37,11 +37,19 @@ pub(super) struct WalListing {
 impl WalListing {
     /// Lists a quorum of the buckets, and the last one too if it is prompt.
     pub async fn of_each_bucket(buckets: WalBuckets, log: WalKeys) -> Vec<Self> {
-        let list = move |bucket: WalBucket| async move {
-            let store = bucket.store.with_priority(StorePriority::Recovery);
-            let mut objects = store.list_all_unless_deleted(&log.folder()).await;
-            objects.retain(|it| ![BLANK_BYTES, FENCE_BYTES].contains(&it.bytes));
-            Self { store, log, objects }
+        Self::of_keys_after(buckets, log, log.folder()).await
+    }
+
+    /// The same, for the keys that sort after `start`.
+    pub async fn of_keys_after(buckets: WalBuckets, log: WalKeys, start: String) -> Vec<Self> {
+        let list = move |bucket: WalBucket| {
+            let (store, start) =
+                (bucket.store.with_priority(StorePriority::Recovery), start.clone());
+            async move {
+                let mut objects = store.list_unless_deleted(&log.folder(), &start).await;
+                objects.retain(|it| ![BLANK_BYTES, FENCE_BYTES].contains(&it.bytes));
+                Self { store, log, objects }
+            }
         };
         buckets.ask_all(timing::LAST_LOG_BUCKET_WAIT, list).await
     }

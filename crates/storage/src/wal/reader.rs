@@ -55,6 +55,8 @@ pub struct BatchRange {
 
 /// A slot and the index of a bucket.
 type Place = (BatchNo, usize);
+/// A listing of each bucket, which may still be under way.
+type PendingListings = Shared<Task<Arc<[WalListing]>>>;
 
 pub struct WalReader {
     sealer: Sealer,
@@ -82,11 +84,11 @@ pub struct WalReader {
     /// Since when a conclusion has stood at this end, but for the answers that it can do without.
     concluded: Option<(BatchNo, Instant)>,
     /// A seal's listing, until it has been compared with the end.
-    listing: Option<Shared<Task<Arc<[WalListing]>>>>,
+    listing: Option<PendingListings>,
     /// From then on, all keys are read while the listing is unanswered.
     listing_due: Instant,
-    /// Whether those reads can only show that the WAL goes on, and not that it ends.
-    needs_listing: bool,
+    /// A listing of the rings that nobody has named, if those reads cannot show without it that the WAL ends.
+    untold_rings: Option<PendingListings>,
     has_fenced: bool,
     /// Whether a fence has been found or stored.
     has_fence: bool,
@@ -171,9 +173,9 @@ impl WalReader {
             held_bytes: 0,
             foreign_version: None,
             concluded: None,
-            listing: has_listing.then(|| begin_listing(buckets, log).shared()),
+            listing: has_listing.then(|| begin_listing(buckets, log, log.folder())),
             listing_due: buckets.host().now() + timing::WAL_LISTING_PATIENCE,
-            needs_listing: false,
+            untold_rings: None,
             has_fenced: false,
             has_fence: false,
             has_only_replaced: true,
@@ -185,9 +187,11 @@ impl WalReader {
         reader
     }
 
-    /// Has a seal wait for its listing, however slow. Reads find a ring that nobody has named only by its first key.
+    /// Has a seal wait, however long, for a listing of the rings that nobody has named. Reads find such a ring only
+    /// by its first key. As a rule there is none, and that listing is one empty page.
     pub fn insist_on_listing(&mut self) {
-        self.needs_listing = true;
+        let start = self.rings().firsts().last().map(|&ring| self.log.after_ring(ring));
+        self.untold_rings = start.map(|start| begin_listing(&self.buckets, self.log, start));
     }
 
     /// Leaves the other entries out of the [ranges](Self::next_range).
@@ -361,22 +365,22 @@ impl WalReader {
         let (buckets, rings, log, trim) =
             (&self.buckets, self.sealer.rings(), self.log, self.first);
         let overdue = buckets.host().sleep(self.listing_due - buckets.host().now());
-        let by_listing = async {
+        let by_listing = async |listing: PendingListings| {
             let listings = listing.await;
             join_all(listings.iter().map(|it| it.survey_newest(rings, read.clone(), end))).await
         };
-        let needs_listing = self.needs_listing;
+        let untold_rings = self.untold_rings.clone();
         let by_reads = async {
             overdue.await;
             let surveys = survey_all_rings(buckets, log, rings, trim).await;
-            if needs_listing && surveys.iter().all(|it| it.stated <= end) {
-                std::future::pending().await
+            match untold_rings.filter(|_| surveys.iter().all(|it| it.stated <= end)) {
+                Some(listing) => by_listing(listing).await,
+                None => surveys,
             }
-            surveys
         };
         let surveys = tokio::select! {
             biased;
-            surveys = by_listing => surveys,
+            surveys = by_listing(listing) => surveys,
             surveys = by_reads => surveys,
         };
         for survey in surveys.into_iter().filter(|it| it.stated > end) {
@@ -653,8 +657,8 @@ impl WalReader {
     }
 }
 
-/// Lists a WAL beside its first reads.
-fn begin_listing(buckets: &WalBuckets, log: WalKeys) -> Task<Arc<[WalListing]>> {
-    let listings = WalListing::of_each_bucket(buckets.clone(), log);
-    buckets.host().spawn(ThreadPool::Store, listings.map(Arc::from))
+/// Lists a WAL's keys after `start`, beside its first reads.
+fn begin_listing(buckets: &WalBuckets, log: WalKeys, start: String) -> PendingListings {
+    let listings = WalListing::of_keys_after(buckets.clone(), log, start);
+    buckets.host().spawn(ThreadPool::Store, listings.map(Arc::from)).shared()
 }

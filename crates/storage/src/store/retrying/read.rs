@@ -153,10 +153,15 @@ impl RetryingStore {
 
     /// Like [`Self::list_all`], but a bucket that has been deleted counts as empty.
     pub(crate) async fn list_all_unless_deleted(&self, folder: &str) -> Vec<ListedObject> {
+        self.list_unless_deleted(folder, folder).await
+    }
+
+    /// The same, for the keys that sort after `start`.
+    pub(crate) async fn list_unless_deleted(&self, folder: &str, start: &str) -> Vec<ListedObject> {
         let call = |store: Arc<dyn Store>| {
-            let folder = folder.to_owned();
+            let [folder, start] = [folder, start].map(str::to_owned);
             async move {
-                match store.list(&folder, folder.as_str()..keys::END).await {
+                match store.list(&folder, start.as_str()..keys::END).await {
                     Err(StoreError::NoBucket(_)) => Ok(Vec::new()),
                     listed => listed,
                 }
