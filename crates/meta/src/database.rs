@@ -89,9 +89,17 @@ pub trait Database: Send + Sync + 'static {
 
     /// Replaces the node's heartbeat, unless its epoch is finished. The write need not be durable.
     ///
+    /// It fails unless the stored report is `replaced`, or is `report` already. So a call that arrives late cannot
+    /// undo a later one.
+    ///
     /// Returns whether the epoch was unsealed when readers could see the write. If so, whoever reads the
     /// heartbeats after the seal sees it.
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool>;
+    async fn write_heartbeat(
+        &self,
+        node: NodeEpoch,
+        replaced: Bytes,
+        report: Bytes,
+    ) -> Answered<bool>;
 
     /// The database's lineage, if it can tell. A lineage can gain a random number, once the nodes' role may
     /// store one. If the `recorded` one is this database's from before that, it is returned instead.

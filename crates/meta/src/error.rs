@@ -10,6 +10,12 @@ use std::iter::successors;
 pub struct Unavailable(pub String);
 
 impl Unavailable {
+    /// An unanswered heartbeat has landed, or a crash has taken an answered one back. Either way the caller must
+    /// read what is stored, as after a heartbeat that got no answer.
+    pub(crate) fn other_heartbeat() -> Self {
+        Self("it holds another heartbeat than the one to be replaced".into())
+    }
+
     /// Joins the messages of the error and all its sources, since drivers put the cause in the
     /// sources.
     pub(crate) fn because(error: impl Error) -> Self {

@@ -10,7 +10,7 @@ use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use parking_lot::Mutex;
 
 use crate::rows::*;
-use crate::{Answered, Database, DatabaseLineage, Incarnation, Pairing};
+use crate::{Answered, Database, DatabaseLineage, Incarnation, Pairing, Unavailable};
 
 /// A deterministic [`Database`]. Every call takes effect when it is first polled, and none fails.
 pub struct MemoryDatabase {
@@ -65,6 +65,13 @@ impl MemoryDatabase {
     /// same incarnation, so two that may use one bucket need this too.
     pub fn restart_as(&self, incarnation: Incarnation) {
         self.state.lock().incarnation = incarnation;
+    }
+
+    /// Replaces a node's heartbeat, whatever is stored. A crash can put an earlier one back.
+    pub fn set_heartbeat(&self, node: NodeEpoch, report: Bytes) {
+        if let Some(epoch) = self.state.lock().epochs.get_mut(&node) {
+            (epoch.heartbeat_at, epoch.report) = ((self.clock)(), report);
+        }
     }
 
     /// Gives the database a lineage, which no backup has and no restore changes.
@@ -271,10 +278,18 @@ impl Database for MemoryDatabase {
         Ok(MetadataSnapshot { incarnation, pairing, end, fingerprint, epochs, tables })
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
+    async fn write_heartbeat(
+        &self,
+        node: NodeEpoch,
+        replaced: Bytes,
+        report: Bytes,
+    ) -> Answered<bool> {
         let now = (self.clock)();
         let mut state = self.state.lock();
         let Some(epoch) = state.epochs.get_mut(&node) else { return Ok(false) };
+        if epoch.report != replaced && epoch.report != report {
+            return Err(Unavailable::other_heartbeat());
+        }
         (epoch.heartbeat_at, epoch.report) = (now, report);
         Ok(!epoch.row.is_sealed())
     }

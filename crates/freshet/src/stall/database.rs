@@ -135,8 +135,13 @@ impl Database for WatchedDatabase {
         self.watch("metadata_snapshot", self.database.metadata_snapshot(wanted)).await
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
-        self.watch("write_heartbeat", self.database.write_heartbeat(node, report)).await
+    async fn write_heartbeat(
+        &self,
+        node: NodeEpoch,
+        replaced: Bytes,
+        report: Bytes,
+    ) -> Answered<bool> {
+        self.watch("write_heartbeat", self.database.write_heartbeat(node, replaced, report)).await
     }
 
     async fn lineage(

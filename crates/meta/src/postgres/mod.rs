@@ -20,6 +20,7 @@ use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
+use sha2::{Digest, Sha256};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
@@ -277,15 +278,33 @@ impl Database for Postgres {
         Ok(snapshot)
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
+    async fn write_heartbeat(
+        &self,
+        node: NodeEpoch,
+        replaced: Bytes,
+        report: Bytes,
+    ) -> Answered<bool> {
         let beat = call("beat", &[&node, &report]);
+        let digest = |report: &Bytes| Bytes::copy_from_slice(&Sha256::digest(report)).sql();
+        let (node, old, new) = (node.sql(), digest(&replaced), digest(&report));
+        let if_expected = format!(
+            "from (select from freshet.heartbeats \
+             where node = {node} and sha256(report) in ({old}, {new}) for update) as expected"
+        );
         // The epoch is read after the commit, since a lock on it would wait for the node's other commits.
-        let unsealed = format!("from freshet.epochs where node = {} and not sealed", node.sql());
+        let outcome = format!(
+            "select coalesce((select \
+             case when sha256(report) <> {new} then 'refused' when not sealed then 'unsealed' end \
+             from freshet.epochs join freshet.heartbeats using (node) where node = {node}), 'sealed')"
+        );
         let write = async |padding| {
-            let sql = format!("begin; {beat}, '{padding}'; commit; select count(*) {unsealed}");
-            self.control.write(&sql).await
+            let sql = format!("begin; {beat}, '{padding}' {if_expected}; commit; {outcome}");
+            match self.control.write(&sql).await?.as_str() {
+                "refused" => Err(Unavailable::other_heartbeat()),
+                outcome => Ok(outcome == "unsealed"),
+            }
         };
-        Ok(self.padding.run(write).await? == "1")
+        self.padding.run(write).await
     }
 
     async fn lineage(

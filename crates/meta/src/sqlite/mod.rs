@@ -18,7 +18,7 @@ use self::rows::{created_ns, file_id, fingerprint, generation, incarnation, sele
 use self::session::{SqliteSession, TransactionKind};
 use crate::columns::{self, count};
 use crate::rows::*;
-use crate::{Answered, Database, DatabaseLineage, OpenError, Pairing};
+use crate::{Answered, Database, DatabaseLineage, OpenError, Pairing, Unavailable};
 
 /// A [`Database`] in a SQLite file. It needs a tokio runtime.
 pub struct Sqlite {
@@ -270,14 +270,26 @@ impl Database for Sqlite {
         self.bulk.run(TransactionKind::Read, work).await?
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
-        let heartbeat = "update epochs set beat_at_us = ?, report = ? where node = ?";
+    async fn write_heartbeat(
+        &self,
+        node: NodeEpoch,
+        replaced: Bytes,
+        report: Bytes,
+    ) -> Answered<bool> {
+        let heartbeat =
+            "update epochs set beat_at_us = ?1, report = ?2 where node = ?3 and report in (?2, ?4)";
+        let unfinished = "select 1 from epochs where node = ?";
         let unsealed = "select 1 from epochs where node = ? and not sealed";
-        let work = move |sql: &_| {
-            change(sql, heartbeat, (now_us(), &report[..], count(node.0)))?;
-            sql.prepare_cached(unsealed)?.exists([count(node.0)])
+        let work = move |sql: &Connection| {
+            let exists = |query| sql.prepare_cached(query)?.exists([count(node.0)]);
+            if !change(sql, heartbeat, (now_us(), &report[..], count(node.0), &replaced[..]))?
+                && exists(unfinished)?
+            {
+                return Ok(Err(Unavailable::other_heartbeat()));
+            }
+            exists(unsealed).map(Ok)
         };
-        self.writer.run(TransactionKind::Unsynced, work).await
+        self.writer.run(TransactionKind::Unsynced, work).await?
     }
 
     async fn lineage(&self, _: Option<DatabaseLineage>) -> Answered<Option<DatabaseLineage>> {

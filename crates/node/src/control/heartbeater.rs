@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_core::cluster::failure_detector::heartbeat_interval;
 use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NodeReport, ShardLoad};
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
@@ -73,6 +74,7 @@ impl Heartbeater {
         let mut is_settled = false;
         let mut shard_free_since = None;
         let _runs = context.host.spawn(ThreadPool::Control, self.run_probe.clone().run_forever());
+        let mut stored = Bytes::new();
         let _loads = context.host.spawn(ThreadPool::Requests, self.clone().measure_loads_forever());
         let tell_peers = peer_witnesses::tell_forever(peers.dialer.clone(), self.owner.clone());
         let _peer_witnesses = context.host.spawn(ThreadPool::Control, tell_peers);
@@ -92,7 +94,7 @@ impl Heartbeater {
             let has_passed = now - begun >= probation && self.run_probe.stall().is_none();
             is_settled |=
                 (is_needed || has_passed) && self.has_joined() && peers.has_tried_neighbours(&map);
-            self.send(&map, &self.report(&map, is_settled, now)).await;
+            self.send(&map, &mut stored, &self.report(&map, is_settled, now)).await;
             tokio::select! {
                 biased;
                 () = interval => {}
@@ -164,10 +166,11 @@ impl Heartbeater {
         if is_excused { lag.min(WAL_STUCK_TIMEOUT) } else { lag }
     }
 
-    /// Sends one heartbeat. If that fails, returns only once the database answers again.
-    async fn send(&self, map: &ClusterMap, report: &NodeReport) {
+    /// Sends one heartbeat in place of the `stored` one. If that fails, returns only once the database has said
+    /// what it stores.
+    async fn send(&self, map: &ClusterMap, stored: &mut Bytes, report: &NodeReport) {
         let context = &self.context;
-        let answer = context.metadata.write_heartbeat(self.owner.epoch, report).await;
+        let answer = context.metadata.write_heartbeat(self.owner.epoch, stored, report).await;
         if let Ok((is_unsealed, round_trip)) = answer {
             self.owner.wal.witnesses.note_heartbeat(report.durable, is_unsealed);
             let mut round_trips = self.round_trips.lock();
@@ -180,8 +183,14 @@ impl Heartbeater {
         } else {
             // The heartbeats may be arriving, and only the answers lost. A node that cannot hear the
             // database adopts and releases no shards, so it must fall silent and be sealed.
-            while context.metadata.read_heartbeats().await.is_err() {
-                context.host.sleep(heartbeat_interval(map)).await;
+            let rows = loop {
+                match context.metadata.read_heartbeat_rows().await {
+                    Ok(rows) => break rows,
+                    Err(_) => context.host.sleep(heartbeat_interval(map)).await,
+                }
+            };
+            if let Some(own) = rows.into_iter().find(|row| row.node == self.owner.epoch) {
+                *stored = own.report;
             }
         }
     }

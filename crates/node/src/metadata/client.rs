@@ -249,16 +249,20 @@ impl MetadataClient {
     }
 
     /// Returns whether the heartbeat came before any seal of `node`, and how long it took once it had its turn.
+    /// It replaces the report that is `stored`, both in the database and here.
     pub async fn write_heartbeat(
         &self,
         node: NodeEpoch,
+        stored: &mut Bytes,
         report: &NodeReport,
     ) -> Answered<(bool, Duration)> {
         let sent = self.host.now();
         self.heartbeat_unanswered_since.lock().get_or_insert(sent);
-        let write = self.database.write_heartbeat(node, self.encode(report));
+        let report = self.encode(report);
+        let write = self.database.write_heartbeat(node, stored.clone(), report.clone());
         let (is_unsealed, round_trip) = self.heartbeat_queue.call(&self.host, write).await?;
         self.queue.note_round_trip(round_trip);
+        *stored = report;
         *self.heartbeat_unanswered_since.lock() = None;
         let now = self.host.now();
         if now - sent > SLOW_HEARTBEAT {

@@ -429,7 +429,7 @@ async fn a_heartbeat_that_lands_after_a_hang_does_not_make_the_hang_count_agains
     let (first_hang, _second_hang) = (first_faults.hold("sql"), second_faults.hold("sql"));
     rig.host.sleep(Duration::from_secs(5)).await;
 
-    rig.database.write_heartbeat(first.epoch().unwrap(), Default::default()).await.unwrap();
+    rig.database.set_heartbeat(first.epoch().unwrap(), Default::default());
     let _unheard = first_faults.hold_answers("sql heartbeat");
     drop(first_hang);
     rig.host.sleep(Duration::from_secs(1)).await;

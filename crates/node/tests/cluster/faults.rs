@@ -29,6 +29,7 @@ pub struct Faults {
     read_connection: tokio::sync::Mutex<()>,
     /// Kept so that a test can deliver them late.
     pub last_finish: parking_lot::Mutex<Option<Finish>>,
+    pub last_heartbeat: parking_lot::Mutex<Option<(NodeEpoch, Bytes, Bytes)>>,
 }
 
 type Finish = (LogPosition, EpochRow, Vec<TableRow>, Bytes);
@@ -48,6 +49,7 @@ struct State {
     failed_reads: usize,
     write_latency: Option<Duration>,
     read_latency: Option<Duration>,
+    page_latency: Option<Duration>,
     /// The size of all ranges that GETs have asked for.
     bytes_in_ranges: u64,
     database_latency: Option<Duration>,
@@ -86,6 +88,7 @@ impl Faults {
             write_connection: tokio::sync::Mutex::default(),
             read_connection: tokio::sync::Mutex::default(),
             last_finish: None.into(),
+            last_heartbeat: None.into(),
         })
     }
 
@@ -164,6 +167,11 @@ impl Faults {
 
     pub fn delay_reads(&self, latency: Duration) {
         self.state.send_modify(|state| state.read_latency = Some(latency));
+    }
+
+    /// Delays a listing for each thousand keys, as a store does that is slow to give a page.
+    pub fn delay_pages(&self, latency: Duration) {
+        self.state.send_modify(|state| state.page_latency = Some(latency));
     }
 
     /// Delays each answer of the database. Heartbeats and their reads then queue, as on one connection.
@@ -309,7 +317,16 @@ impl Store for Faults {
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
-        self.pass(&format!("list {folder}"), async { self.store().list(folder, keys).await }).await
+        let list = async {
+            let listed = self.store().list(folder, keys).await?;
+            let latency = self.state.borrow().page_latency;
+            if let Some(latency) = latency {
+                let pages = 1 + listed.len() as u32 / 1000;
+                Host::new(RealMachine::on_current_runtime()).sleep(latency * pages).await;
+            }
+            Ok(listed)
+        };
+        self.pass(&format!("list {folder}"), list).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
@@ -410,8 +427,14 @@ impl Database for Faults {
         self.pass(&call, self.database.metadata_snapshot(wanted)).await
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
-        self.pass("sql heartbeat", self.database.write_heartbeat(node, report)).await
+    async fn write_heartbeat(
+        &self,
+        node: NodeEpoch,
+        replaced: Bytes,
+        report: Bytes,
+    ) -> Answered<bool> {
+        *self.last_heartbeat.lock() = Some((node, replaced.clone(), report.clone()));
+        self.pass("sql heartbeat", self.database.write_heartbeat(node, replaced, report)).await
     }
 
     async fn lineage(

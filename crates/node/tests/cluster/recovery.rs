@@ -294,7 +294,7 @@ async fn a_heartbeat_from_before_an_upgrade_still_tells_of_a_lost_log() {
     create(&node, &name(0)).await;
     let epoch = node.epoch().unwrap();
     drop(node);
-    rig.database.write_heartbeat(epoch, EARLIER_REPORT.into()).await.unwrap();
+    rig.database.set_heartbeat(epoch, EARLIER_REPORT.into());
 
     forget_the_log(&rig).await;
     let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;

@@ -36,7 +36,7 @@ async fn a_node_writes_nothing_and_does_not_start_until_those_of_an_earlier_rele
     create(&node, &name(0)).await;
     drop(node);
     let epoch = join(&rig, EARLIER_JOIN).await;
-    let beat = || rig.database.write_heartbeat(epoch, EARLIER_REPORT.into());
+    let beat = || rig.database.write_heartbeat(epoch, Default::default(), EARLIER_REPORT.into());
     beat().await.unwrap();
     // As after an outage of the database, the heartbeat is old, and the bucket must be claimed anew.
     rig.host.sleep(Duration::from_secs(60)).await;
@@ -60,7 +60,7 @@ async fn a_node_writes_nothing_and_does_not_start_until_those_of_an_earlier_rele
 async fn an_outage_of_the_database_makes_no_running_node_of_an_earlier_release_pass_for_stopped() {
     let rig = Rig::new();
     let epoch = join(&rig, EARLIER_JOIN).await;
-    let beat = || rig.database.write_heartbeat(epoch, EARLIER_REPORT.into());
+    let beat = || rig.database.write_heartbeat(epoch, Default::default(), EARLIER_REPORT.into());
     beat().await.unwrap();
     rig.host.sleep(Duration::from_millis(100)).await;
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
@@ -90,7 +90,7 @@ async fn a_node_of_an_earlier_release_that_restarts_during_the_check_is_not_seal
         let joined = rig.database.join(LogPosition(0), 8, EARLIER_JOIN.into()).await;
         let Ok(WriteOutcome::Done(LogPosition(epoch))) = joined else { panic!("{joined:?}") };
         for _ in 0..300 {
-            rig.database.write_heartbeat(NodeEpoch(epoch), EARLIER_REPORT.into()).await.unwrap();
+            rig.database.set_heartbeat(NodeEpoch(epoch), EARLIER_REPORT.into());
             rig.host.sleep(Duration::from_millis(100)).await;
         }
         NodeEpoch(epoch)
@@ -140,7 +140,7 @@ async fn a_node_does_not_finalise_the_upgrade_of_running_nodes_by_starting() {
     let epoch = NodeEpoch(earlier.0 + 2);
     let run_member = async {
         for _ in 0..100 {
-            rig.database.write_heartbeat(epoch, EARLIER_REPORT.into()).await.unwrap();
+            rig.database.set_heartbeat(epoch, EARLIER_REPORT.into());
             rig.host.sleep(Duration::from_millis(100)).await;
         }
     };

@@ -782,7 +782,7 @@ async fn a_heartbeat_of_an_unknown_version_is_not_taken_to_say_that_nothing_was_
     let log = DeadLog::of(130, false).await;
     // Missing keys would show whatever the heartbeat was taken to say.
     log.harm(6..76, Harm::Forgotten).await;
-    log.rig.database.write_heartbeat(log.node, Bytes::from_static(&[u8::MAX])).await.unwrap();
+    log.rig.database.set_heartbeat(log.node, Bytes::from_static(&[u8::MAX]));
     let faults = log.faults();
     let listings = faults.hold("list log/1-");
     let new_owner = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
@@ -807,7 +807,7 @@ async fn a_long_gap_shows_without_a_listing_though_the_database_has_lost_its_las
         append(&node, &name(0), counter, &record).await;
     }
     drop(node);
-    rig.database.write_heartbeat(epoch, flushed).await.unwrap();
+    rig.database.set_heartbeat(epoch, flushed);
     assert_long_gap_shows_without_a_listing(&rig).await;
 }
 

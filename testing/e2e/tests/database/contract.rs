@@ -213,17 +213,20 @@ pub async fn a_heartbeat_ages_until_the_next(rig: &Rig) -> Result<()> {
     };
     tokio::time::timeout(Duration::from_secs(10), aged).await??;
 
-    assert!(db.write_heartbeat(beating, bytes("unsealed")).await?);
+    assert!(db.write_heartbeat(beating, Bytes::new(), bytes("unsealed")).await?);
     // Being sealed does not end an epoch's heartbeats, but their answers tell of it.
     db.seal(START, beating, bytes("seal")).await?;
-    assert!(!db.write_heartbeat(beating, bytes("well")).await?);
+    assert!(!db.write_heartbeat(beating, bytes("unsealed"), bytes("well")).await?);
+    // A repeat of the latest heartbeat succeeds, and one of an earlier heartbeat changes nothing.
+    assert!(!db.write_heartbeat(beating, bytes("unsealed"), bytes("well")).await?);
+    assert!(db.write_heartbeat(beating, Bytes::new(), bytes("unsealed")).await.is_err());
     let beats = db.read_heartbeats().await?;
     let reports: Vec<_> = beats.iter().map(|beat| (beat.node, beat.report.clone())).collect();
     assert_eq!(reports, [(beating, bytes("well")), (silent, Bytes::new())]);
     assert!(beats[0].age < beats[1].age);
 
     db.finish(START, epoch(&*db, beating).await?, &[], bytes("finish")).await?;
-    assert!(!db.write_heartbeat(beating, bytes("a ghost")).await?);
+    assert!(!db.write_heartbeat(beating, bytes("well"), bytes("a ghost")).await?);
     assert_eq!(
         db.read_heartbeats().await?.iter().map(|beat| beat.node).collect::<Vec<_>>(),
         [silent]

@@ -102,7 +102,7 @@ async fn short_attempts_reach_the_promoted_standby_however_the_old_primary_is_si
     let reach = async |silent| {
         // No handshake times out during the test, so giving a call up must be what starts the search.
         let db = open_both(silent, pair.standby.address(), "?connect_timeout=600").await?;
-        retry(|| db.write_heartbeat(pair.node, bytes("well"))).await?;
+        retry(|| db.write_heartbeat(pair.node, bytes(""), bytes("well"))).await?;
         // The other connections go straight to the host that the heartbeats have found.
         timeout(PATIENCE, db.catch_up(START)).await??;
         anyhow::Ok(timeout(PATIENCE, db.propose(START, bytes("order"))).await??)
@@ -127,7 +127,7 @@ async fn a_handshake_that_takes_longer_than_any_attempt_is_finished() -> Result<
         }
     });
     let db = open(&url).await?;
-    retry(|| db.write_heartbeat(pair.node, bytes("well"))).await.map(drop)
+    retry(|| db.write_heartbeat(pair.node, bytes(""), bytes("well"))).await.map(drop)
 }
 
 #[tokio::test]
@@ -153,7 +153,7 @@ async fn a_handshake_that_leaves_its_attempt_too_little_time_is_not_wasted() -> 
         }
     });
     let db = open(&url).await?;
-    retry(|| db.write_heartbeat(pair.node, bytes("well"))).await.map(drop)
+    retry(|| db.write_heartbeat(pair.node, bytes(""), bytes("well"))).await.map(drop)
 }
 
 /// A way to the server on which a test can close each connection, and stop new ones.
@@ -191,7 +191,7 @@ impl Gate {
 /// would close a connection.
 async fn use_every_session(db: &dyn Database, node: NodeEpoch) -> Result<()> {
     let calls = async {
-        db.write_heartbeat(node, bytes("well")).await?;
+        db.write_heartbeat(node, bytes(""), bytes("well")).await?;
         while db.catch_up(START).await.is_err() {
             sleep(RETRY_PAUSE).await;
         }
@@ -277,7 +277,7 @@ async fn a_node_that_only_small_packets_connect_to_the_database_falls_silent_and
         let db = open(&url).await?;
         use_every_session(&*db, pair.node).await?;
         is_narrow.store(true, Relaxed);
-        let heartbeat = || attempt(db.write_heartbeat(pair.node, bytes("well")));
+        let heartbeat = || attempt(db.write_heartbeat(pair.node, bytes(""), bytes("well")));
         let mut answered = 0;
         while heartbeat().await.is_some() {
             answered += 1;
@@ -359,7 +359,7 @@ async fn attempts_that_are_given_up_while_the_standby_is_down_do_not_pile_up() -
         let waiting = format!("select count(*) {STUCK} or wait_event_type = 'Lock'");
         let waiting: usize = pair.primary.query(&waiting).await?.parse()?;
         assert!(waiting <= nodes.len(), "{waiting} sessions are waiting");
-        retry(|| nodes[0].write_heartbeat(pair.node, bytes("well"))).await?;
+        retry(|| nodes[0].write_heartbeat(pair.node, bytes(""), bytes("well"))).await?;
 
         pair.standby.restart().await?;
         assert_eq!(retry(|| nodes[0].commit(START, &commit)).await?, done(2));

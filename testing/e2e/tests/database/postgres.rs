@@ -104,7 +104,7 @@ async fn a_node_that_stops_reading_a_large_snapshot_stalls_nobody_nor_its_heartb
     let victim = open(&url).await?;
     let others = async {
         until(&server, "wait_event = 'ClientWrite'").await?;
-        victim.write_heartbeat(node, bytes("well")).await?;
+        victim.write_heartbeat(node, bytes(""), bytes("well")).await?;
         db.identify(bytes("newcomer")).await?;
         db.commit(START, &step(node, 2)).await?;
         db.seal(START, node, bytes("seal")).await?;
@@ -127,7 +127,7 @@ async fn the_logs_lock_delays_neither_checkpoints_nor_heartbeats_nor_catching_up
         assert_eq!(db.commit(START, &step(node, 1)).await?, done(1));
         let meanwhile = async {
             until(&server, "wait_event_type = 'Lock'").await?;
-            other.write_heartbeat(node, bytes("well")).await?;
+            other.write_heartbeat(node, bytes(""), bytes("well")).await?;
             other.read_heartbeats().await?;
             anyhow::Ok(other.catch_up(START).await?.end.0)
         };

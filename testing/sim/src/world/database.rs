@@ -136,8 +136,13 @@ impl Database for Sql {
         self.call(async move |memory| memory.metadata_snapshot(&wanted).await).await
     }
 
-    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<bool> {
-        self.call(async move |memory| memory.write_heartbeat(node, report).await).await
+    async fn write_heartbeat(
+        &self,
+        node: NodeEpoch,
+        replaced: Bytes,
+        report: Bytes,
+    ) -> Answered<bool> {
+        self.call(async move |memory| memory.write_heartbeat(node, replaced, report).await).await
     }
 
     async fn lineage(
