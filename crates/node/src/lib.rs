@@ -15,6 +15,7 @@ mod context;
 mod control;
 mod fatal;
 mod fork_ref_checks;
+mod former_members;
 mod init;
 mod known_log;
 mod listener;

@@ -1,19 +1,22 @@
 //! The listener for other nodes: it serves their relays' links, and answers their liveness probes.
+//!
+//! It runs for as long as the process, which remains a witness of other nodes' WALs when its own epoch is over.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::codec;
-use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool, map_in_parallel};
-use futures::StreamExt;
+use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool, map_in_parallel, watch};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use crate::owner::{Owner, lane_bits};
-use crate::peer::handshake::{self, GreetedConnection, Purpose};
+use crate::peer::handshake::{self, Dialer, GreetedConnection, Purpose};
 use crate::peer::receiver::{LinkEnd, LinkReceiver};
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::silence::SilenceTimer;
@@ -21,6 +24,7 @@ use crate::peer::wire::{Call, OwnerTime, PeerRequest, PeerResponse};
 use crate::peer::{Caller, probe, wal_witness, witness};
 use crate::timing::control::WITNESS_TIMEOUT;
 use crate::timing::relay::{LINK_IDLE_TIMEOUT, LINK_STALL_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
+use crate::wait::until;
 
 /// Those of peers, and those that are still in their handshake.
 const MAX_CONNECTIONS: usize = 4096 + Newcomers::MAX;
@@ -41,63 +45,120 @@ impl InboundLink {
     }
 }
 
-/// Accepts connections for `owner`. It must run on the control thread, so that a busy node still
-/// answers probes.
-///
-/// Dropping the future ends every connection, which is how relays learn that the epoch is over.
-pub(crate) async fn listen_forever(network: &dyn Network, owner: &Arc<Owner>) -> Infallible {
-    let host = &owner.context.host;
-    let links = Arc::<InboundLinks>::default();
-    let mut connections = FuturesUnordered::new();
-    let mut newcomers = Newcomers::default();
-    let mut backoff = Backoff::new(host, "accepting peers");
-    loop {
+pub(crate) struct PeerListener {
+    dialer: Arc<Dialer>,
+    /// `None` between epochs.
+    epoch: watch::Sender<Option<(Arc<Owner>, Arc<InboundLinks>)>>,
+}
+
+/// Dropping it ends every connection to its epoch, which is how relays learn that the epoch is over.
+pub(crate) struct ListeningEpoch<'a>(&'a PeerListener);
+
+impl Drop for ListeningEpoch<'_> {
+    fn drop(&mut self) {
+        self.0.epoch.send_modify(|epoch| *epoch = None);
+    }
+}
+
+impl PeerListener {
+    pub fn new(dialer: Arc<Dialer>) -> Arc<Self> {
+        Arc::new(Self { dialer, epoch: watch::Sender::default() })
+    }
+
+    /// Gives the connections to `owner`, including those that have been waiting for an epoch to begin.
+    pub fn serve(&self, owner: Arc<Owner>) -> ListeningEpoch<'_> {
+        self.epoch.send_modify(|epoch| *epoch = Some((owner, Arc::default())));
+        ListeningEpoch(self)
+    }
+
+    /// It must run on the control thread, so that a busy node still answers probes.
+    pub async fn accept_forever(self: Arc<Self>, network: Arc<dyn Network>) -> Infallible {
+        let host = &self.dialer.context.host;
+        let mut connections = FuturesUnordered::new();
+        let mut newcomers = Newcomers::default();
+        let mut backoff = Backoff::new(host, "accepting peers");
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = connections.next() => if let Err(error) = ended {
+                    tracing::debug!(%error, "a link from a peer has ended");
+                },
+                accepted = network.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                    Ok(connection) => {
+                        let serving = self.clone().serve_connection(connection, newcomers.add());
+                        connections.push(host.spawn(ThreadPool::Control, serving));
+                    }
+                    Err(error) => backoff.wait(error).await,
+                },
+            }
+        }
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        mut connection: Connection,
+        displaced: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let context = &self.dialer.context;
+        let mut given_up = pin!(context.host.timeout(PEER_HANDSHAKE_TIMEOUT, displaced));
+        let purpose = unless(&mut given_up, handshake::read_purpose(&mut connection)).await?;
+        if purpose == Purpose::WalWitness {
+            let handshake =
+                handshake::accept(context, connection, purpose, self.dialer.own_epoch());
+            let (greeted, _) = unless(given_up, handshake).await?;
+            return wal_witness::answer(context, greeted.connection).await;
+        }
+        let (owner, links) =
+            unless(&mut given_up, until(&self.epoch, Clone::clone).map(Ok)).await?;
+        let own = owner.epoch;
+        let is_over =
+            until(&self.epoch, |now| now.as_ref().is_none_or(|it| it.0.epoch != own).then_some(()));
+        let serving = async {
+            let handshake = handshake::accept(context, connection, purpose, own);
+            let (greeted, process) = unless(given_up, handshake).await?;
+            serve_in_epoch(owner, links, greeted, purpose, process).await
+        };
         tokio::select! {
             biased;
-            Some(ended) = connections.next() => if let Err(error) = ended {
-                tracing::debug!(%error, "a link from a peer has ended");
-            },
-            accepted = network.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok(connection) => {
-                    let displaced = newcomers.add();
-                    let serving = serve_connection(owner.clone(), links.clone(), connection, displaced);
-                    connections.push(host.spawn(ThreadPool::Control, serving));
-                }
-                Err(error) => backoff.wait(error).await,
-            },
+            () = is_over => Ok(()),
+            ended = serving => ended,
         }
     }
 }
 
-async fn serve_connection(
+async fn unless<T>(
+    given_up: impl Future,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        done = work => done,
+        _ = given_up => Err(io::ErrorKind::TimedOut.into()),
+    }
+}
+
+async fn serve_in_epoch(
     owner: Arc<Owner>,
     links: Arc<InboundLinks>,
-    connection: Connection,
-    displaced: impl Future<Output = ()>,
+    greeted: GreetedConnection,
+    purpose: Purpose,
+    process: u64,
 ) -> io::Result<()> {
     let context = owner.context.clone();
-    let handshake = handshake::accept(&context, connection, owner.epoch);
-    let accepted = tokio::select! {
-        biased;
-        accepted = context.host.timeout(PEER_HANDSHAKE_TIMEOUT, handshake) => accepted,
-        () = displaced => None,
-    };
-    match accepted.ok_or(io::ErrorKind::TimedOut)?? {
-        (greeted, Purpose::Probe, _) => probe::answer(&context, greeted.connection).await,
-        (greeted, Purpose::Witness, _) => {
+    match purpose {
+        Purpose::Probe => probe::answer(&context, greeted.connection).await,
+        Purpose::Witness => {
             let answer = witness::answer(&context, greeted.connection);
             context.host.timeout(WITNESS_TIMEOUT, answer).await.ok_or(io::ErrorKind::TimedOut)?
         }
-        (greeted, Purpose::WalWitness, _) => {
-            wal_witness::answer(&context, greeted.connection).await
-        }
-        (connection, Purpose::Link, process) => {
-            let serving = serve_link(owner, links, connection, process);
+        Purpose::WalWitness => unreachable!("a WAL's witness needs no epoch"),
+        Purpose::Link => {
+            let serving = serve_link(owner, links, greeted, process);
             context.host.spawn(ThreadPool::Requests, serving).await
         }
-        (connection, Purpose::TailLink, process) => {
+        Purpose::TailLink => {
             let link = InboundLink::new(&owner, process);
-            let serving = async move { serve_until_closed(&owner, connection, &link).await };
+            let serving = async move { serve_until_closed(&owner, greeted, &link).await };
             context.host.spawn(ThreadPool::Requests, serving).await
         }
     }

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::{Fatal, Mismatch};
-use crate::listener::listen_forever;
+use crate::listener::PeerListener;
 use crate::metadata::{ReleaseCheck, begin_era_of_upgrade};
 use crate::owner::{ForkRefTask, Owner};
 use crate::relay::Relay;
@@ -26,6 +26,7 @@ pub(crate) struct Supervisor {
     pub context: Arc<NodeContext>,
     pub relay: Arc<Relay>,
     network: Arc<dyn Network>,
+    listener: Arc<PeerListener>,
     release_check: ReleaseCheck,
     pub status: watch::Sender<SupervisorState>,
     /// Notified to make the node end its epoch and stop.
@@ -66,8 +67,17 @@ impl Supervisor {
         release_check: ReleaseCheck,
     ) -> Arc<Self> {
         let relay = Relay::new(context.clone(), network.clone());
+        let listener = PeerListener::new(relay.peers.dialer.clone());
         let status = watch::Sender::default();
-        Arc::new(Self { context, relay, network, release_check, status, leave: Notify::new() })
+        Arc::new(Self {
+            context,
+            relay,
+            network,
+            listener,
+            release_check,
+            status,
+            leave: Notify::new(),
+        })
     }
 
     /// The current epoch's owner, or `None` between epochs.
@@ -92,6 +102,9 @@ impl Supervisor {
         let _pause_detector = context.pause_detector.start();
         let _quarantine = self.spawn_quarantine();
         let _claims = self.spawn_claim_watcher();
+        let _former_members = self.spawn_member_watcher();
+        let accept = self.listener.clone().accept_forever(self.network.clone());
+        let _listener = host.spawn(ThreadPool::Control, accept);
 
         let serve_and_leave = async {
             tokio::select! {
@@ -117,6 +130,17 @@ impl Supervisor {
         let relay = self.relay.clone();
         let run = async move { claims.watch_forever(|| relay.peers.own_epoch()).await };
         self.context.host.spawn(ThreadPool::Requests, run)
+    }
+
+    fn spawn_member_watcher(&self) -> Task<()> {
+        let context = self.context.clone();
+        self.context.host.spawn(ThreadPool::Control, async move {
+            let mut maps = context.map_watcher.maps();
+            loop {
+                context.former_members.note(context.map());
+                maps.changed().await;
+            }
+        })
     }
 
     async fn serve_epochs_forever(&self) -> ! {
@@ -165,11 +189,7 @@ impl Supervisor {
         if !SupportedVersions::THIS_RELEASE.contains(map.version()) {
             return epoch;
         }
-        let _listener = host.spawn(ThreadPool::Control, {
-            let network = self.network.clone();
-            let owner = owner.clone();
-            async move { listen_forever(&*network, &owner).await }
-        });
+        let _listening = self.listener.serve(owner.clone());
         futures::join!(
             self.save_first_marker(&owner),
             context.bucket_check.check_conditions(epoch)

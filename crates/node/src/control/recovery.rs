@@ -49,7 +49,7 @@ pub(crate) async fn recover(dialer: Arc<Dialer>, node: NodeEpoch) {
     }
 }
 
-async fn try_to_recover(dialer: &Dialer, node: NodeEpoch) -> Result<(), WalGap> {
+async fn try_to_recover(dialer: &Arc<Dialer>, node: NodeEpoch) -> Result<(), WalGap> {
     let context = &dialer.context;
     // The WAL's trim point and the node's set of shards are final only once the seal is committed.
     let wanted = Wanted::Objects(node, Vec::new());
@@ -120,7 +120,7 @@ async fn read_heartbeats(context: &NodeContext) -> Heartbeats {
 /// One attempt to end a sealed node's WAL.
 struct Recovery<'a> {
     context: &'a Arc<NodeContext>,
-    dialer: &'a Dialer,
+    dialer: &'a Arc<Dialer>,
     /// An operator's acceptance of a loss must be read from this map, which is older than all reads of the WAL.
     /// Otherwise the attempt could miss objects that were restored just before the operator gave them up.
     map: &'a ClusterMap,

@@ -23,13 +23,14 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use crate::context::NodeContext;
 
 /// What a connection is for.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {
     Link,
     /// A second link, which carries only subscriptions, and so need not fence the first.
     TailLink,
     Probe,
     Witness,
+    /// The only purpose that a process serves whatever its epoch is, and between epochs.
     WalWitness,
 }
 
@@ -91,7 +92,24 @@ impl Dialer {
         let address =
             context.map_watcher.peek(|map| Some(map.members.get(&node)?.peer_address.clone()));
         let Some(address) = address else { return Ok(None) };
-        let mut connection = self.network.connect(&address).await?;
+        self.greet(&address, Some(node), purpose).await
+    }
+
+    /// Connects to whichever of the cluster's processes is at `address`, to ask it about a WAL.
+    pub async fn connect_to_witness(&self, address: &str) -> io::Result<Connection> {
+        let greeted = self.greet(address, None, Purpose::WalWitness).await?;
+        Ok(greeted.ok_or(io::ErrorKind::ConnectionRefused)?.connection)
+    }
+
+    /// Returns `None` if the listener is not of this cluster, or has another epoch than one that is `wanted`.
+    async fn greet(
+        &self,
+        address: &str,
+        wanted: Option<NodeEpoch>,
+        purpose: Purpose,
+    ) -> io::Result<Option<GreetedConnection>> {
+        let context = &self.context;
+        let mut connection = self.network.connect(address).await?;
 
         let own = self.epoch.load(Relaxed);
         let random = || context.host.random();
@@ -100,7 +118,7 @@ impl Dialer {
         let hello = [
             purpose.magic(),
             own,
-            node.0,
+            wanted.map_or(0, |node| node.0),
             self.process,
             NEWEST_VERSION,
             random(),
@@ -112,7 +130,7 @@ impl Dialer {
         let welcome @ [listener, newest, ..]: Welcome = read_words(&mut connection).await?;
         let is_genuine =
             verify_proof(&mut connection, proof(&pairing, b"listener", hello, welcome)).await?;
-        if !is_genuine || listener != node.0 {
+        if !is_genuine || wanted.is_some_and(|node| listener != node.0) {
             return Ok(None);
         }
         let proof = proof(&pairing, b"dialer", hello, welcome).finalize().into_bytes();
@@ -122,21 +140,24 @@ impl Dialer {
     }
 }
 
-/// The listener's side of the handshake. Also returns what the connection is for, and the dialer's
-/// process ID.
-pub(crate) async fn accept(
-    context: &NodeContext,
-    mut connection: Connection,
-    own: NodeEpoch,
-) -> io::Result<(GreetedConnection, Purpose, u64)> {
-    let [magic] = read_words(&mut connection).await?;
+/// Reads what an incoming connection says that it is for.
+pub(crate) async fn read_purpose(connection: &mut Connection) -> io::Result<Purpose> {
+    let [magic] = read_words(connection).await?;
     let purpose =
         [Purpose::Link, Purpose::TailLink, Purpose::Probe, Purpose::Witness, Purpose::WalWitness]
             .into_iter()
             .find(|it| it.magic() == magic);
-    let purpose =
-        purpose.ok_or_else(|| io::Error::other("the caller does not speak the peer protocol"))?;
-    let magic = magic.to_be_bytes();
+    purpose.ok_or_else(|| io::Error::other("the caller does not speak the peer protocol"))
+}
+
+/// The listener's side of the handshake, once it has read the `purpose`. Also returns the dialer's process ID.
+pub(crate) async fn accept(
+    context: &NodeContext,
+    mut connection: Connection,
+    purpose: Purpose,
+    own: NodeEpoch,
+) -> io::Result<(GreetedConnection, u64)> {
+    let magic = purpose.magic().to_be_bytes();
     let hello @ [_, _, wanted, process, newest, ..]: Hello =
         read_words(&mut magic.as_slice().chain(&mut connection)).await?;
     let pairing = context.claims.pairing();
@@ -147,10 +168,10 @@ pub(crate) async fn accept(
     reply.extend(proof(&pairing, b"listener", hello, welcome).finalize().into_bytes());
     connection.write_all(&reply).await?;
     if verify_proof(&mut connection, proof(&pairing, b"dialer", hello, welcome)).await?
-        && wanted == own.0
+        && (wanted == own.0 || purpose == Purpose::WalWitness)
     {
         compare_claims(context, hello, welcome)?;
-        Ok((GreetedConnection { connection, version: common_version(newest)? }, purpose, process))
+        Ok((GreetedConnection { connection, version: common_version(newest)? }, process))
     } else {
         Err(io::Error::other("the caller does not know the cluster's secret"))
     }

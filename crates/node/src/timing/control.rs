@@ -185,6 +185,9 @@ pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
 pub const PEER_WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a recovery waits for a peer whose heartbeats are late too. Its first reads take about as long.
 pub const LATE_PEER_TESTIMONY_PATIENCE: Duration = Duration::from_millis(150);
+/// By how much a writer's cluster map may be older than its last heartbeat. A node that has left the map within this
+/// time may still have been its witness.
+pub const WITNESS_CHOICE_LAG: Duration = Duration::from_secs(10);
 /// The pause before a writer or a recovery dials a witness again.
 pub const PEER_WITNESS_REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -45,6 +45,23 @@ async fn assert_reported(node: &Node, stream: &StreamName) {
     assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
 }
 
+/// Closes the next `count` connections that want `peer` for a witness, and passes all others on.
+fn refuse_witness_connections(rig: &Rig, peer: &Node, mut count: usize) {
+    let (network, host) = (rig.intercept(peer, "hidden"), rig.host.clone());
+    rig.host.detach(async move {
+        while let Ok(mut caller) = network.accept().await {
+            let Ok(magic) = caller.read_u64().await else { continue };
+            if magic.to_be_bytes() == *b"fwalwit1" && count > 0 {
+                count -= 1;
+                continue;
+            }
+            let Ok(mut peer) = network.connect("hidden").await else { return };
+            peer.write_u64(magic).await.unwrap();
+            host.detach(async move { drop(copy_bidirectional(&mut caller, &mut peer).await) });
+        }
+    });
+}
+
 #[tokio::test(start_paused = true)]
 async fn either_witness_shows_a_forgotten_write_beside_the_lost_key_of_the_other_copy() {
     for has_database in [true, false] {
@@ -85,19 +102,7 @@ async fn a_recovery_asks_a_peer_again_whose_first_handshake_has_failed() {
     append(&writer, &stream, 0, "paid").await;
     drop(writer);
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
-    let (network, host) = (rig.intercept(&peer, "hidden"), rig.host.clone());
-    rig.host.detach(async move {
-        let mut has_failed = false;
-        while let Ok(mut caller) = network.accept().await {
-            let Ok(magic) = caller.read_u64().await else { continue };
-            if magic.to_be_bytes() == *b"fwalwit1" && !std::mem::replace(&mut has_failed, true) {
-                continue;
-            }
-            let Ok(mut peer) = network.connect("hidden").await else { return };
-            peer.write_u64(magic).await.unwrap();
-            host.detach(async move { drop(copy_bidirectional(&mut caller, &mut peer).await) });
-        }
-    });
+    refuse_witness_connections(&rig, &peer, 1);
     let sealer = rig.try_start().await.unwrap();
     rig.until("the recovery", async || !sealer.map().members.contains_key(&dead)).await;
     assert_eq!(peers_faults.calls("sql finish"), [""; 0]);
@@ -111,7 +116,7 @@ async fn a_peer_tells_of_what_a_crash_of_the_database_has_forgotten() {
     let flushed = rig.database.read_heartbeats().await.unwrap().remove(1);
     append(&writer, &stream, 0, "paid").await;
     let _cut_off = (faults.hold("sql"), faults.hold("put progress/"));
-    rig.database.write_heartbeat(flushed.node, flushed.report).await.unwrap();
+    rig.database.set_heartbeat(flushed.node, flushed.report);
     rig.host.sleep(Duration::from_millis(700)).await;
     drop(writer);
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
@@ -231,7 +236,6 @@ async fn an_append_that_has_gone_to_a_replica_is_reported_as_missing_from_the_or
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 472")]
 async fn a_peer_that_has_been_sealed_too_still_tells_of_forgotten_writes() {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);
@@ -246,19 +250,99 @@ async fn a_peer_that_has_been_sealed_too_still_tells_of_forgotten_writes() {
     drop(writer);
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
     rig.seal(peer.epoch().unwrap()).await;
-    let read = read_all(&rig.try_start().await.unwrap(), &stream).await;
-    assert_ne!(read, Ok(Vec::new()), "bug 472");
+    assert_reported(&rig.try_start().await.unwrap(), &stream).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 473")]
 async fn a_late_heartbeat_does_not_make_the_database_forget_a_later_one() {
-    let Scene { rig, writer, stream, mark, .. } = start(0).await;
-    let late = rig.database.read_heartbeats().await.unwrap().remove(0);
+    let Scene { rig, writer, faults, stream, mark, .. } = start(0).await;
+    let (node, replaced, late) = faults.last_heartbeat.lock().clone().unwrap();
     append(&writer, &stream, 0, "paid").await;
     drop(writer);
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
-    rig.database.write_heartbeat(late.node, late.report).await.unwrap();
-    let read = read_all(&rig.try_start().await.unwrap(), &stream).await;
-    assert_ne!(read, Ok(Vec::new()), "bug 473");
+    rig.database.write_heartbeat(node, replaced, late).await.unwrap_err();
+    assert_reported(&rig.try_start().await.unwrap(), &stream).await;
+}
+
+/// The witness has left the map by the time of the writer's recovery. It is between epochs, or the youngest node.
+#[tokio::test(start_paused = true)]
+async fn a_peer_whose_epoch_has_been_recovered_still_tells_of_forgotten_writes() {
+    for joins_again in [false, true] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let (witness, witness_faults) = rig.start_faulty().await;
+        let others = [rig.start_faulty().await, rig.start_faulty().await];
+        let (writer, faults) = rig.start_faulty().await;
+        let stream = name_at(&writer);
+        create(&writer, &stream).await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let mark = WalMark::now(&*rig.store, writer.epoch().unwrap()).await;
+        refuse_witness_connections(&rig, &others[0].0, usize::MAX);
+        let _cut_off = (faults.hold("sql"), faults.hold("put progress/"));
+        append(&writer, &stream, 0, "paid").await;
+        let dead = writer.epoch().unwrap();
+        drop(writer);
+        mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+
+        let no_seals = others.each_ref().map(|(_, faults)| faults.hold("sql seal"));
+        let _no_recovery = witness_faults.hold("get progress/");
+        let _not_serving = witness_faults.hold(if joins_again { "put marks/" } else { "sql join" });
+        let (sealed, sealer) = (witness.epoch().unwrap(), &others[1].0);
+        rig.seal(sealed).await;
+        rig.until("the witness's recovery", async || {
+            let members = &sealer.map().members;
+            !members.contains_key(&sealed) && members.keys().any(|&it| it > dead) == joins_again
+        })
+        .await;
+        assert!(sealer.map().is_live(dead));
+        drop(no_seals);
+        assert_reported(sealer, &stream).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_waits_for_only_one_page_of_a_slow_listing() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(5);
+    let node = rig.start(1).await.remove(0);
+    let stream = name_at(&node);
+    create(&node, &stream).await;
+    for counter in 0..600 {
+        append(&node, &stream, counter, "paid").await;
+    }
+    drop(node);
+    assert!(rig.keys("log/").await.len() > 1000);
+    rig.host.sleep(Duration::from_secs(3)).await;
+
+    let slow = Faults::new(rig.store.clone(), rig.database.clone());
+    slow.delay_pages(Duration::from_secs(6));
+    let node = rig.try_start_with(slow.clone(), slow).await.unwrap();
+    let ready_at = rig.host.now();
+    rig.until("the failover", async || node.gauges().shards > 0).await;
+    append(&node, &stream, 600, "paid").await;
+    let outage = rig.host.now() - ready_at;
+    assert!(outage < Duration::from_secs(10), "{outage:?}");
+    assert_eq!(read_all(&node, &stream).await.unwrap().len(), 601);
+}
+
+/// The clock's leap stands for a pause of the writer, just after it has turned to its peer.
+#[tokio::test(start_paused = true)]
+async fn a_pause_does_not_use_up_a_writers_patience_with_its_witnesses() {
+    let Scene { rig, peers, writer, faults, stream, .. } = start(1).await;
+    let _silence = (faults.hold("sql heartbeat"), rig.intercept(&peers[0], "hidden"));
+    let mut call = writer.call(stream, stamped(0, "paid"));
+    assert!(rig.host.timeout(Duration::from_millis(100), &mut call).await.is_none());
+    tokio::time::advance(Duration::from_millis(500)).await;
+    assert!(rig.host.timeout(Duration::from_millis(30), &mut call).await.is_none());
+    call.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_database_is_a_witness_again_at_once_after_it_has_forgotten_heartbeats() {
+    let Scene { rig, writer, stream, mark, .. } = start(0).await;
+    rig.database.set_heartbeat(writer.epoch().unwrap(), Default::default());
+    append(&writer, &stream, 0, "paid").await;
+    drop(writer);
+    mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+    assert_reported(&rig.try_start().await.unwrap(), &stream).await;
 }

@@ -16,7 +16,7 @@ use freshet_core::BatchNo;
 use freshet_host::{Host, watch};
 
 use crate::timing::owner::{ASK_PEER_WITNESSES_AFTER, PEER_WITNESS_PATIENCE};
-use crate::wait::until;
+use crate::wait::{until, while_awake};
 
 pub(crate) struct WalWitnesses {
     host: Host,
@@ -73,7 +73,7 @@ impl WalWitnesses {
         let clearance = || until(&self.state, |state| state.clearance(batch));
         if self.host.timeout(ASK_PEER_WITNESSES_AFTER, clearance()).await.is_none() {
             self.note_late_database();
-            if self.host.timeout(PEER_WITNESS_PATIENCE, clearance()).await.is_none() {
+            if while_awake(&self.host, PEER_WITNESS_PATIENCE, clearance()).await.is_none() {
                 self.state.send_modify(|state| state.are_all_silent = true);
             }
         }
