@@ -12,6 +12,7 @@ use freshet_storage::backup::{
     self, Backup, BackupHold, BackupProgress, BackupSource, BackupStore, CopyCounts, EarlierCopies,
     Pruned,
 };
+use freshet_storage::markers::DatabaseWitness;
 use serde_json::json;
 
 use crate::cli::{OutputFormat, with_progress};
@@ -33,6 +34,14 @@ pub struct BackupFlags {
     /// The name that earlier backups know that bucket by, if it has a new address
     #[arg(long, env = "FRESHET_STORE_NAME", value_name = "NAME")]
     store_name: Option<String>,
+    /// The cluster's database, which is only read. It shows whether the store has lost a node's last writes
+    /// [default: sqlite:freshet-data/meta.db, with the default --store]
+    #[arg(long, env = "FRESHET_SQL", value_name = "URL", hide_env_values = true)]
+    sql: Option<String>,
+    // As for a node. See `LocationFlags`.
+    /// Go without verified TLS to a database beyond loopback
+    #[arg(long, env = "FRESHET_ALLOW_PLAINTEXT")]
+    allow_plaintext: bool,
     // Finds damage in old copies while it can still be repaired. Off because it reads the whole
     // backup; neither gain nor cost was measured. Turn it on now and then, and after `backup
     // verify` has failed. See `journal/bug-18-unchecked-second-copy.md`.
@@ -176,7 +185,7 @@ async fn run_command(flags: BackupFlags) -> anyhow::Result<()> {
 }
 
 async fn take(flags: &BackupFlags, backups: &BackupStore, host: Host) -> anyhow::Result<()> {
-    // No database is opened. Its place only decides how a directory is named.
+    // The database's place decides how a directory is named. Its backups must know it by one name, with or without --sql.
     let locations = Locations {
         allow_plaintext: false,
         sql: LOCAL_SQL.to_owned(),
@@ -189,6 +198,13 @@ async fn take(flags: &BackupFlags, backups: &BackupStore, host: Host) -> anyhow:
         bucket_name,
         open_log_store: log_store::opener_for_command(),
     };
+    let witness = read_witness(flags, source.bucket.host()).await.unwrap_or_else(|error| {
+        eprintln!(
+            "Going on with the bucket alone, which cannot show that it has lost all of a node's last \
+             writes: {error:#}"
+        );
+        DatabaseWitness::default()
+    });
     let earlier_copies = if flags.recheck { EarlierCopies::Recheck } else { EarlierCopies::Trust };
     let progress = BackupProgress::default();
     let describe = || {
@@ -196,10 +212,25 @@ async fn take(flags: &BackupFlags, backups: &BackupStore, host: Host) -> anyhow:
         let CopyCounts { rounds, restarts, .. } = counts;
         format!("Round {}: {}; {restarts} shards begun again", rounds.max(1), describe_copy(counts))
     };
-    let taking = backup::take(source, backups, earlier_copies, progress.clone());
+    let taking = backup::take(source, &witness, backups, earlier_copies, progress.clone());
     let backup = with_progress(taking, describe).await?;
     eprintln!("{}", describe());
     print(&backup, flags.output)
+}
+
+/// A backup matters most when the database has failed, so no error of this function may stop it.
+async fn read_witness(flags: &BackupFlags, host: &Host) -> anyhow::Result<DatabaseWitness> {
+    let local = (flags.store == LOCAL_STORE).then(|| LOCAL_SQL.to_owned());
+    let locations = Locations {
+        allow_plaintext: flags.allow_plaintext,
+        sql: flags.sql.clone().or(local).context("give --sql too")?,
+        store: flags.store.clone(),
+        store_name: flags.store_name.clone(),
+    };
+    let database = locations.open_database().await?;
+    let (store, name) = store::open(&locations, StoreUser::Command).await?;
+    let bucket = RetryingStore::new(store, host.clone());
+    Ok(freshet_node::witness_for_backup(&bucket, &name, &*database).await?)
 }
 
 pub fn describe_copy(counts: CopyCounts) -> String {

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{
-    ClusterMap, ClusterVersion, NodeReport, Ownership, Shard, SupportedVersions, TimeSetting,
-    WalGap, deferred_logs,
+    ClusterMap, ClusterVersion, Ownership, Shard, SupportedVersions, TimeSetting, WalGap,
+    deferred_logs,
 };
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::ShardOutage;
@@ -24,7 +24,9 @@ use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRo
 use freshet_storage::keys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{LostWalEnd, Manifest, RunOrder, RunReader, TableSizes, write_bridges};
-use freshet_storage::markers::{Adoptions, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns};
+use freshet_storage::markers::{
+    Adoptions, DatabaseWitness, MarkerBody, ProgressMarker, Root, Roots, UnnamedRuns,
+};
 use freshet_storage::time_setting;
 use freshet_storage::upload_proof::{CommittedObjects, UploadProofs};
 use freshet_storage::wal::{
@@ -36,7 +38,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::config::NodeConfig;
-use crate::known_log::ReplacedHeartbeats;
+use crate::database_witness::read_witness;
 use crate::metadata::{ClusterIdentity, retry_until_answered};
 use crate::outage_log::outage_row;
 use crate::run_repair::RunRepair;
@@ -127,14 +129,14 @@ pub(crate) async fn rebuild_in_era(
     report: impl Fn(String),
 ) -> Result<(), RebuildError> {
     let host = bucket.host().clone();
-    let (mut old_end, mut heartbeats) = (LogPosition(0), ReplacedHeartbeats::default());
+    let (mut old_end, mut old_witness) = (LogPosition(0), None);
     if retry_until_answered(&host, || database.identity()).await.is_some() {
         let old = retry_until_answered(&host, || database.metadata_snapshot(&Wanted::Epochs)).await;
         if old.pairing.has_bucket() && !consent.replace {
             return Err(RebuildError::DatabaseInUse);
         }
         old_end = old.end;
-        heartbeats = ReplacedHeartbeats::read(&host, &*database, old.pairing).await;
+        old_witness = old.pairing.life.zip(Some(read_witness(&host, &*database).await));
     }
     // A release that is too old to finish must not take the bucket from its database.
     Roots::read(&bucket).await.version()?;
@@ -152,7 +154,7 @@ pub(crate) async fn rebuild_in_era(
         reserved_era,
         claim,
         old_end,
-        heartbeats,
+        old_witness,
         leases_end,
     };
     let rebuilt =
@@ -170,7 +172,8 @@ struct RebuildJob {
     claim: BucketClaim,
     /// The end of the command log in the database that is replaced.
     old_end: LogPosition,
-    heartbeats: ReplacedHeartbeats,
+    /// What that database tells, and of which life. Another cluster's epochs have the same numbers.
+    old_witness: Option<(ClusterLife, DatabaseWitness)>,
     /// When no node of the old database answers reads any more.
     leases_end: Instant,
 }
@@ -187,7 +190,7 @@ async fn rebuild_from(
         reserved_era,
         claim,
         old_end,
-        heartbeats,
+        old_witness,
         leases_end,
     }: RebuildJob,
     report: impl Fn(String),
@@ -200,7 +203,7 @@ async fn rebuild_from(
         return Err(RebuildError::Overtaken);
     }
 
-    let gone_on = ranges_with_audited_gaps(&bucket, consent).await?;
+    let mut gone_on = ranges_with_audited_gaps(&bucket, consent).await?;
     let mut by_node = BTreeMap::<NodeEpoch, Vec<Root>>::new();
     roots.all().iter().for_each(|root| by_node.entry(root.node).or_default().push(root.clone()));
     let wals = by_node.len();
@@ -238,10 +241,19 @@ async fn rebuild_from(
         None if last_era.is_of_upgrade() => reached.max(last_era.start()),
         None => reached,
     };
+    let own_witness = old_witness.filter(|&(of, _)| Some(of) == life && start == reached);
+    let witness = own_witness.map(|(_, witness)| witness).unwrap_or_default();
+    for range in witness.stale_roots(&bucket).await {
+        if !consent.accept_loss {
+            let lost = format!("shard {}: its last owner's object in marks/ is lost", range.start);
+            return Err(RebuildError::Gap(lost));
+        }
+        gone_on.push(range);
+    }
     let (claim_key, proofs) = (keys::claim(claim.generation), UploadProofs::default());
     let replayer = Arc::new(Replayer {
         era: start.era(),
-        witnessed: heartbeats.of_life(life).filter(|_| start == reached).unwrap_or_default(),
+        witness,
         markers,
         claim_key,
         proofs,
@@ -462,8 +474,8 @@ fn free_shard(root: &Root) -> Shard {
 struct Replayer {
     /// The era of the new database.
     era: Era,
-    /// The last reports that the replaced database had of this cluster's nodes.
-    witnessed: BTreeMap<NodeEpoch, NodeReport>,
+    /// What the replaced database tells of this cluster.
+    witness: DatabaseWitness,
     markers: Vec<ProgressMarker>,
     claim_key: String,
     proofs: UploadProofs,
@@ -524,8 +536,8 @@ impl Replayer {
         let (mut known, _) = add_stored_witnesses(bucket, &buckets, roots[0].wal()).await;
         // The root may be an older marker than its node's last, with all that follows it trimmed.
         known.stated = known.stated.max(runs.wal_end(node));
-        if let Some(report) = self.witnessed.get(&node) {
-            known = known.witnessed(report.durable, &report.rings);
+        if let Some(wal) = self.witness.wals.get(&node) {
+            known = known.witnessed(wal.durable, &wal.rings);
         }
         let log = known.log;
         let mut reader = WalReader::open(&buckets, budget, known, ReadPurpose::Seal).await;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use freshet_core::cluster::ClusterMap;
-use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
+use freshet_core::{HashRange, NodeEpoch};
 use freshet_host::{Host, ThreadPool};
 use freshet_meta::{Database, Wanted};
 use freshet_storage::backup::check_wals;
@@ -22,8 +22,9 @@ use serde::Serialize;
 
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
+use crate::database_witness::read_witness;
 use crate::fatal::Fatal;
-use crate::metadata::{IfEmpty, retry_until_answered};
+use crate::metadata::IfEmpty;
 
 const PARALLEL_SHARDS: usize = 8;
 
@@ -72,10 +73,8 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         async move { (check.await, range.share()) }
     });
     let mut checks = checks.buffer_unordered(PARALLEL_SHARDS);
-    let mut written = Vec::new();
-    while let Some(((found, epochs), share)) = checks.next().await {
+    while let Some((found, share)) = checks.next().await {
         findings.add(found);
-        written.extend(epochs);
         progress(share);
     }
     for ancestor in std::mem::take(&mut findings.ancestors_with_packs) {
@@ -90,19 +89,17 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         let buckets = context.log_stores.buckets(&log.log_buckets);
         findings.problems.extend(audit(&buckets, log, map.rings(log.node)).await);
     }
+    let witness = read_witness(&context.host, context.metadata.database()).await;
     let roots = Roots::read(&context.bucket).await;
     findings.problems.extend(roots.damaged().iter().map(ToString::to_string));
     let served = map.shards().iter().filter(|shard| map.outage(shard).is_none());
-    let heartbeats =
-        retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
-    let durable = |node| heartbeats.get(&node).map(|it| it.report.durable).unwrap_or_default();
+    let durable = |node| witness.wals.get(&node).map(|it| it.durable).unwrap_or_default();
     let owners =
         served.filter_map(|shard| shard.owner()).map(|node| (node, durable(node))).collect();
     findings
         .problems
         .extend(check_wals(&context.bucket, &context.log_stores, &roots, &owners).await);
-    // An owner marks a shard before it writes anything to it.
-    for (range, _) in written.iter().filter(|(range, epoch)| !roots.have_reached(*range, *epoch)) {
+    for range in witness.stale_roots(&context.bucket).await {
         findings.problems.push(format!(
             "shard {}: its last owner's object in marks/ is lost, so no backup or rebuild can be \
              made; move the shard, or restart its owner",
@@ -171,16 +168,10 @@ async fn manifests(context: &NodeContext, range: HashRange) -> Vec<Manifest> {
 }
 
 /// Checks one shard. Starts again from its new manifest if a compaction deletes an object meanwhile.
-/// Also returns the stream epoch of the newest run, for each part of the range that has runs.
-async fn verify_range(
-    context: Arc<NodeContext>,
-    range: HashRange,
-) -> (Findings, Vec<(HashRange, StreamEpoch)>) {
+async fn verify_range(context: Arc<NodeContext>, range: HashRange) -> Findings {
     let NodeContext { run_reader, identity, .. } = &*context;
     let mut findings = Findings::default();
     let mut unchecked = manifests(&context, range).await;
-    let newest_epoch = |it: &Manifest| Some((it.range, it.runs.last()?.rank().epoch));
-    let written = unchecked.iter().filter_map(newest_epoch).collect();
     while let Some(manifest) = unchecked.pop() {
         let error = match verify::shard(run_reader, identity.seed, &manifest).await {
             Ok(found) => {
@@ -196,5 +187,5 @@ async fn verify_range(
             error => findings.problems.push(format!("shard {}: {error}", manifest.range.start)),
         }
     }
-    (findings, written)
+    findings
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use freshet_checker::Reply;
 use freshet_core::listing::NameRange;
 use freshet_core::{Seq, StreamName};
-use freshet_meta::MemoryDatabase;
-use freshet_node::Environment;
+use freshet_meta::{Database, MemoryDatabase};
+use freshet_node::{Environment, witness_for_backup};
 use freshet_storage::RetryingStore;
 use freshet_storage::backup::{
     self, BackupError, BackupProgress, BackupReader, BackupSource, BackupStore, EarlierCopies,
@@ -54,12 +54,13 @@ async fn take_and_check(workload: &Workload, machine: &Machine) -> Result<(), St
     let backups = BackupStore::new(store, host);
     while executor::now() < cluster.plan.storm {
         sleep(dice::millis(1..4000)).await;
-        let Environment { host, store, open_log_store, .. } = cluster.world(index, machine);
+        let Environment { host, store, open_log_store, database, .. } =
+            cluster.world(index, machine);
         let bucket_name = cluster.plan.config.bucket_name.clone();
         let source =
             BackupSource { bucket: RetryingStore::new(store, host), bucket_name, open_log_store };
         let acknowledged = acknowledged_tails(workload);
-        let saved = machine.process.ask(take_and_read(source, backups.clone())).await;
+        let saved = machine.process.ask(take_and_read(source, database, backups.clone())).await;
         let saved = match saved.expect("nothing kills it meanwhile") {
             Ok(saved) => saved,
             Err(BackupError::Unavailable(_)) => continue,
@@ -92,9 +93,15 @@ fn acknowledged_tails(workload: &Workload) -> Tails {
     lasting.filter_map(|stream| tail_of(&stream.name)).collect()
 }
 
-async fn take_and_read(source: BackupSource, backups: BackupStore) -> Result<Tails, BackupError> {
+async fn take_and_read(
+    source: BackupSource,
+    database: Arc<dyn Database>,
+    backups: BackupStore,
+) -> Result<Tails, BackupError> {
     let progress = BackupProgress::default();
-    let backup = backup::take(source, &backups, EarlierCopies::Trust, progress).await?;
+    let witness = witness_for_backup(&source.bucket, &source.bucket_name, &*database).await;
+    let witness = witness.unwrap_or_default();
+    let backup = backup::take(source, &witness, &backups, EarlierCopies::Trust, progress).await?;
     let reader = BackupReader::new(&backups, &backup);
     let mut tails = Tails::new();
     for shard in reader.shards() {

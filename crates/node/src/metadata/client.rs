@@ -88,6 +88,10 @@ impl MetadataClient {
         }
     }
 
+    pub fn database(&self) -> &dyn Database {
+        &*self.database
+    }
+
     /// For how long this node's heartbeats or commits have gone unanswered. A database can answer
     /// reads while it takes neither, as when its synchronous standby is down.
     pub fn write_silence(&self) -> Duration {

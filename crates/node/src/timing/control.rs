@@ -181,6 +181,8 @@ pub const fn longest_detector_sleep(heartbeat_interval: Duration) -> Duration {
 /// longer may be stuck for good, as on a WAL that this release cannot read.
 pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
 
+/// How long a backup waits for all that it reads from the database, before it goes on with the bucket alone.
+pub const DATABASE_WITNESS_PATIENCE: Duration = Duration::from_secs(15);
 /// How long a peer has to accept a connection, and to take or give a statement on a WAL.
 pub const PEER_WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a recovery waits for a peer whose heartbeats are late too. Its first reads take about as long.

@@ -17,9 +17,11 @@ use freshet_core::stream::{Append, Op, Refusal};
 use freshet_core::{Seq, StreamName};
 use freshet_host::Event;
 use freshet_node::{Fatal, Mismatch, Node, RestoreError, restore};
+use freshet_node::{NoWitness, witness_for_backup};
 use freshet_storage::backup::{
     self, Backup, BackupError, BackupProgress, BackupSource, BackupStore, EarlierCopies,
 };
+use freshet_storage::markers::DatabaseWitness;
 use freshet_storage::{Put, RetryingStore, Store};
 use futures::future::join_all;
 
@@ -35,6 +37,7 @@ pub struct Vault {
     pub backups: BackupStore,
     pub own_faults: Arc<Faults>,
     pub source_faults: Arc<Faults>,
+    cluster_bucket: RetryingStore,
     progress: RefCell<BackupProgress>,
 }
 
@@ -46,6 +49,7 @@ impl Vault {
             backups: BackupStore::new(own_faults.clone(), rig.host.clone()),
             source_faults: Faults::new(cluster.store.clone(), cluster.database.clone()),
             own_faults,
+            cluster_bucket: RetryingStore::new(cluster.store.clone(), cluster.host.clone()),
             rig,
             progress: RefCell::default(),
         }
@@ -63,10 +67,17 @@ impl Vault {
         }
     }
 
+    /// What the cluster's database tells. Its requests to the bucket meet no faults.
+    pub async fn witness(&self) -> Result<DatabaseWitness, NoWitness> {
+        witness_for_backup(&self.cluster_bucket, &self.rig.config.bucket_name, &*self.source_faults)
+            .await
+    }
+
     pub async fn try_take(&self, earlier_copies: EarlierCopies) -> Result<Backup, BackupError> {
         self.progress.take();
         let progress = self.progress.borrow().clone();
-        backup::take(self.source(), &self.backups, earlier_copies, progress).await
+        let witness = self.witness().await.unwrap_or_default();
+        backup::take(self.source(), &witness, &self.backups, earlier_copies, progress).await
     }
 
     /// Holds up the next cut of the node's shards at its reads of the WAL, once it has found the WAL's end and

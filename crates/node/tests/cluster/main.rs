@@ -13,6 +13,7 @@ mod copies;
 mod costly_calls;
 mod damage;
 mod database;
+mod database_witness;
 mod deadlines;
 mod eras;
 mod erased_in_backups;

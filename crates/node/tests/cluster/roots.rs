@@ -174,7 +174,7 @@ async fn a_backup_notices_the_loss_of_a_marker_together_with_its_receipt() {
 
     assert!(!rig.verify().await.clean);
     let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
-    assert!(backup.ok().is_none_or(|backup| backup.streams == 1), "bug 5");
+    assert!(matches!(backup, Err(BackupError::NoRoot(_))), "{backup:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -332,7 +332,6 @@ async fn objects_that_land_after_their_nodes_marker_was_swept_stop_no_backup_or_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 5")]
 async fn a_backup_notices_the_loss_of_all_that_a_shards_last_owner_has_written() {
     let rig = Rig::new();
     drop(rig.start(1).await);

@@ -218,11 +218,14 @@ async fn a_rebuild_takes_no_other_clusters_database_for_a_witness() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn verify_reports_a_forgotten_end_at_once_and_a_backup_once_a_recovery_has() {
+async fn verify_reports_a_forgotten_end_at_once_and_a_backup_without_the_database_once_a_recovery_has()
+ {
     let (rig, stream) = forget_last_record().await;
     assert!(!rig.verify().await.clean);
     assert_reported(&rig.try_start().await.unwrap(), &stream).await;
-    assert!(Vault::of(&rig).try_take(EarlierCopies::Trust).await.is_err());
+    let vault = Vault::of(&rig);
+    let _no_database = vault.source_faults.hold("sql");
+    assert!(vault.try_take(EarlierCopies::Trust).await.is_err());
 }
 
 /// To the original, the writes that went to its replica are like forgotten ones.

@@ -23,7 +23,9 @@ use super::progress::BackupProgress;
 use super::prune::PruneNote;
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
-use crate::markers::{Adoptions, MarkedShard, MarkerBody, ProgressMarker, Roots, UnnamedRuns};
+use crate::markers::{
+    Adoptions, DatabaseWitness, MarkedShard, MarkerBody, ProgressMarker, Roots, UnnamedRuns,
+};
 use crate::wal::{GapReport, LogStores, StoreOpener, old_log_folders, replace_old_log_folders};
 use crate::{Put, ReadError, RetryingStore, claim, keys, time_setting, timing};
 
@@ -81,8 +83,11 @@ struct BackupJob {
 }
 
 /// Takes a backup. If it is interrupted, the next one goes on with the objects that it has copied.
+///
+/// It fails if the source lacks something that the `witness` tells of, which must have been read before this call.
 pub async fn take(
     source: BackupSource,
+    witness: &DatabaseWitness,
     store: &BackupStore,
     earlier_copies: EarlierCopies,
     progress: BackupProgress,
@@ -90,14 +95,16 @@ pub async fn take(
     let cluster = source.bucket.clone();
     let first_claim = keys::claim(Generation(1));
     cluster.get(&first_claim, 0).await.ok_or(BackupError::NoCluster)?;
-    let work =
-        |bucket| take_from(BackupSource { bucket, ..source }, store, earlier_copies, progress);
+    let work = |bucket| {
+        take_from(BackupSource { bucket, ..source }, witness, store, earlier_copies, progress)
+    };
     cluster.with_landmark(first_claim, work).await.ok_or(BackupError::Swapped("--store"))?
 }
 
 /// Takes a backup of a source whose bucket has a landmark.
 async fn take_from(
     source: BackupSource,
+    witness: &DatabaseWitness,
     store: &BackupStore,
     earlier_copies: EarlierCopies,
     progress: BackupProgress,
@@ -109,8 +116,12 @@ async fn take_from(
     if let Some(report) = GapReport::read_audited(&source.bucket).await.pop() {
         return Err(BackupError::AuditedGap(report.reason));
     }
+    if let Some(&range) = witness.stale_roots(&source.bucket).await.first() {
+        return Err(BackupError::NoRoot(range));
+    }
     let (log_stores, runs) = source.find_wals(&roots).await?;
     let log_folders = source.log_folders(&roots).await;
+    let runs = runs.and_witness(witness);
     let BackupSource { bucket: source, bucket_name, .. } = source;
     let seed = roots.latest_body().seed;
     let first_claim = claim::read(&source, Generation(1)).await.and_then(|found| found.claim);

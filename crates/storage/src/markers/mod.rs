@@ -14,12 +14,14 @@
 //! [its runs](UnnamedRuns).
 
 mod adoptions;
+mod database_witness;
 mod marker;
 mod receipt;
 mod roots;
 mod unnamed_runs;
 
 pub use adoptions::Adoptions;
+pub use database_witness::{DatabaseWitness, WitnessedWal};
 pub use marker::{BucketLineage, DeferredShard, MarkedShard, MarkerBody, ProgressMarker};
 pub use receipt::MarkerReceipt;
 pub use roots::{Root, Roots};

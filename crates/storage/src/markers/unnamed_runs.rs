@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use freshet_core::{BatchNo, HashRange, NodeEpoch, StreamEpoch};
 use futures::{StreamExt, stream};
 
+use super::database_witness::DatabaseWitness;
 use super::roots::Roots;
 use crate::lsm::RunLabel;
 use crate::{ListedObject, RetryingStore, keys};
@@ -44,6 +45,14 @@ impl UnnamedRuns {
             }
         }
         this
+    }
+
+    /// Raises the [WALs' ends](Self::wal_end) to what the database knows.
+    pub fn and_witness(mut self, witness: &DatabaseWitness) -> Self {
+        for (&node, wal) in &witness.wals {
+            self.wal_ends.insert(node, self.wal_end(node).max(wal.durable));
+        }
+        self
     }
 
     /// A batch that the WAL of `node` has reached.
