@@ -1,5 +1,9 @@
 //! A directory's conditional replacement is atomic, between handles that share nothing but the files.
 
+use std::fs::File;
+use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
+
 use freshet_storage::{DirectoryStore, Put, Store, StoreError};
 use futures::future::join_all;
 
@@ -43,4 +47,23 @@ async fn a_replacement_never_brings_back_a_deleted_object() {
         tokio::join!(replace, deleter.delete(&keys)).1.unwrap();
         assert_eq!(writer.get(KEY, None).await, Err(StoreError::NotFound));
     }
+}
+
+/// Writing in place stands for an inode that is used again.
+#[tokio::test]
+async fn a_tag_does_not_come_back_on_a_file_system_that_keeps_only_whole_seconds() {
+    let root = tempfile::tempdir().unwrap();
+    let store = DirectoryStore::new(&root).unwrap();
+    store.put(KEY, Vec::new(), Put::IfAbsent).await.unwrap();
+    let write_within_one_second = |body: &str| {
+        let mut file = File::create(root.path().join(KEY)).unwrap();
+        file.write_all(body.as_bytes()).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(1_800_000_000)).unwrap();
+    };
+    write_within_one_second("blank");
+    let stale = store.get_tagged(KEY, None).await.unwrap().tag;
+    write_within_one_second("fence");
+    assert_eq!(store.put(KEY, Vec::new(), Put::IfMatch(stale)).await, Err(StoreError::Exists));
+    let current = store.get_tagged(KEY, Some(1..2)).await.unwrap().tag;
+    store.put(KEY, Vec::new(), Put::IfMatch(current)).await.unwrap();
 }

@@ -104,7 +104,11 @@ impl DirectoryFiles {
         let end = range.end.min(metadata.len());
         let mut bytes = vec![0; end.saturating_sub(range.start) as usize];
         file.read_exact_at(&mut bytes, range.start)?;
-        Ok(Some(Tagged { body: bytes.into(), size: metadata.len(), tag: tags::of(&metadata) }))
+        Ok(Some(Tagged {
+            body: bytes.into(),
+            size: metadata.len(),
+            tag: tags::of(&file, &metadata)?,
+        }))
     }
 
     /// The first `limit` objects below `folder`, which ends in a slash, between the two `keys`.

@@ -73,8 +73,9 @@ impl Staging {
             let _creating = self.creating.lock();
             create_folder(&self.folder)?;
             create_folder(path.parent().expect("an object lies below the root"))?;
-            let open =
-                |path: &Path| File::options().write(true).create_new(true).mode(0o600).open(path);
+            let open = |path: &Path| {
+                File::options().read(true).write(true).create_new(true).mode(0o600).open(path)
+            };
             let file =
                 Builder::new().prefix(&own_kind).rand_bytes(16).make_in(&self.folder, open)?;
             file.as_file().lock()?;
@@ -153,7 +154,9 @@ fn replacements_of(key: &str) -> String {
 
 /// Whether the file at `path`, or the lack of one, meets the condition of `mode`.
 fn allows(mode: &Put, path: &Path) -> io::Result<bool> {
-    let current = unless_missing(fs::metadata(path))?.map(|file| tags::of(&file));
+    let current = unless_missing(File::open(path))?
+        .map(|file| tags::of(&file, &file.metadata()?))
+        .transpose()?;
     Ok(mode.allows(current.as_ref()))
 }
 
