@@ -94,11 +94,11 @@ impl Heartbeater {
             let has_passed = now - begun >= probation && self.run_probe.stall().is_none();
             is_settled |=
                 (is_needed || has_passed) && self.has_joined() && peers.has_tried_neighbours(&map);
-            self.send(&map, &mut stored, &self.report(&map, is_settled, now)).await;
+            let may_hurry = self.send(&map, &mut stored, &self.report(&map, is_settled, now)).await;
             tokio::select! {
                 biased;
                 () = interval => {}
-                () = self.owner.wal.witnesses.until_database_is_needed() => {}
+                () = self.owner.wal.witnesses.until_database_is_needed(), if may_hurry => {}
             }
         }
     }
@@ -168,7 +168,9 @@ impl Heartbeater {
 
     /// Sends one heartbeat in place of the `stored` one. If that fails, returns only once the database has said
     /// what it stores.
-    async fn send(&self, map: &ClusterMap, stored: &mut Bytes, report: &NodeReport) {
+    ///
+    /// Returns `false` if the next is likely to fail too. Each failure costs the database a new connection.
+    async fn send(&self, map: &ClusterMap, stored: &mut Bytes, report: &NodeReport) -> bool {
         let context = &self.context;
         let answer = context.metadata.write_heartbeat(self.owner.epoch, stored, report).await;
         if let Ok((is_unsealed, round_trip)) = answer {
@@ -180,6 +182,7 @@ impl Heartbeater {
             let unbroken = contact.filter(|it| now - it.last <= self.longest_gap(map));
             let first = unbroken.map_or(now, |it| it.first);
             *contact = Some(DatabaseContact { first, last: now });
+            true
         } else {
             // The heartbeats may be arriving, and only the answers lost. A node that cannot hear the
             // database adopts and releases no shards, so it must fall silent and be sealed.
@@ -189,9 +192,8 @@ impl Heartbeater {
                     Err(_) => context.host.sleep(heartbeat_interval(map)).await,
                 }
             };
-            if let Some(own) = rows.into_iter().find(|row| row.node == self.owner.epoch) {
-                *stored = own.report;
-            }
+            let own = rows.into_iter().find(|row| row.node == self.owner.epoch);
+            own.is_some_and(|own| std::mem::replace(stored, own.report) != *stored)
         }
     }
 

@@ -13,7 +13,8 @@ use freshet_core::{Generation, LogPosition, NodeEpoch, Timestamp};
 use freshet_host::{Host, RealMachine, watch};
 use freshet_meta::{
     Answered, CatchUp, Commit, Database, DatabaseLineage, EpochRow, HeartbeatRow, MapSnapshot,
-    MemoryDatabase, MetadataSnapshot, Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
+    MemoryDatabase, MetadataSnapshot, Pairing, Rebuilt, TableRow, Unavailable, Wanted,
+    WriteOutcome,
 };
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, Tag, Tagged};
 
@@ -49,7 +50,10 @@ struct State {
     failed_reads: usize,
     write_latency: Option<Duration>,
     read_latency: Option<Duration>,
+    /// The GETs of keys with this prefix take a random time, up to this one.
+    uneven_reads: Option<(&'static str, Duration, Host)>,
     page_latency: Option<Duration>,
+    fails_heartbeats: bool,
     /// The size of all ranges that GETs have asked for.
     bytes_in_ranges: u64,
     database_latency: Option<Duration>,
@@ -167,6 +171,15 @@ impl Faults {
 
     pub fn delay_reads(&self, latency: Duration) {
         self.state.send_modify(|state| state.read_latency = Some(latency));
+    }
+
+    pub fn delay_reads_unevenly(&self, prefix: &'static str, longest: Duration, dice: &Host) {
+        self.state.send_modify(|state| state.uneven_reads = Some((prefix, longest, dice.clone())));
+    }
+
+    /// Refuses every heartbeat, as a database does whose disk is full. Reads go on.
+    pub fn fail_heartbeats(&self) {
+        self.state.send_modify(|state| state.fails_heartbeats = true);
     }
 
     /// Delays a listing for each thousand keys, as a store does that is slow to give a page.
@@ -308,7 +321,10 @@ impl Store for Faults {
             state.bytes_in_ranges += bytes;
             false
         });
-        let latency = self.state.borrow().read_latency;
+        let uneven = self.state.borrow().uneven_reads.clone().filter(|it| key.starts_with(it.0));
+        let uneven =
+            uneven.map(|(_, longest, dice)| longest * (dice.random() % 1000) as u32 / 1000);
+        let latency = uneven.or(self.state.borrow().read_latency);
         if let Some(latency) = latency {
             Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
         }
@@ -434,7 +450,13 @@ impl Database for Faults {
         report: Bytes,
     ) -> Answered<bool> {
         *self.last_heartbeat.lock() = Some((node, replaced.clone(), report.clone()));
-        self.pass("sql heartbeat", self.database.write_heartbeat(node, replaced, report)).await
+        let write = async {
+            if self.state.borrow().fails_heartbeats {
+                return Err(Unavailable("the disk is full".to_owned()));
+            }
+            self.database.write_heartbeat(node, replaced, report).await
+        };
+        self.pass("sql heartbeat", write).await
     }
 
     async fn lineage(

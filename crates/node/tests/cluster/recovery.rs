@@ -6,7 +6,6 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::Job;
 use freshet_core::stream::Refusal;
 use freshet_host::Event;
-use freshet_meta::Database;
 use freshet_storage::StoreError;
 use freshet_storage::wal::FENCE_BYTES;
 

@@ -349,3 +349,35 @@ async fn the_database_is_a_witness_again_at_once_after_it_has_forgotten_heartbea
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
     assert_reported(&rig.try_start().await.unwrap(), &stream).await;
 }
+
+/// With PostgreSQL, each failure costs a new connection.
+#[tokio::test(start_paused = true)]
+async fn heartbeats_that_fail_are_sent_no_more_often_than_an_idle_nodes() {
+    let Scene { rig, writer, faults, stream, .. } = start(0).await;
+    faults.delay_database(Duration::from_millis(1));
+    faults.fail_heartbeats();
+    append(&writer, &stream, 0, "paid").await;
+    let before = faults.calls("sql heartbeat").len();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let sent = faults.calls("sql heartbeat").len() - before;
+    assert!((9..=11).contains(&sent), "{sent}");
+}
+
+/// The sealer's reads hang after it has asked the witness, while the writer tries to go on far beyond them.
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_runs_on_during_its_seal_acknowledges_nothing_that_the_store_could_forget() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (_sealer, sealers_faults) = rig.start_faulty().await;
+    let (writer, faults) = rig.start_faulty().await;
+    let stream = name_at(&writer);
+    create(&writer, &stream).await;
+    let _no_news =
+        (faults.hold("sql"), faults.hold("get seals/"), rig.intercept(&writer, "hidden"));
+    append(&writer, &stream, 0, "paid").await;
+    let reads = sealers_faults.hold("get log/");
+    rig.seal(writer.epoch().unwrap()).await;
+    reads.caught(1).await;
+    let late = writer.call(stream, stamped(1, "late")).await;
+    assert!(late.is_err(), "{late:?}");
+}
