@@ -99,7 +99,7 @@ impl LogStores {
         objects
     }
 
-    fn folders_of(&self, bucket: &str) -> Vec<ObjectStoreBackend> {
+    pub fn folders_of(&self, bucket: &str) -> Vec<ObjectStoreBackend> {
         let folders = self.folders.lock();
         folders.iter().filter(|(url, _)| url.starts_with(bucket)).map(|it| it.1.clone()).collect()
     }

@@ -794,3 +794,17 @@ async fn no_stream_is_served_without_the_records_that_only_a_slow_bucket_still_h
     let read = read_all(&rig.try_start().await.unwrap(), &name).await;
     assert_ne!(read, Ok(vec!["first".to_owned()]), "bug 7");
 }
+
+#[tokio::test(start_paused = true)]
+async fn appends_to_log_buckets_go_on_in_an_outage_of_the_main_store() {
+    let mut rig = rig_with(&ZONES);
+    rig.config.checkpoint_every = Duration::from_secs(1);
+    let nodes = [rig.start_faulty().await, rig.start_faulty().await];
+    let stream = stream_at(&nodes[0].0).await;
+    let _outage = nodes.each_ref().map(|it| ["get", "put", "list"].map(|calls| it.1.hold(calls)));
+    for counter in 1..600 {
+        let append = append(&nodes[1].0, &stream, counter, "paid");
+        assert!(rig.host.timeout(Duration::from_secs(1), append).await.is_some(), "{counter}");
+        rig.host.sleep(Duration::from_millis(100)).await;
+    }
+}

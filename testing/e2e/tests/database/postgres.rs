@@ -394,3 +394,19 @@ async fn a_role_needs_nothing_but_a_schema_of_its_own() -> Result<()> {
     assert_eq!(db.identify(bytes("cluster")).await?, bytes("cluster"));
     Ok(())
 }
+
+/// A function that comes first in the search path makes the server pass for an old one.
+#[tokio::test]
+async fn a_server_that_is_too_old_is_named_with_the_oldest_that_will_do() -> Result<()> {
+    let logs = TempDir::new()?;
+    let server = Postgres::start(&logs.path().join("log"), false).await?;
+    let disguise = "create function public.current_setting(name text) returns text language sql as $$
+            select case name when 'server_version_num' then '110005' when 'server_version' then '11.5'
+            else pg_catalog.current_setting(name) end $$;
+        alter database postgres set search_path = public, pg_catalog";
+    server.query(disguise).await?;
+    let error = open(&server.url()).await?.identify(bytes("cluster")).await.unwrap_err();
+    assert!(error.0.contains("this is PostgreSQL 11.5; use 12 or later"), "{error}");
+    assert_eq!(server.query("select to_regnamespace('freshet') is null").await?, "t");
+    Ok(())
+}
