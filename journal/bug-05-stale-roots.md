@@ -70,15 +70,33 @@ A recovery learns from [the last heartbeat](witness-outside-the-store.md) that t
 It now reads them first, if that database has the same life as the bucket, and the bucket is no copy. That costs one query. The tests are `a_rebuild_reports_the_loss_that_the_database_which_it_replaces_can_tell_of`,
 and for false alarms `a_rebuild_takes_no_other_clusters_database_for_a_witness`.
 
-A backup has no access to a witness. It hears of such a loss from the gap report that the recovery leaves in the bucket, and so misses it between the writer's death and that report.
+## The database as a backup's witness
+
+A backup heard of such a loss only from the gap report that a recovery leaves, and so missed it between the writer's death and that report. Neither it nor a rebuild noticed the loss of all that a last owner had written.
+
+`freshet backup` now reads the database first, if `--sql` or `FRESHET_SQL` names one, or the data is in `freshet-data/`. A backup, `rebuild --replace` and `verify` share what it tells:
+
+| The database has | The bucket must have |
+|---|---|
+| A heartbeat's durable prefix, or a deferred WAL's | That WAL up to there, if a root needs it |
+| A heartbeat with any durable batch | A marker of that node from after its first adoption, or else roots in the present epochs of its shards |
+| A run of some stream epoch | A root of that epoch, or of a later one |
+
+The database counts for a backup only if it has the bucket's last claim and its name. Otherwise, or after 15 s without an answer, the backup says so and goes on, since it is needed most when the database has failed.
+`rebuild --accept-loss` has the shards of a lost owner skip numbers.
+
+**The tests** are `a_backup_a_rebuild_and_verify_report_what_only_the_database_can_tell_of`, the former expected failure `a_backup_notices_the_loss_of_all_that_a_shards_last_owner_has_written`, and
+`a_backup_goes_on_without_a_database_that_is_silent_or_another_clusters`. For false alarms, every backup of the tests of whole nodes and of the simulation now has the witness.
+
+**The cost** is four queries and one for every 32 shards, a listing of the markers and one more reading of the roots.
 
 ## What is open
 
-The loss of all that the last owner has written: `a_backup_notices_the_loss_of_all_that_a_shards_last_owner_has_written`. No fix is possible. In one history a single node is killed, and nothing else happens.
-In the other a second node takes over, acknowledges a change and is killed, and the store loses what that node wrote. The buckets are the same. A backup must succeed in the first, must not in the second, and needs
-neither the database nor a node. `verify` differs only because it has the database.
+A backup or a rebuild that has no database: `a_backup_without_the_database_notices_the_loss_of_all_that_the_last_owner_has_written`. No fix is possible. That test's bucket is a copy from before the last owner began, and so is
+the very bucket of a cluster that was killed then. A backup must succeed for that cluster, and sees nothing else.
 
-It is the same if all that is left lies in log buckets that no root names, since the commands learn of log buckets only from markers, or was written by an earlier release. Stream objects have no label, but none is written without a run.
+It is the same if all that is left lies in log buckets that no root names, since the commands learn of log buckets only from markers. Nor do the commands ask peers, whose ports they need not reach.
+So a batch that only a peer knows of shows once a recovery has reported it.
 
 ## Attempts to break the fixes
 

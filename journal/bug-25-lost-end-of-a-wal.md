@@ -15,6 +15,7 @@ A store that forgets all of a writer's last writes holds what it would if it had
 
 **What is left** is a batch with no surviving witness, for which that entry shows that no fix is possible. `a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_forgotten` is expected to fail:
 its writer reaches neither the database, nor a peer, nor the notice of its seal. One more request to the store would not help, since the pause can follow any last answer.
+[The proof](witness-outside-the-store.md#what-stays-impossible) runs as the test `two_forgotten_writes_leave_what_no_append_would`.
 
 ## Before the rings
 
@@ -82,4 +83,4 @@ The changed tests were judged as strict as before, but for a drill that kept its
 
 The console's test expected a busy writer to cost $650 a month. With receipts that is $1,100, and the test now expects that, within the same $150.
 
-**A later independent check.** The last writes were forgotten with the database up, cut off, down or crashed, in three zones, beside 0.2.0, and just after finalising. All were reported. A sealed witness (472) or a late heartbeat (473) still hides the loss.
+**A later independent check.** The last writes were forgotten with the database up, cut off, down or crashed, in three zones, beside 0.2.0, and just after finalising. All were reported. A sealed witness (472) or a late heartbeat (473) still hid the loss, and both are fixed since.

@@ -91,6 +91,8 @@ A current replica has the key too: `no_append_is_acknowledged_while_the_address_
 with the same keys, bytes, tags and times. Both stores are in the same state and get the same first request, so they give the same answer and are in the same state again, and so on for each later request.
 No node, and so no database, can differ between the two. The first must acknowledge appends, so the second does.
 
+The expected failure is the second history: it copies every object of the bucket, and sends the node's requests to the copy. Take its swap out, and it is the first, in which any test of an append demands the acknowledgement.
+
 | Idea | Why it fails |
 |---|---|
 | A fresh secret in the bucket before each batch | A current replica has it too. |

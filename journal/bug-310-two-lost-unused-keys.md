@@ -9,6 +9,7 @@
 **Why no fix is possible.** [A witness](witness-outside-the-store.md) gives a lower bound, and this needs an upper one. Take two histories that are the same up to the writer's last heartbeat.
 In one the writer dies then, and the store loses its next two keys. In the other it is first cut from the database and its peers, acknowledges an append 200 ms later, as it must in an outage of the database,
 and dies. The store loses the same two keys, which held that batch. The store, the database and the peers are the same in both. To serve the first is to lose an acknowledged record of the second in silence.
+[The proof](witness-outside-the-store.md#what-stays-impossible) runs as the test `two_lost_unused_keys_leave_what_two_lost_copies_would`.
 
 A writer could store a notice before it acknowledges without a witness, and a recovery take the lack of one for an upper bound. But the loss of that notice with the two keys would then be silent,
 where today no number of lost objects is. A crash of the database can also take a heartbeat back. So that would trade a safe stop for a wrong answer, and was not built.

@@ -26,7 +26,7 @@ providers differ in which they give, and the caller must read the key in any cas
 
 Each write and deletion now reads the staging folder, which holds only the uploads in progress. A hash of the file would be the surest tag, but a ranged read would have to read all of it.
 Inodes are reused at once, and the kernel's times move in steps of milliseconds, so each file gets a random fraction of a second in its time.
-On a file system that keeps only whole seconds, a tag could come back within a second, after two replacements.
+On a file system that keeps only whole seconds, [the tag covers the file's first bytes too](bug-488-tags-on-coarse-file-systems.md).
 
 **Nodes test it** with two more PUTs beside the one for `If-None-Match`, in the same round trip: a wrong tag, and a missing key. The missing key is new each time.
 With a fixed one, an unsound store would create it, and pass from then on. The tests cost a busy node $3.90 a month, up from $1.30.

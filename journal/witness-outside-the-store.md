@@ -20,9 +20,9 @@ made heartbeats wait for flushed commits, and a query of the command log would h
 ## Peers
 
 A recovery cannot tell a writer that was killed from one that was first cut from the database. So it always asks, and the peers must be few: the two oldest of each zone.
-Nodes only get older, so its choice includes all of the writer's that are still live. Those that have been sealed are [bug 472](bug-472-sealed-witnesses-are-not-asked.md). Peers are also told of an idle WAL once the database falls silent, since a crash forgets unflushed heartbeats.
+Nodes only get older, so its choice includes all of the writer's that are still live. It also asks [those that have been sealed](bug-472-sealed-witnesses-are-not-asked.md). Peers are also told of an idle WAL once the database falls silent, since a crash forgets unflushed heartbeats.
 
-A node that is alone has no peer. Its recovery waits for the listing, if the last heartbeat is older than the 2 s for which keys are chosen ahead. That applies only when every node that answers
+A node that is alone has no peer. Its recovery waits for [one page of a listing](bug-476-restart-waits-for-slow-listings.md), if the last heartbeat is older than the 2 s for which keys are chosen ahead. That applies only when every node that answers
 has started since, and a start needs listings anyway.
 
 ## The cost
@@ -39,12 +39,26 @@ A batch has no witness if the database and all chosen peers were silent for 200 
 In one it dies before it gets an append. In the other it acknowledges the append, as it must, and dies, and the store forgets whatever it was sent for it. All that survives is the same in both.
 The first must be served within 10 s, so the second cannot be reported.
 
+[Four tests](../crates/node/tests/cluster/indistinguishable.rs) build such pairs of histories on whole nodes. Each asserts that every object in every bucket that answers, and every row of the database, is equal in both:
+
+    cargo test -p freshet-node --test cluster indistinguishable
+
+| Bug | With the acknowledged append | Without it | What the second history is promised |
+|---|---|---|---|
+| 25 | Both writes are forgotten. | No fault but the kill | A failover within 10 s |
+| 309 | One is forgotten, and the other's key is lost. | That unused key is lost. | That any one WAL object may be lost |
+| 7 | One is forgotten, and the other's log bucket is silent. | That bucket is silent. | A failover within 10 s after the loss of a zone |
+| 310 | Both keys are lost. | Both unused keys are lost. | Nothing. Here the first history decides, and both are stopped. |
+
+The proofs rest on one premise: that a writer which reaches only the store acknowledges appends. That is the promise that appends outlast an outage of the database, for a node that is alone or whose peers have died.
+More writes to the store would not help, since the same pair exists with each of those forgotten too. They would only raise the number of faults that it takes.
+
 ## Tests that are strict again
 
 | The rings had loosened | Now |
 |---|---|
 | The model: a lost key with late blanks had become a demanded counterexample | It is harmless with a witness. The counterexample remains for a WAL without one. |
-| The model: an emptied bucket had a window of 1 | A window of 2 runs with one batch, and with two in an ignored test. |
+| The model: an emptied bucket had a window of 1 | A window of 2 runs with one batch, and with two in an ignored test. At `d0cd6e6d` that passed, with 8,218,862 states in 106 s. |
 | The simulation lost no key in a log bucket, and repeated no blank in the one that is emptied | It does both. |
 | Its audit let any seal in one bucket leave a slot open | Only in a WAL of two objects that was harmed, or whose fencing has taken the 3 s of a silent key |
 | A paused writer's answer was not checked | `either_witness_keeps_a_writer_that_wakes_up_from_acknowledging_what_has_gone` demands a failure, unless the new owner has taken the append. |
