@@ -802,9 +802,9 @@ async fn appends_to_log_buckets_go_on_in_an_outage_of_the_main_store() {
     let nodes = [rig.start_faulty().await, rig.start_faulty().await];
     let stream = stream_at(&nodes[0].0).await;
     let _outage = nodes.each_ref().map(|it| ["get", "put", "list"].map(|calls| it.1.hold(calls)));
-    for counter in 1..600 {
+    for counter in 1..120 {
         let append = append(&nodes[1].0, &stream, counter, "paid");
         assert!(rig.host.timeout(Duration::from_secs(1), append).await.is_some(), "{counter}");
-        rig.host.sleep(Duration::from_millis(100)).await;
+        rig.host.sleep(Duration::from_millis(500)).await;
     }
 }

@@ -284,8 +284,6 @@ async fn a_peer_whose_epoch_has_been_recovered_still_tells_of_forgotten_writes()
         let _cut_off = (faults.hold("sql"), faults.hold("put progress/"));
         append(&writer, &stream, 0, "paid").await;
         let dead = writer.epoch().unwrap();
-        drop(writer);
-        mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
 
         let no_seals = others.each_ref().map(|(_, faults)| faults.hold("sql seal"));
         let _no_recovery = witness_faults.hold("get progress/");
@@ -298,6 +296,8 @@ async fn a_peer_whose_epoch_has_been_recovered_still_tells_of_forgotten_writes()
         })
         .await;
         assert!(sealer.map().is_live(dead));
+        drop(writer);
+        mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
         drop(no_seals);
         assert_reported(sealer, &stream).await;
     }
