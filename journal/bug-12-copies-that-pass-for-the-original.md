@@ -47,3 +47,29 @@ A role that may not create the type has the lineage as it was.
 
 **Attempts to break that.** A trial found that no node started if an event trigger forbade its role to change the schema. That error is now passed over too, and the test is
 `the_lineage_can_be_read_though_a_trigger_forbids_changes_to_the_schema`. The fix had also brought in [bug 191](bug-191-grant-changes-the-lineage.md).
+
+## Is any action safe in both histories?
+
+Stop all nodes, and clone the database's machine, disk and all. In one history the original has lost its power and starts again. In the other it lives on, and the clone starts at the same address in another network, with the bucket's credentials.
+A node gets the same answers in both, from the database, the bucket and its silent peers, for as long as the original stays silent. So it acts alike in both.
+
+In the first history it must serve without an operator, and must in the end carry out a client's deletion and purge. So in the second it destroys the original's records on the same request.
+No wait helps, since the original can stay silent for longer. To keep the data breaks the purge. That leaves only to refuse, which breaks the start after a power loss.
+So no fix has both properties, unless it has an input that a clone lacks. Credentials are such an input, which is why a drill must get none for the original.
+
+Two attempts were run against the 93 tests of copies, pairings, rollbacks and restarts:
+
+| Attempt | Result |
+|---|---|
+| Refuse every new incarnation that no running node vouches for | The copy is refused. So is the restarted original: `a_restarted_database_needs_no_command_beside_running_nodes_or_at_any_address_in_use` fails, as does one more test. |
+| Wait 35 s for the original's leases, as `adopt-database` does | The copy still gets the bucket. By reading, that ends the original's stale reads, and takes every start after a power loss past the promised 10 s. |
+
+These were weighed on paper:
+
+| Idea | What stands against it |
+|---|---|
+| The times or inodes of PostgreSQL's files | They need a superuser, a `chown` at a container's start changes the times, and a disk's clone keeps them. |
+| PostgreSQL's timeline | It tells a promoted standby, which must be followed, and not a copy of the files. |
+| The ID of the node's machine | Nodes keep no state, and may all come back on new machines. A clone keeps the ID. |
+
+The same argument holds for a copy of the bucket under its name, to which the original has added nothing.

@@ -26,3 +26,25 @@ The tests are named "a feed fails if a new record has the number of one that it 
 **An independent check.** No feed or export took kills, pauses, partitions, skewed clocks, forks, a retention or `restore --overwrite` for a rollback, and all three noticed a real one.
 A rollback can also revive a stream whose deletion a running TypeScript or Python feed has given. The filters now keep that stream's last timestamp, and fail if a record has an old number and a newer time.
 A record under a number that the feed never gave is still dropped. That is [bug 279](bug-279-feed-after-an-undone-deletion.md).
+
+## A bucket that is put back under its own name
+
+Only a directory had a lineage. An object store's is now the time at which it got the first claim, which no node writes twice. Markers record it. A rebuild, `adopt-database`, and a start on a new incarnation of the database begin an era if it has changed.
+The test is `a_bucket_that_is_put_back_under_its_own_name_refuses_only_the_later_offsets`, which fails without that.
+
+It costs each start one HEAD, beside its claim. A start after a restart of the database also makes a listing and a GET. A store that changed an object's time by itself would end feeds' positions needlessly. None was tried for that.
+It does not cover a snapshot, or a tool that leaves the unchanged claim alone.
+
+## An attempt for snapshots
+
+A snapshot is what a power loss would have left, so an action that is safe in both must follow every power loss. An offset is a function of the stream's ID, the era and the number. So with today's offsets, that action can only be a new era.
+
+That was tried: a starting node began an era whenever it claimed the bucket for a new incarnation. Of the 93 tests of copies, pairings, rollbacks and restarts, `a_copied_folder_refuses_the_originals_positions` failed: the original refused its own position after its database had restarted.
+Every power loss would then stop all groups and exports, and pause all subscriptions, until an operator came. By reading, it has further faults:
+
+- A SQLite file keeps its incarnation in a snapshot, so there every start would need an era.
+- Each era makes every shard [scan its heads](eras-for-copies.md#an-independent-check) before it serves, which took one node 70 s for 16 million streams.
+- A stream keeps 128 eras, so its saved offsets would be refused after as many starts.
+
+**This is no proof that nothing can work.** An offset's last four digits are ignored, and three of them could hold a hash of the timestamp of the record before it. That would refuse 999 of 1,000 later offsets, and needs no era.
+But every answer with an offset would have to carry that timestamp, a duplicate's acknowledgement too, and each resumed read would fetch one more record. That changes the producers' state, the peers' messages and the binary batch, and has not been tried.

@@ -16,3 +16,5 @@ So a restore cannot meet an earlier move of its original, or another restore fro
 | A random salt in the tag | It would work. But Rust clients compute tags from the ID and the epoch, so it changes the binary protocol, and 0.2.0's clients would need their unsalted tags accepted too. It has not been built. |
 
 **The tests** are `a_restore_begins_an_era_that_no_other_from_its_place_has` and `a_restore_begins_a_later_era_than_its_original_has_reached_by_moves`. `no_two_copies_of_one_original_begin_the_same_era` is expected to fail.
+
+**Why no choice of era can fix the rest.** Two copies that share no store have the same inputs but for chance and the time, and there are only 2^17 eras. So some pairs must meet, and a longer step only trades that chance against the length of a chain of copies. The salt is the one fix that is left to try.
