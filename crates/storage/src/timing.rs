@@ -156,6 +156,9 @@ pub const SLOWEST_USABLE_STORE: Duration =
 /// A backup whose shards were cut within this time of each other needs no further round. It allows
 /// for a few shards to be begun again.
 pub const NARROW_BACKUP_WINDOW: Duration = Duration::from_secs(10);
+/// A restored stream that changed this long before a backup's cuts may still be younger than they are, since the
+/// nodes' times differ.
+pub const RECENT_COPY_MARGIN: Duration = Duration::from_secs(30);
 /// A run that is younger than this is copied as soon as its shard is cut, without waiting for the
 /// shard's turn. It covers the lowest two tiers of a busy shard, which are compacted within minutes.
 pub const YOUNG_RUN: Duration = Duration::from_secs(180);

@@ -3,6 +3,7 @@
 
 mod keeping;
 mod ranks;
+mod restored_copies;
 mod strays;
 mod whole_lives;
 

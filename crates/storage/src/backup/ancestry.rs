@@ -36,6 +36,10 @@ impl Ancestry {
         Ok(this)
     }
 
+    pub(super) fn links_to(&self, name: &StreamName) -> &[(StreamId, StreamName, StreamId)] {
+        self.0.get(name).map_or(&[], Vec::as_slice)
+    }
+
     /// The other streams and the stand-ins whose erasure would have deleted this stream.
     pub async fn ancestors_of(
         &self,

@@ -6,6 +6,9 @@ use freshet_core::{BatchNo, HashSeed, LogicalTime, StreamId, StreamName, Timesta
 use crate::markers::MarkedShard;
 use crate::wal::BatchRange;
 
+/// The made-up WAL has one batch.
+const END: BatchNo = BatchNo(1);
+
 pub(super) struct UnloggedDeletion {
     pub name: StreamName,
     pub id: StreamId,
@@ -27,16 +30,24 @@ pub(super) fn log_in_new_epoch(
         let adoption = LogicalTime { epoch: shard.epoch, batch: BatchNo(0) };
         shard.epoch = shard.manifest().next_rank(adoption).epoch + 1;
     }
-    let end = BatchNo(1);
     let entry = |UnloggedDeletion { name, id, at, stays_for_its_forks }| {
-        let hash = seed.hash(&name);
-        let epoch = shards[shards.partition_point(|shard| shard.range.last < hash)].epoch;
-        let cleared = LogicalTime { epoch, batch: end };
+        let cleared = end_of_new_epoch(shards, seed, &name);
         let change = match stays_for_its_forks {
             true => Change::SoftDelete { cleared, at },
             false => Change::Delete { cleared, at },
         };
         Entry::new(name, id, change)
     };
-    BatchRange { batches: vec![deletions.into_iter().map(entry).collect()], end }
+    BatchRange { batches: vec![deletions.into_iter().map(entry).collect()], end: END }
+}
+
+/// The time just after that WAL, in the shard of this stream.
+pub(super) fn end_of_new_epoch(
+    shards: &[MarkedShard],
+    seed: HashSeed,
+    name: &StreamName,
+) -> LogicalTime {
+    let hash = seed.hash(name);
+    let epoch = shards[shards.partition_point(|shard| shard.range.last < hash)].epoch;
+    LogicalTime { epoch, batch: END }
 }

@@ -24,6 +24,7 @@ mod progress;
 mod prune;
 mod reader;
 mod restore;
+mod restored_copies;
 mod rounds;
 mod shard;
 mod spool;

@@ -10,17 +10,21 @@ use std::time::Duration;
 
 use freshet_core::cluster::SupportedVersions;
 use freshet_core::stream::OutagesByShard;
-use freshet_core::{Generation, HashRange, HashSeed, LogPosition, NodeEpoch, Timestamp};
+use freshet_core::{
+    Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamName, Timestamp,
+};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::copier::ObjectCopier;
 use super::cut::{ShardCut, ShardCutter, read_roots};
-use super::deletions::{UnloggedDeletion, log_in_new_epoch};
+use super::deletions::{UnloggedDeletion, end_of_new_epoch, log_in_new_epoch};
 use super::error::BackupError;
-use super::forks::OrphanSearch;
+use super::forks::{ForkGraph, OrphanSearch};
 use super::progress::BackupProgress;
 use super::prune::PruneNote;
+use super::reader::BackupReader;
+use super::restored_copies::{CopyRepairs, RecentCopies};
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
 use crate::markers::{
@@ -288,7 +292,7 @@ impl BackupJob {
                     Ok(mut contents) => {
                         contents.forks.note_cut(end);
                         progress.update(|counts| counts.share_done += shard.range.share());
-                        round.contents.add(contents);
+                        round.contents.add(contents, round.window);
                         round.outages.add(shard.range, outages.as_slice());
                         round.shards.push(shard);
                     }
@@ -305,34 +309,60 @@ impl BackupJob {
         Ok(round)
     }
 
-    /// Deletes the forks that are [dangling or narrowed away](super::forks), in one more run of their shards.
-    async fn delete_dangling_forks(&self, node: NodeEpoch, round: &mut CopyRound) {
-        let CopyRound { time, shards, contents, .. } = round;
-        let mut deletions = Vec::new();
-        let dangling = contents.forks.dangling().map(|fork| (fork, false));
-        let deleted = contents.forks.narrowed_away().map(|fork| (fork, fork.has_forks));
+    /// Makes one more round, if some restored streams may [lack their links](super::restored_copies).
+    async fn check_copies(
+        &self,
+        backup: &mut Backup,
+        copies: RecentCopies,
+    ) -> Result<CopyRepairs, BackupError> {
+        if copies.is_empty() {
+            return Ok(CopyRepairs::default());
+        }
+        let CopyRound { time, window, shards, .. } = self.copy_round().await?;
+        let later = BackupReader::new(&self.store, &Backup { shards, ..backup.clone() });
+        let repairs = copies.compare(&BackupReader::new(&self.store, backup), &later).await?;
+        if !repairs.deleted.is_empty() {
+            backup.until = backup.until.max(time + window);
+        }
+        Ok(repairs)
+    }
+
+    /// Deletes the forks that are [dangling or narrowed away](super::forks), and makes the `repairs`, in one more run of
+    /// their shards.
+    async fn reconcile_cuts(
+        &self,
+        backup: &mut Backup,
+        forks: &ForkGraph,
+        mut repairs: CopyRepairs,
+    ) {
+        let mut deletions = std::mem::take(&mut repairs.deleted);
+        backup.streams -= deletions.len() as u64;
+        let dangling = forks.dangling().map(|fork| (fork, false));
+        let deleted = forks.narrowed_away().map(|fork| (fork, fork.has_forks));
         for (fork, stays_for_its_forks) in dangling.chain(deleted) {
             tracing::info!(name = %fork.name, "left out a fork whose records its source does not keep");
             let (name, id) = (fork.name.clone(), fork.id);
-            deletions.push(UnloggedDeletion { name, id, at: *time, stays_for_its_forks });
-            contents.streams -= u64::from(fork.is_visible);
+            deletions.push(UnloggedDeletion { name, id, at: backup.time, stays_for_its_forks });
+            backup.streams -= u64::from(fork.is_visible);
         }
-        let logged = log_in_new_epoch(shards, self.seed, deletions);
-        self.cutter.add_checkpoint(node, shards, logged).await;
+        let mut logged = log_in_new_epoch(&mut backup.shards, self.seed, deletions);
+        let time_of = |name: &StreamName| end_of_new_epoch(&backup.shards, self.seed, name);
+        logged.batches[0].extend(repairs.into_entries(backup.time, time_of));
+        self.cutter.add_checkpoint(NodeEpoch(backup.position.0), &mut backup.shards, logged).await;
+        backup.version = self.cutter.version();
     }
 
     async fn finish(
         &self,
-        mut round: CopyRound,
+        round: CopyRound,
         store_time: Option<Timestamp>,
     ) -> Result<Backup, BackupError> {
         let markers = ProgressMarker::list(&self.source).await;
         let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
         let position = reached.max().ok_or(BackupError::NoCluster)?;
-        self.delete_dangling_forks(NodeEpoch(position.0), &mut round).await;
         let CopyRound { time, window, shards, outages, contents, .. } = round;
-        let ShardContents { streams, bytes, .. } = contents;
-        Ok(Backup {
+        let ShardContents { streams, bytes, forks, copies } = contents;
+        let mut backup = Backup {
             version: self.cutter.version(),
             time,
             until: time + window,
@@ -345,6 +375,9 @@ impl BackupJob {
             // It is read after the cuts, so that it has every step that came before them.
             time_setting: time_setting::read(&self.source).await.unwrap_or_default(),
             outages,
-        })
+        };
+        let repairs = self.check_copies(&mut backup, copies).await?;
+        self.reconcile_cuts(&mut backup, &forks, repairs).await;
+        Ok(backup)
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::{HashRange, HashSeed, NameHash, ObjectId};
 use freshet_host::{Task, ThreadPool};
@@ -15,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::copier::{ObjectCopier, PARALLEL_OBJECTS, StreamObject, run_objects};
 use super::forks::ForkGraph;
+use super::restored_copies::RecentCopies;
 use super::store::Backup;
 use crate::gc::stream_object_pages;
 use crate::lsm::{BlockRef, CacheSizes, Manifest, RecordSource, Run, RunReader, Scan};
@@ -45,13 +47,16 @@ pub(super) struct ShardContents {
     /// The size of their runs and stream objects.
     pub bytes: u64,
     pub forks: ForkGraph,
+    pub copies: RecentCopies,
 }
 
 impl ShardContents {
-    pub fn add(&mut self, other: Self) {
+    /// Adds a shard of a round whose cuts so far lie within this `window`.
+    pub fn add(&mut self, other: Self, window: Duration) {
         self.streams += other.streams;
         self.bytes += other.bytes;
         self.forks.add(other.forks);
+        self.copies.add(other.copies, window);
     }
 }
 
@@ -154,6 +159,7 @@ impl ShardCopier {
         while let Some(stream) = scan.next().await? {
             contents.streams += u64::from(stream.head.settings().is_some());
             contents.forks.add_stream(&stream.name, &stream.head);
+            contents.copies.add_stream(&stream.name, &stream.head);
             for object in stream_objects(&mut scan, &mut packs).await? {
                 contents.bytes += object.bytes();
                 // A copy that is too short is a torn upload.
