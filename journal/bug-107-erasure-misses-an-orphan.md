@@ -91,7 +91,7 @@ Two kinds of stream can lose every sign of having an ancestor, and then look lik
 
 - A fork of release 0.1.0, if a loss takes its source's reference, its creation, and any rows since the upgrade: `an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_before_the_upgrade`.
   A salvage could note every stream that has lost its creation as untraced. But a lost table has thousands of those, and each erasure would exit with 5 until all had been copied and deleted.
-- A stream that was restored by prefix, if a loss takes its stand-in's row.
+- A stream that was restored by prefix, if a loss takes its stand-in's row. That is [bug 498](bug-498-loss-hides-a-restored-copy.md).
 
 | Not kept | Why |
 |---|---|

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::Command;
-use freshet_core::erasure::ErasedPage;
+use freshet_core::erasure::{ErasedPage, RestoredFork};
 use freshet_core::stream::{Append, Change, Entry, Op, Refusal, Write};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_meta::{Database, Pairing};
@@ -149,6 +149,26 @@ async fn an_erasure_that_is_repeated_through_a_salvage_deletes_the_fork() {
     scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
     scene.rig.until("the erasure", async || scene.erase(0).await.is_ok()).await;
     assert!(scene.is_erased(0).await && scene.is_erased(1).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 498")]
+async fn an_erasure_names_a_restored_copy_whose_stand_in_is_lost() {
+    let scene = Scene::before_a_fork().await;
+    let shard = scene.shard();
+    let stand_in = |name: &StreamName| freshet_core::stand_in::name_for(name, scene.node.seed());
+    let is_in_shard = |name: &StreamName| shard.range.contains(scene.node.seed().hash(name));
+    let mut others = (0..).map(|number| StreamName::new(&format!("gone/{number}")).unwrap());
+    let ancestor = others.find(|it| is_in_shard(&stand_in(it))).unwrap();
+    let (streams, copy) = (scene.node.streams(Tenant::DEFAULT), scene.names[0].clone());
+    let id = streams.relatives(&copy, None).await.unwrap().id;
+    let link = RestoredFork { name: copy.clone(), id, ancestor: ancestor.clone() };
+    streams.link_restored_forks(vec![link]).await.unwrap();
+    let link = scene.newest_table().await;
+    let scene = scene.damage(&link, Block::FirstRow).await;
+    scene.accept_loss().await;
+    let erased = scene.node.streams(Tenant::DEFAULT).erase(ancestor, &|_| true).await.unwrap();
+    assert!(scene.is_erased(0).await || erased.untraced == [copy], "bug 498");
 }
 
 #[tokio::test(start_paused = true)]

@@ -86,3 +86,18 @@ async fn only_the_bucket_that_was_backed_up_passes_for_the_original() {
     let _outage = vault.source_faults.hold("get ");
     assert!(refusal(&vault).await.contains("does not answer"));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 497")]
+async fn a_second_restore_undoes_no_erasure_of_the_first_restored_cluster() {
+    let rig = Rig::new();
+    write(&rig.start(1).await[0], &["users/4/chat"]).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let (_first, node) = restore_beside(&vault, &backup, true).await;
+    erase(&node, "users/4/").await;
+
+    let second = rig.empty_beside();
+    let is_refused = vault.restore_beside(Some(&vault.source()), &backup, &second).await.is_err();
+    assert!(is_refused || live(&second.start(1).await[0]).await.is_empty(), "bug 497");
+}
