@@ -89,7 +89,8 @@ impl LeftOut {
                     read => break read.map_err(|it| BackupError::NoOriginal(it.to_string()))?,
                 }
             };
-            log_folders = original.log_folders(&read_roots(&original.bucket).await?).await;
+            let roots = read_roots(&original.bucket).await?;
+            log_folders = original.as_named_in(&roots).log_folders(&roots).await;
         }
         let streams = match erasures.filter(|it| !it.is_empty()) {
             Some(erasures) => Self::find_streams(reader, &erasures).await?,

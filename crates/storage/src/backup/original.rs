@@ -53,7 +53,7 @@ pub(super) async fn cut(
 ) -> Result<BackupReader, BackupError> {
     let (source, seed) = (&original.bucket, backup.seed);
     let roots = read_roots(source).await?;
-    let (log_stores, runs) = original.find_wals(&roots).await?;
+    let (log_stores, runs) = original.as_named_in(&roots).find_wals(&roots).await?;
     let overlay = Overlay { below: source.without_retries(), written: Mutex::default() };
     let scratch = BackupStore::new(Arc::new(overlay), source.host().clone());
     let objects = ObjectCopier::open(source, &scratch.bucket, <_>::default()).await;

@@ -57,6 +57,16 @@ impl BackupSource {
         }
     }
 
+    /// The same bucket, under the name that its nodes last had for it. After a move, that is not the backups' name.
+    pub(super) fn as_named_in(&self, roots: &Roots) -> Self {
+        let recorded = roots.latest_body().bucket_name.as_ref();
+        Self {
+            bucket: self.bucket.clone(),
+            bucket_name: recorded.unwrap_or(&self.bucket_name).clone(),
+            open_log_store: self.open_log_store.clone(),
+        }
+    }
+
     /// The folders in log buckets that may have records of this cluster: its own, and those of its originals.
     pub(super) async fn log_folders(&self, roots: &Roots) -> BTreeSet<String> {
         &roots.log_folders(&self.bucket_name) | &old_log_folders(&self.bucket).await

@@ -101,3 +101,26 @@ async fn a_second_restore_undoes_no_erasure_of_the_first_restored_cluster() {
     let is_refused = vault.restore_beside(Some(&vault.source()), &backup, &second).await.is_err();
     assert!(is_refused || live(&second.start(1).await[0]).await.is_empty(), "bug 497");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_finds_the_erasures_in_the_log_buckets_of_a_moved_original() {
+    let mut rig = Rig::new();
+    rig.config.log_stores = crate::log_stores::ZONES.map(String::from).to_vec();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let node = rig.start(1).await.remove(0);
+    write(&node, &["users/4/chat", "users/5/chat"]).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    node.drain().await;
+    node.leave().await;
+    let mut moved = rig.copy().await;
+    moved.config.bucket_name = "moved".to_owned();
+    moved.adopt_with_database_of(&moved).await.unwrap();
+    erase(&moved.start(1).await[0], "users/4/").await;
+
+    let mut original = Vault::of(&moved).source();
+    original.bucket_name.clone_from(&rig.config.bucket_name);
+    let restored = rig.empty_beside();
+    vault.restore_beside(Some(&original), &backup, &restored).await.unwrap();
+    assert_eq!(live(&restored.start(1).await[0]).await, ["users/5/chat"]);
+}
