@@ -834,3 +834,16 @@ async fn a_fork_that_a_killed_overwrite_has_left_empty_is_unavailable_until_the_
     append(node, &name(0), 0, "new").await;
     assert_eq!(read_all(node, &name(0)).await.unwrap(), ["inherited", "new"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 516")]
+async fn a_producers_first_append_is_not_stored_again_in_a_restored_stream() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "once").await;
+    let vault = Vault::of(&rig);
+    restore(&node, (&vault, &vault.take().await), select("streams/", true)).await;
+    append(&node, &name(0), 0, "once").await;
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["once"], "bug 516");
+}

@@ -124,3 +124,23 @@ async fn a_restore_finds_the_erasures_in_the_log_buckets_of_a_moved_original() {
     vault.restore_beside(Some(&original), &backup, &restored).await.unwrap();
     assert_eq!(live(&restored.start(1).await[0]).await, ["users/5/chat"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 512")]
+async fn a_restore_does_not_pass_over_the_erasures_in_a_damaged_later_backup() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    write(&node, &["users/4/chat"]).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    erase(&node, "users/4/").await;
+    vault.take().await;
+    let latest = vault.rig.keys("backups/").await.pop().unwrap();
+    let mut body = vault.rig.store.get(&latest, None).await.unwrap().to_vec();
+    *body.last_mut().unwrap() ^= 1;
+    vault.rig.store.put(&latest, vec![body.into()], Put::Overwrite).await.unwrap();
+
+    let other = rig.empty_beside();
+    let is_refused = vault.restore_into(&backup, &other).await.is_err();
+    assert!(is_refused || live(&other.start(1).await[0]).await.is_empty(), "bug 512");
+}
