@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use crate::rows::*;
 use crate::{Answered, Database, DatabaseLineage, Incarnation, Pairing, Unavailable};
 
-/// A deterministic [`Database`]. Every call takes effect when it is first polled, and none fails.
+/// A deterministic [`Database`]. Every call takes effect when it is first polled, and none fails but a
+/// heartbeat that is out of turn.
 pub struct MemoryDatabase {
     clock: Box<dyn Fn() -> Duration + Send + Sync>,
     lineage: Mutex<Option<DatabaseLineage>>,

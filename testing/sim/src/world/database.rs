@@ -142,7 +142,8 @@ impl Database for Sql {
         replaced: Bytes,
         report: Bytes,
     ) -> Answered<bool> {
-        self.call(async move |memory| memory.write_heartbeat(node, replaced, report).await).await
+        self.call(async move |memory| Ok(memory.write_heartbeat(node, replaced, report).await))
+            .await?
     }
 
     async fn lineage(
