@@ -47,3 +47,12 @@ None lost a record or gave a wrong one, in 25 million operations. One chunk neve
 Those three were followed with `dprintf` in gdb, between the lines of `RUST_LOG=debug`. That needs no new build. Seed 418621 was not replayed with the mended check, since the node had changed by then.
 
 At `e70fe71b`, 1,000 more ran from 500000. In seed 500296 a record outlasted its retention. After its rebuild, slow clocks had 95 s left out of the cluster's time, as in bug 211.
+
+## With the witnesses
+
+At `d0cd6e6d`, 17,000 seeds ran from 540000000 on, in chunks of 500, and 4,000 more among them with three log buckets. Three of the former failed. None lost a record or gave a wrong one. Three chunks never reached the fault `RivalJoined`.
+
+| Seed | How it failed | The cause |
+|---|---|---|
+| 540002720, 540014767 | A record outlasted its retention | After a rebuild, the first node to start had a slow clock, so 129 and 88 s of the stop did not count: [bug 211](bug-211-records-outlast-their-retention.md). |
+| 540006805 | A backup stopped, and said that its store had been swapped | The seed flips bits in many reads. The backup takes two equal reads of the first claim for its true bytes, so the same bit was most likely flipped twice. That comes from reading the code, and was not confirmed. Not fixed. |
