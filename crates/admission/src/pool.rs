@@ -4,8 +4,8 @@
 //! hold only a multiple of what is still *free*. The more tenants are greedy, the less each may
 //! hold, and something is always left for a tenant that holds little.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use crate::Tenant;
 
@@ -17,12 +17,17 @@ pub struct Priority {
     fraction: u8,
     pub(crate) is_long_lived: bool,
     is_bulky: bool,
+    is_beside_transfers: bool,
 }
+
+/// The most that a tenant may fill with an allocation [beside transfers](Priority::beside_transfers). Large
+/// responses stop at three quarters, and those of tails at seven eighths.
+const BESIDE_TRANSFERS: Priority = Priority::fraction(27, 32);
 
 impl Priority {
     /// The priority that may fill nearly the whole pool. It is for pools that are not divided
     /// between tenants.
-    pub const MAX: Self = Self { fraction: u8::MAX, is_long_lived: false, is_bulky: false };
+    pub const MAX: Self = Self::fraction(255, 256);
 
     /// The priority with which a single tenant may fill this fraction of the pool.
     pub const fn fraction(numerator: usize, denominator: usize) -> Self {
@@ -31,6 +36,7 @@ impl Priority {
             fraction: (256 * numerator / denominator) as u8,
             is_long_lived: false,
             is_bulky: false,
+            is_beside_transfers: false,
         }
     }
 
@@ -47,6 +53,12 @@ impl Priority {
     pub const fn bulky(self) -> Self {
         Self { is_bulky: true, ..self }
     }
+
+    /// Leaves [transfers](MemoryPool::count_transfer) out of this priority's fraction. It is for work whose low
+    /// fraction is only meant to bound its own memory. Slow readers can keep the pool fuller than that for ever.
+    pub const fn beside_transfers(self) -> Self {
+        Self { is_beside_transfers: true, ..self }
+    }
 }
 
 /// A budget of bytes, and the count of how many each tenant holds. It allocates nothing itself.
@@ -57,12 +69,20 @@ pub struct MemoryPool {
     /// How many tenants hold anything. It can be off by one for each change that is under way.
     holders: AtomicIsize,
     by_tenant: Box<[AtomicUsize]>,
+    /// A second count of the bytes that are on their way to or from clients.
+    transfers: OnceLock<Arc<Self>>,
 }
 
 impl MemoryPool {
     pub fn new(limit: usize) -> Arc<Self> {
         let by_tenant = (0..Tenant::SLOTS).map(|_| AtomicUsize::new(0)).collect();
-        Arc::new(Self { limit, used: 0.into(), holders: 0.into(), by_tenant })
+        Arc::new(Self {
+            limit,
+            used: 0.into(),
+            holders: 0.into(),
+            by_tenant,
+            transfers: OnceLock::new(),
+        })
     }
 
     pub fn limit(&self) -> usize {
@@ -84,8 +104,22 @@ impl MemoryPool {
 
     /// The bytes that must come free before the tenant may take `bytes`.
     pub(crate) fn shortfall(&self, tenant: Tenant, bytes: usize, priority: Priority) -> usize {
+        let (held, used) = (self.held_by(tenant), self.used());
+        let shortfall = self.shortfall_at(held, used, bytes, priority);
+        let Some(transfers) = self.transfers.get().filter(|_| priority.is_beside_transfers) else {
+            return shortfall;
+        };
+        let other_held = held.saturating_sub(transfers.held_by(tenant));
+        let other_used = used.saturating_sub(transfers.used());
+        let without_transfers = self.shortfall_at(other_held, other_used, bytes, priority);
+        let in_all = self.shortfall_at(held + bytes, used + bytes, 0, BESIDE_TRANSFERS);
+        shortfall.min(without_transfers.max(in_all))
+    }
+
+    /// The same if the tenant `held` so much, and the pool had `used` so much.
+    fn shortfall_at(&self, held: usize, used: usize, bytes: usize, priority: Priority) -> usize {
         let fraction = u64::from(priority.fraction);
-        let headroom = (self.held_by(tenant) as u64 * (256 - fraction) / fraction) as usize + 1;
+        let headroom = (held as u64 * (256 - fraction) / fraction) as usize + 1;
         let must_be_free = if priority.is_long_lived {
             headroom + self.limit / 8 + bytes
         } else if priority.is_bulky && bytes <= self.limit / 2 {
@@ -93,7 +127,12 @@ impl MemoryPool {
         } else {
             headroom
         };
-        (self.used() + must_be_free).saturating_sub(self.limit)
+        (used + must_be_free).saturating_sub(self.limit)
+    }
+
+    /// Counts `bytes` that the tenant has been charged already as a transfer, until the result is dropped.
+    pub fn count_transfer(&self, tenant: Tenant, bytes: usize) -> MemoryPermit {
+        self.transfers.get_or_init(|| Self::new(self.limit)).charge(tenant, bytes)
     }
 
     /// Whether more than one tenant holds memory in the pool.
@@ -180,6 +219,17 @@ mod tests {
 
     fn fill(pool: &Arc<MemoryPool>, tenant: Tenant, priority: Priority) -> Vec<MemoryPermit> {
         std::iter::from_fn(|| pool.try_take(tenant, 1, priority)).collect()
+    }
+
+    #[test]
+    fn work_beside_transfers_is_bounded_by_its_own_fraction_and_by_the_pool() {
+        for (transferred, allowed) in [(250, 250), (750, 90)] {
+            let (pool, tenant) = (MemoryPool::new(1000), Tenant::DEFAULT);
+            let _transfer =
+                (pool.charge(tenant, transferred), pool.count_transfer(tenant, transferred));
+            let take = || pool.try_take(tenant, 10, Priority::fraction(1, 4).beside_transfers());
+            assert_eq!(Vec::from_iter(std::iter::from_fn(take)).len() * 10, allowed);
+        }
     }
 
     #[test]

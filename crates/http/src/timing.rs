@@ -282,3 +282,6 @@ pub const LONGEST_OVERFLOW: Duration = Duration::from_secs(1);
 
 /// No connection is retired behind a shorter queue. An append that passes all of such a queue can wait at its owner.
 pub const QUEUE_THAT_RETIRES: Duration = Duration::from_secs(4);
+
+/// How long a batch tail waits for memory at the low priority of reading ahead, before it competes with responses.
+pub const READ_AHEAD_WAIT: Duration = Duration::from_millis(100);

@@ -35,7 +35,7 @@ use crate::timing::{
 const ESCAPED_IN_ID: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
 /// The priority of a state in the pool for responses. It is held for as long as a receiver takes to answer.
-const STATE_PRIORITY: Priority = Priority::fraction(1, 3).long_lived();
+const STATE_PRIORITY: Priority = Priority::fraction(1, 3).long_lived().beside_transfers();
 
 /// What a dispatcher keeps of the state while it waits for work. The links are too large to keep.
 struct IdleSubscription {

@@ -28,7 +28,7 @@ use super::receive_queue::PIECE_BYTES;
 use super::state::{ConnectionState, OpenRequest};
 use crate::error::ApiError;
 use crate::tenancy::AccountConnection;
-use crate::timing::TAIL_MEMORY_WAIT;
+use crate::timing::{READ_AHEAD_WAIT, TAIL_MEMORY_WAIT};
 
 /// The memory that an open request is charged, which includes [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
@@ -418,11 +418,19 @@ impl RequestContext {
         Some(self.hold(pool, memory))
     }
 
-    /// Like [`Self::try_read_ahead`], but waits for as long as it has to.
+    /// Like [`Self::try_read_ahead`], but waits for as long as it has to. Its priority rises as it waits, because slow
+    /// replays can keep the pool too full for reading ahead for as long as they last.
     pub async fn read_ahead(&self, bytes: usize) -> Arc<EvictableMemory> {
         let pool = &self.admission().responses;
-        let memory = pool.take_eventually(self.requester.tenant, bytes, read_ahead_priority(bytes));
-        self.hold(pool, memory.await)
+        let soon = self.take_within(READ_AHEAD_WAIT, pool, bytes, read_ahead_priority(bytes)).await;
+        let memory = match soon {
+            Ok(memory) => memory,
+            Err(_) => {
+                let priority = priority::of_overdue_read_ahead(bytes);
+                pool.take_eventually(self.requester.tenant, bytes, priority).await
+            }
+        };
+        self.hold(pool, memory)
     }
 
     /// Charges a chunk of the response until it has been written. Returns `None` if

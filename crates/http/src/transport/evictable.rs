@@ -15,6 +15,8 @@ use crate::timing::EVICTION_GRACE;
 /// The bytes that a transfer must move to count as progress, so that a trickle (slowloris) does not
 /// keep it alive.
 const PROGRESS_BYTES: usize = 64 << 10;
+/// Less memory than this is not counted as a transfer, so that a tail or the answer to an append pays nothing for that.
+const SMALLEST_TRANSFER_BYTES: usize = 16 << 10;
 
 /// The memory of a tail, an upload or a piece of a response.
 pub struct EvictableMemory {
@@ -23,6 +25,8 @@ pub struct EvictableMemory {
     eviction: Eviction,
     state: Mutex<TransferProgress>,
     _registration: Registration,
+    /// The second count of a body that is not small.
+    _transfer: Option<MemoryPermit>,
 }
 
 /// How a request is ended to free its memory. If that has not worked within [`EVICTION_GRACE`], its
@@ -49,9 +53,12 @@ impl EvictableMemory {
         connection: Arc<ConnectionState>,
         eviction: Eviction,
     ) -> Arc<Self> {
+        let (tenant, bytes) = (memory.tenant(), memory.bytes());
+        let _transfer =
+            (bytes >= SMALLEST_TRANSFER_BYTES).then(|| pool.memory().count_transfer(tenant, bytes));
         Arc::new_cyclic(|this: &Weak<Self>| {
             let _registration = pool.register(this.clone());
-            Self { memory, connection, eviction, state: Mutex::default(), _registration }
+            Self { memory, connection, eviction, state: Mutex::default(), _registration, _transfer }
         })
     }
 

@@ -43,6 +43,8 @@ pub(super) const RECEIVE_QUEUE: Priority = Priority::fraction(1, 2);
 pub(super) const NEXT_PIECE: Priority = Priority::fraction(3, 4);
 const SMALL_BODY: Priority = Priority::fraction(15, 16);
 const MEDIUM_BODY: Priority = Priority::fraction(7, 8);
+/// Records of a medium size that have waited to be read ahead. They leave room for the frames that they become.
+const MISSED_RECORDS: Priority = Priority::fraction(13, 16);
 const LARGE_BODY: Priority = Priority::fraction(3, 4).bulky();
 
 /// The priority of an upload or a response of this size.
@@ -51,5 +53,13 @@ pub(super) fn of_body(bytes: usize) -> Priority {
         ..=SMALL_BODY_BYTES => SMALL_BODY,
         _ if bytes <= MEDIUM_BODY_BYTES => MEDIUM_BODY,
         _ => LARGE_BODY,
+    }
+}
+
+/// The priority of records of this size that [`READ_AHEAD`] has kept waiting. Large ones take turns with other replays.
+pub(super) fn of_overdue_read_ahead(bytes: usize) -> Priority {
+    match of_body(bytes) {
+        MEDIUM_BODY => MISSED_RECORDS,
+        priority => priority,
     }
 }

@@ -80,6 +80,7 @@ mod short_store;
 mod shortened_retention;
 mod skipped_numbers;
 mod slow_partition;
+mod slow_replays;
 mod slow_runs;
 mod spills;
 mod split_network;

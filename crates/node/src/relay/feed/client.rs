@@ -20,7 +20,7 @@ use crate::relay::calls::CallTable;
 use crate::timing::relay::TOMBSTONE_CLAIM_RETRY_PAUSE;
 
 /// The priority of changes that wait for their reader. It leaves room for the responses that they become.
-const READ_AHEAD: Priority = Priority::fraction(1, 3);
+const READ_AHEAD: Priority = Priority::fraction(1, 3).beside_transfers();
 
 /// The outcome of a poll.
 pub(super) struct PollOutcome {

@@ -11,8 +11,8 @@ use crate::context::NodeContext;
 
 /// Roughly the memory that each stream takes, besides that of its calls: a future, its name and an answer.
 pub(super) const BYTES_PER_STREAM: usize = 3 << 10;
-/// Leaves room for the tenant's responses. It is above the priority of reading ahead, so that no replay starves an erasure.
-const PRIORITY: Priority = Priority::fraction(5, 8);
+/// Leaves room for the tenant's responses. Replays do not count, so that they starve no erasure.
+const PRIORITY: Priority = Priority::fraction(5, 8).beside_transfers();
 /// Leaves room for all of the tenant's other requests.
 const SPARE_PRIORITY: Priority = Priority::fraction(1, 4);
 
