@@ -13,6 +13,8 @@ const EPOCH_OVER: &str = "this node's epoch is over";
 
 /// A suspicion that formed while a node was hurt may take this long to become a seal.
 const AFTERMATH: Duration = Duration::from_secs(2);
+/// A killed epoch stays dead although its node has been started again. Its seal is due within the time of a failover.
+const KILLED_IS_SEALED_WITHIN: Duration = Duration::from_secs(10);
 
 /// The end of one node epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,13 +31,16 @@ pub struct Seal {
 pub struct Injury {
     pub node: usize,
     pub time: Range<SystemTime>,
+    pub is_kill: bool,
 }
 
 impl Injury {
     pub fn explains(&self, seal: &Seal) -> bool {
         let Range { start, end } = self.time;
+        let is_dead = self.is_kill && seal.sealed < start + KILLED_IS_SEALED_WITHIN;
         seal.joined.is_some_and(|(node, joined)| node == self.node && joined <= end)
-            && (start..end + AFTERMATH).contains(&seal.sealed)
+            && start <= seal.sealed
+            && (seal.sealed < end + AFTERMATH || is_dead)
     }
 }
 
@@ -98,6 +103,16 @@ mod tests {
     }
 
     #[test]
+    fn only_a_kill_explains_a_seal_that_comes_seconds_after_the_node_is_back() {
+        let explains = |is_kill, joined, sealed| {
+            let seal = Seal { joined: Some((0, at(joined))), sealed: at(sealed), cause: None };
+            Injury { node: 0, time: at(10)..at(12), is_kill }.explains(&seal)
+        };
+        assert!(explains(true, 5, 16));
+        assert!(!explains(false, 5, 16) && !explains(true, 13, 16) && !explains(true, 5, 21));
+    }
+
+    #[test]
     fn an_injury_explains_only_the_seal_of_the_epoch_that_was_hurt() {
         let victim = log(&[
             (0, "sealed a node node=1 cause=Stalled"),
@@ -111,7 +126,7 @@ mod tests {
             (15, "this node's epoch is over; joining again epoch=2"),
             (21, "sealed a node node=30 cause=Isolated"),
         ]);
-        let injury = Injury { node: 0, time: at(10)..at(20) };
+        let injury = Injury { node: 0, time: at(10)..at(20), is_kill: false };
         let seals = read(&[victim, bystander], at(5)).unwrap();
         let found = seals
             .iter()

@@ -242,7 +242,8 @@ impl Trial {
         while let Some((node, (harm, since))) = self.harms.pop_first() {
             sleep_until(due).await;
             due += gap;
-            self.record.injuries.push(Injury { node, time: since..SystemTime::now() });
+            let time = since..SystemTime::now();
+            self.record.injuries.push(Injury { node, time, is_kill: harm == Harm::Kill });
             match harm {
                 Harm::Kill => self.cluster.spawn(node).await?,
                 Harm::Pause => self.cluster.resume(node)?,
