@@ -91,12 +91,7 @@ fn a_failovers_backlog_delays_no_healthy_stream_and_no_reader_of_one_by_two_seco
     let failure = first_failure(8, &["waited"], async |_| {
         // The load takes three quarters of three cores, and nine tenths of two.
         let (workload, _) = start_busy(150, PATIENT).await?;
-        let cluster = &workload.cluster;
-        // The failover waits for the database, so that it has a backlog to work off.
-        let strike = |fault, seconds| {
-            nemesis::strike(cluster, fault, 0, sleep(Duration::from_secs(seconds)))
-        };
-        let faults = join(strike(Fault::PowerLoss, 30), strike(Fault::DatabaseOutage, 12));
+        let faults = lose_a_node_and_the_database(&workload);
         let probes = (0..100).map(async |turn| {
             sleep(Duration::from_millis(250) * (turn + 1)).await;
             probe_healthy_stream(&workload).await
@@ -110,6 +105,30 @@ fn a_failovers_backlog_delays_no_healthy_stream_and_no_reader_of_one_by_two_seco
         Ok(())
     });
     assert_eq!(failure, None, "bug 61");
+}
+
+/// This one passes. It shows that the delay of the last test does not outlast the survivors' shortage of CPU.
+#[test]
+fn a_failovers_backlog_is_gone_soon_after_the_lost_node_is_back() {
+    let failure = first_failure(2, &["was back"], async |_| {
+        let (workload, load) = start_busy(150, PATIENT).await?;
+        lose_a_node_and_the_database(&workload).await;
+        let back = executor::now();
+        sleep(Duration::from_secs(45)).await;
+        match load.service(back + Duration::from_secs(30)..back + Duration::from_secs(40)) {
+            service if service.p99 < Duration::from_secs(2) => Ok(()),
+            service => Err(format!("{service:.1?} came 30 s after the node was back")),
+        }
+    });
+    assert_eq!(failure, None);
+}
+
+/// The failover waits for the database, so that it has a backlog to work off.
+async fn lose_a_node_and_the_database(workload: &Workload) {
+    let strike = |fault, seconds| {
+        nemesis::strike(&workload.cluster, fault, 0, sleep(Duration::from_secs(seconds)))
+    };
+    join(strike(Fault::PowerLoss, 30), strike(Fault::DatabaseOutage, 12)).await;
 }
 
 /// Appends to some stream, and reads the record as the next long-poll of a tail would. Returns the longer
