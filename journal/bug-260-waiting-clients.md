@@ -100,10 +100,13 @@ These are single runs of the review's script `storm.py --rate 19000 --clients pa
 With all of them the node stored 18,800 or more in every 5 s of the two minutes after the cause, and the script gives `harm: 0`. At 16,000 a second, its queue was gone 85 s after the cause.
 
 **The cost.** Behind a long queue, a client with a large backlog opens about one connection a second, and its tails may have to resume. A paused producer can be told to wait for minutes, and its tenant's small connections wait in line meanwhile.
+A stream whose TTL is shorter than the pause can expire in it, if nothing else uses it.
 npm's producer loses records on a 429, so only a gap of five or more gets one, which takes a `maxInFlight` above its default. An append with a producer pays a few more atomic operations.
 
 ## What is left
 
 The backlog drains only with the CPU that the load leaves. After 45 s at a third of a core, a load of 90% needs minutes.
+
+Up to 2% of the appends were still refused in the last run, and their producers paused. The likely cause is that `GOAWAY` fails the requests that have not left their client, which then come again behind later ones.
 
 A client that ignores `Retry-After` is never paused, so its laps go on if they begin. Batch calls are not paused either.

@@ -6,4 +6,7 @@
 
 **The change.** The load's connections now have TCP's keep-alive after 30 s, as those of browsers, Node.js and Go do. A timer for each read would cost the generator CPU.
 
-**What is left.** The loss of power has not been repeated, so the guess is not confirmed, and the server is not ruled out.
+**Three small repeats were clean.** One release node ran in a network namespace under `bench steady --rate 1000 --streams 2000 --tailers 1000`, once each with mixed, patient and impatient clients.
+The link went down, the node was killed, and the link came back 6 s later, when the node's sockets had gone without a FIN or a reset. No delivery took longer than the slowest acknowledgement, which was 9.2 to 13.5 s.
+
+**What is left.** In those runs the load's probes could notice the silence. The case has not been repeated with `bench target` on many nodes, so the guess is not confirmed.

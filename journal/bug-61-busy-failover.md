@@ -48,3 +48,8 @@ The survivor had all of the shards on half of a core, which is the likely cause;
 **What failed.** A line that stands still while the node is busy gave 1.3 to 3.3 s at 150, with strays of 6 s. But its calls then reach their deadlines and are refused, and under a lasting load it never ends.
 
 **At `ac9b6553`** the test's first seed still has a wait of 7.9 s, where 2 s is allowed.
+
+**The floor.** The failover is held up for at least 12 s, in which the lost node's streams get 150 requests a second. Those 1,800 took 0.77 of a core before, and so need 9 core-seconds. Two survivors that are 97% busy have 0.06 of a core to spare, so this
+takes them 150 s. Until a third core is back, some requests must therefore wait for seconds, or be refused. That need not be those of healthy streams: the line that stands still tried to choose so, and failed as described above.
+
+`a_failovers_backlog_is_gone_soon_after_the_lost_node_is_back` has the same faults and load, and passes: 30 s after the node is back, the p99 is under 2 s.

@@ -34,3 +34,5 @@ No append timed out in over 40 seeds, with or without a warm-up, nor in 8 each w
 Either a later change has removed the second cause, or the two tests differ. So the bug is not counted as fixed.
 
 The rate still falls to its least, where no cut helps. A pacer could notice that the throttled share stays the same after a cut, and take the cut back. That was not tried.
+
+`throttling_a_quarter_of_the_puts_does_not_triple_the_time_of_an_append` shows this, and is expected to fail. The median append takes 679 ms, against 118 ms without throttling. This is no floor, since a PUT needs only a third more attempts.

@@ -111,6 +111,51 @@ async fn change_stored_state(node: &Node, change: impl FnOnce(&mut Value)) {
     node.call(StreamName::new(STATE).unwrap(), Op::Append(append)).await.unwrap();
 }
 
+/// Whether a later stream gets into a wake, while a worker leaves so many others unacknowledged.
+async fn is_woken_behind(unacknowledged: usize) -> bool {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    subscribe(node).await;
+    let work = async {
+        for streams in [2..2 + unacknowledged, 1..2] {
+            rig.host.sleep(Duration::from_secs(40)).await;
+            join_all(streams.map(async |stream| {
+                create(node, &name(stream)).await;
+                append(node, &name(stream), 0, "job").await;
+            }))
+            .await;
+        }
+        for _ in 0..30 {
+            rig.host.sleep(Duration::from_secs(2)).await;
+            let claim = post(node, &format!("{PATH}/claim"), json!({"worker": "w"})).await;
+            let wake = json_of(claim).await;
+            let Some(streams) = wake["streams"].as_array() else { continue };
+            if streams.iter().any(|it| it["path"] == name(1).as_str()) {
+                return true;
+            }
+            let (id, generation) = (&wake["wake_id"], &wake["generation"]);
+            let done = json!({"wake_id": id, "generation": generation, "acks": [], "done": true});
+            let request = Request::post(format!("{PATH}/ack"))
+                .header("content-type", "application/json")
+                .header("authorization", format!("Bearer {}", wake["token"].as_str().unwrap()));
+            assert_eq!(send(node, request.body(done.to_string()).unwrap()).await.status(), 200);
+        }
+        false
+    };
+    tokio::select! {
+        biased;
+        is_woken = work => is_woken,
+        () = dispatch(node) => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 514")]
+async fn unacknowledged_streams_keep_no_other_stream_out_of_a_subscriptions_wakes() {
+    assert!(is_woken_behind(200).await, "the worker sees no later stream at all");
+    assert!(is_woken_behind(260).await, "bug 514");
+}
+
 /// A salvage can lose the empty stream that tells a failover to look for subscriptions.
 #[tokio::test(start_paused = true)]
 async fn a_subscription_gets_a_dispatcher_although_the_sign_of_any_is_lost() {
