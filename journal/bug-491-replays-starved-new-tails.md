@@ -8,7 +8,7 @@
 
 **Cost.** Batch tails can fill as much of the pool as other replays, where they had half.
 
-**Tests.** `slow_replays_do_not_delay_a_batch_tail_that_is_one_record_behind` and `a_batch_tail_that_is_far_behind_takes_turns_with_slow_replays`.
+**Test.** `slow_replays_do_not_delay_a_batch_tail_that_is_one_record_behind`. The larger chunks have no test: on a paused clock the replays run in step, and leave room now and then even without the fix.
 The finder's script gives `harm: 0`. A new tail waits 0.2 s in place of 32 s beside slow readers, and 1.9 s in place of 8.1 s beside 300 that never read. That last wait was not traced.
 
 `chaos overload` had once failed with a tail that waited 7 s beside readers that never read. This bug is the likely cause, but that is not proved.

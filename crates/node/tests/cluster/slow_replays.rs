@@ -62,13 +62,6 @@ async fn slow_replays_do_not_delay_a_batch_tail_that_is_one_record_behind() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_tail_that_is_far_behind_takes_turns_with_slow_replays() {
-    // A third of the replays have memory at a time, and each keeps it for 8 s.
-    let limit = Duration::from_secs(30);
-    assert!(ends_beside_replays(limit, async |node| catch_up(node, 500_000).await).await);
-}
-
-#[tokio::test(start_paused = true)]
 async fn slow_replays_do_not_stop_a_feed() {
     let follow = async |node: &Node| {
         let query = json!({ "prefix": name(1).as_str(), "from": "now", "records": true });
