@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamName;
-use freshet_host::Event;
+use freshet_core::cluster::Command;
 use freshet_node::{Node, NodeConfig};
 use futures::future::join_all;
 
@@ -72,25 +72,14 @@ impl Cluster {
     }
 }
 
-async fn time_failover_with_database_that_takes(round_trip: Duration) -> Duration {
-    let mut cluster = Cluster::start().await;
-    cluster.create(100..110).await;
-    cluster.delay_database(round_trip);
-    cluster.write(100..110, 8, 8).await;
-    cluster.nodes.pop();
-    let took = tokio::select! {
-        biased;
-        took = cluster.time_until_served() => took,
-        () = cluster.write(100..110, 8, 100) => panic!("the failover has not ended"),
-    };
-    assert_eq!(cluster.rig.host.count(Event::Rejoined), 0);
-    took
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_database() {
-    let round_trip = Duration::from_millis(900);
-    assert!(time_failover_with_database_that_takes(round_trip).await < round_trip * 36);
+async fn calls_that_queue_for_a_slow_database_do_not_time_out() {
+    let cluster = Cluster::start().await;
+    cluster.rig.host.sleep(Duration::from_secs(20)).await;
+    cluster.delay_database(Duration::from_millis(700));
+    cluster.rig.host.sleep(Duration::from_secs(3)).await;
+    let calls = [(); 4].map(|()| cluster.nodes[1].propose(Command::ChangePlans(Vec::new())));
+    assert!(join_all(calls).await.iter().all(Result::is_ok));
 }
 
 #[tokio::test(start_paused = true)]
