@@ -21,4 +21,7 @@ An owner that has died meanwhile no longer hides that a node has lost all the ot
 
 **The test** is `a_majority_of_standbys_that_loses_the_writers_and_the_store_gets_no_writer_sealed`. It failed in 10 seeds of 10 without the fix.
 
+With that fix, the finder's script passed once, and failed once on overloaded cores. By reading, a writer that itself waited 0.6 s for the store lost its protection, and so did all writers for a moment when a new owner appeared.
+That is open, and has no expected failure.
+
 **The cost** is some 25 small requests a second from each node that reaches no owner. Standbys that lose the store only after that probe still get the writers sealed.
