@@ -39,6 +39,19 @@ An append takes 3 to 4 ms longer, with a database on the same machine. The datab
 At `a6f81af4`, row 4 gave 2.06, 2.45 and 0.90 s. A recovery there panicked when it dialled a witness, since the compute threads could open no socket. With TLS between peers, they lacked its timer too.
 The model, the simulation and the tests on a paused clock had all passed: only real processes have those threads.
 
+## With the fixes of overloads and seals
+
+Commands 2 and 4 at `04e0f661`, which adds the fixes of bugs 260, 426, 464, 472 and 473, among others.
+
+| | `72a49042` | `04e0f661` |
+|---|---|---|
+| 2. Batched delivery p50, ms | 114.4, 113.0, 115.0 | 115.3, 114.6, 115.4 |
+| Batched delivery p99, ms | 179, 181, 179 | 177, 178, 177 |
+| 4. The longest outage after a kill, s | 1.09, 1.06, 0.88 | 1.02, 1.02, 1.05 |
+| The whole machine's CPU in both, s | 109, 102, 118 | 113, 120, 116 |
+
+An earlier pair of `72a49042` and `d0cd6e6d` gave 12.3, 13.1 and 12.7 µs of CPU for a batched append, against 13.2, 14.4 and 13.0.
+
 ## The simulation's margins
 
 Any change to a node sends the simulation's seeds another way, and three of its tests have little margin. None of them was changed.
@@ -47,6 +60,7 @@ Any change to a node sends the simulation's seeds another way, and three of its 
 |---|---|---|
 | `a8c9ce87` | Seed 4 of `peak` took 81% of the cores before any trouble, and 80% is allowed. | Seeds 0 to 13 took 76.3% on average, and 75.8% at `72a49042`. An idle timer that the fix of bug 311 had added was then removed. |
 | `a8c9ce87` | Seed 19 of bug 71's search had a healthy node sealed on a slow, narrow store. | Not traced. The second copies of bug 307 are a suspect. |
+| `04e0f661` | Seed 1 of `peak` took just over 80% of the cores. | Seeds 0 to 7 took 77.5% on average, and 77.3% at `d0cd6e6d`. They differ from each other by up to five points. |
 | A commit that was not kept | Seed 326 of `faults` served a record after its retention. | It looks like bug 211. |
 
 That these seeds pass at a later commit does not show that their causes are gone.
