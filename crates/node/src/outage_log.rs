@@ -11,7 +11,7 @@ use std::time::Duration;
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::{OutageRow, ShardOutage, ShardOutages};
 use freshet_core::timing::CALL_ENDS_WITHIN;
-use freshet_core::{HashRange, NameHash, StreamEpoch, Timestamp};
+use freshet_core::{HashRange, NameHash, StreamEpoch, StreamName, Timestamp};
 use freshet_host::{Host, Instant};
 use freshet_meta::{Commit, TableKey, TableRow};
 
@@ -38,11 +38,16 @@ pub(crate) fn outages_in(
 pub(crate) struct OutageLog {
     epoch: StreamEpoch,
     outages: ShardOutages,
+    /// The same, with those whose grace has only just ended. An outage is noted some seconds after it has begun, which
+    /// may have been within such a grace.
+    recent: ShardOutages,
     /// What the database has, or gets with the commit that is under way.
     stored: Vec<ShardOutage>,
     observed_at: Instant,
     /// The stream whose head damage has last kept from loading, and when. It is `None` again once the damage is gone.
     unreadable_head: Option<(NameHash, Instant)>,
+    /// The stream whose head the store has last failed to deliver. The shard is out until that head can be read.
+    pub failed_load: Option<StreamName>,
 }
 
 impl OutageLog {
@@ -50,7 +55,15 @@ impl OutageLog {
     pub fn opening(epoch: StreamEpoch, stored: Vec<ShardOutage>, host: &Host) -> Self {
         let mut outages = ShardOutages::default();
         stored.iter().for_each(|outage| outages.add(outage.ended_by(host.wall())));
-        Self { epoch, outages, stored, observed_at: host.now(), unreadable_head: None }
+        Self {
+            epoch,
+            recent: outages.clone(),
+            outages,
+            stored,
+            observed_at: host.now(),
+            unreadable_head: None,
+            failed_load: None,
+        }
     }
 
     /// The outages up to now. The shard is out while the store answers nothing, while a batch of the WAL waits, as the
@@ -68,16 +81,23 @@ impl OutageLog {
         // The report of damage takes a moment to reach the map.
         self.unreadable_head
             .take_if(|&mut (hash, at)| now - at > CALL_ENDS_WITHIN && !is_damaged(hash));
-        if self.unreadable_head.is_some() {
+        if self.unreadable_head.is_some() || self.failed_load.is_some() {
             self.note_wait(paused + OUTAGE_CHECK_INTERVAL, wall);
         }
+        self.recent.forget_past(wall - CALL_ENDS_WITHIN);
+        self.outages.clone_from(&self.recent);
         self.outages.forget_past(wall);
         &self.outages
     }
 
     /// Notes that the shard has kept calls waiting for this `length` of time, until `now`.
     pub fn note_wait(&mut self, length: Duration, now: Timestamp) {
-        self.outages.add(ShardOutage { start: now - length, end: now });
+        self.add(ShardOutage { start: now - length, end: now });
+    }
+
+    fn add(&mut self, outage: ShardOutage) {
+        self.recent.add(outage);
+        self.outages.add(outage);
     }
 
     /// Notes that damage keeps a stream's clients from renewing its TTL. The shard is out until that is repaired.
@@ -109,6 +129,6 @@ impl OutageLog {
 
     /// Notes that the shard closes for its release.
     pub fn close(&mut self, now: Timestamp) {
-        self.outages.add(ShardOutage::since(now));
+        self.add(ShardOutage::since(now));
     }
 }

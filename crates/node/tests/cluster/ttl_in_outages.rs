@@ -306,6 +306,13 @@ async fn the_ttl_of_a_cold_stream_outlasts_a_time_in_which_the_store_throttles_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_failed_loads_however_its_client_pauses_between_them() {
+    for pause in [Duration::from_millis(500), TTL / 2] {
+        assert_outlasts_failed_loads(StoreError::Throttled("SlowDown".into()), pause).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_ttl_outlasts_a_time_in_which_its_run_is_missing() {
     assert_outlasts_failed_loads(StoreError::NotFound, TTL / 2).await;
 }

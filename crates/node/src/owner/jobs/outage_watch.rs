@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use freshet_admission::Tenant;
 use freshet_meta::Commit;
-use futures::future::join;
+use freshet_storage::ReadError;
+use futures::future::{join_all, join3};
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
-use crate::owner::shards::{Committer, OwnedShards};
+use crate::owner::shards::{Committer, OwnedShard, OwnedShards};
 use crate::owner::wal::WalBuffer;
 use crate::timing::owner::{OUTAGE_CHECK_INTERVAL, OUTAGE_COMMIT_PAUSE};
 
@@ -20,25 +22,63 @@ pub(crate) struct OutageWatch {
 }
 
 impl OutageWatch {
-    /// The two loops are separate, so that a wait for the database does not look like a pause of the node.
+    /// The loops are separate, so that a wait for the database does not look like a pause of the node.
     pub async fn run(self) {
         let (unstored, is_committing) = (Notify::new(), AtomicBool::new(false));
-        join(
-            self.observe_forever(&unstored, &is_committing),
+        let failed_load = Notify::new();
+        join3(
+            self.observe_forever(&unstored, &is_committing, &failed_load),
             self.commit_forever(&unstored, &is_committing),
+            self.repeat_failed_loads_forever(&failed_load),
         )
         .await;
     }
 
-    async fn observe_forever(&self, unstored: &Notify, is_committing: &AtomicBool) {
+    async fn observe_forever(
+        &self,
+        unstored: &Notify,
+        is_committing: &AtomicBool,
+        failed_load: &Notify,
+    ) {
         loop {
             self.context.host.sleep(OUTAGE_CHECK_INTERVAL).await;
+            if self
+                .shards
+                .current()
+                .open_shards()
+                .any(|it| it.outage_log.lock().failed_load.is_some())
+            {
+                failed_load.notify_one();
+            }
             let now = self.context.host.now();
             if self.finds_unstored() {
                 unstored.notify_one();
             } else if !is_committing.load(Relaxed) {
                 *self.shards.outages_stored_until.lock() = now;
             }
+        }
+    }
+
+    /// Finds out when the store is back. A client's next try would not show that, since it may pause for long.
+    async fn repeat_failed_loads_forever(&self, failed_load: &Notify) {
+        loop {
+            failed_load.notified().await;
+            let shards = self.shards.current();
+            join_all(shards.open_shards().map(|shard| self.repeat_failed_load(shard))).await;
+        }
+    }
+
+    async fn repeat_failed_load(&self, shard: &OwnedShard) {
+        let Some(name) = shard.outage_log.lock().failed_load.clone() else { return };
+        let NodeContext { run_reader, identity, .. } = &*self.context;
+        let load = run_reader.head_rows(
+            Tenant::DEFAULT,
+            &shard.manifest,
+            &name,
+            identity.seed.hash(&name),
+        );
+        if !matches!(Box::pin(load).await, Err(ReadError::Unavailable(_))) {
+            shard.outage_log.lock().failed_load.take_if(|latest| *latest == name);
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use freshet_admission::Tenant;
 use freshet_core::stream::{AgeBound, ProducerId, ProducerState, Refusal, StreamHead};
 use freshet_core::{NameHash, StreamName};
-use freshet_host::Event;
+use freshet_host::{Event, Instant};
 use freshet_storage::ReadError;
 use freshet_storage::lsm::{Manifest, StreamRef};
 use futures::future::join_all;
@@ -95,8 +95,10 @@ impl ColdLoader {
             if let Some(refusal) =
                 Box::pin(self.shards.diagnose_read_error(shard, hash, error)).await
             {
-                if matches!(refusal, Refusal::Damaged(_)) {
-                    shard.outage_log.lock().note_unreadable_head(hash, self.context.host.now());
+                let mut log = shard.outage_log.lock();
+                match refusal {
+                    Refusal::Damaged(_) => log.note_unreadable_head(hash, self.context.host.now()),
+                    _ => log.failed_load = Some(name.clone()),
                 }
                 break Some(Loaded::UnreadableHead(refusal));
             }
@@ -106,12 +108,16 @@ impl ColdLoader {
             }
         };
         self.heads_in_flight.fetch_sub(1, Relaxed);
-        // The calls that have waited may have come in time to renew the TTL.
+        self.note_wait(shard, began);
+        loaded
+    }
+
+    /// Counts a slow load as an outage, since the calls that have waited may have come in time to renew the TTL.
+    fn note_wait(&self, shard: &OwnedShard, began: Instant) {
         let waited = self.context.host.now() - began;
         if waited >= SHORTEST_OWN_OUTAGE {
             shard.outage_log.lock().note_wait(waited, self.context.host.wall());
         }
-        loaded
     }
 
     /// Reads a head. The pages of its fork references are fetched only once there is memory for them.
@@ -143,7 +149,9 @@ impl ColdLoader {
     ) -> Loaded {
         let NodeContext { host, run_reader, .. } = &*self.context;
         let look_up = |producer| run_reader.producer(tenant, &shard.manifest, stream, producer);
+        let began = host.now();
         let results = join_all(producers.iter().map(look_up)).await;
+        self.note_wait(shard, began);
         let mut rows = BTreeMap::new();
         let mut unreadable = BTreeMap::new();
         for (producer, result) in producers.into_iter().zip(results) {
@@ -170,11 +178,13 @@ impl ColdLoader {
         stream: StreamRef<'_>,
         lookup: AgeLookup,
     ) -> Loaded {
-        let error =
-            match lookup.finish(&self.context.run_reader, tenant, &shard.manifest, stream).await {
-                Ok(ages) => return Loaded::Ages(Ok(Some(ages.into()))),
-                Err(error) => error,
-            };
+        let began = self.context.host.now();
+        let found = lookup.finish(&self.context.run_reader, tenant, &shard.manifest, stream).await;
+        self.note_wait(shard, began);
+        let error = match found {
+            Ok(ages) => return Loaded::Ages(Ok(Some(ages.into()))),
+            Err(error) => error,
+        };
         Loaded::Ages(match self.shards.diagnose_read_error(shard, stream.hash, error).await {
             // A shorter retention is one way to be rid of damaged records. Without ages they leave late.
             Some(Refusal::Damaged(_)) => Ok(Some(Box::default())),
