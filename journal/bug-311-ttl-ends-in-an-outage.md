@@ -13,6 +13,7 @@ during an outage and the grace after it, a TTL is judged as of the outage's star
 | When a shard closes for a release | The release's commit |
 | When an owner is paused, saturated or cut from the store for 2 s | That owner, at the first decision or within 0.5 s |
 | When a live node cannot reach the owner | That owner, from the node's heartbeat |
+| When any node has been saturated for 6 s | Every owner, from the report that a sealed node also sends for its readers |
 
 An owner that wakes can send a heartbeat and die before it has committed its pause. So a heartbeat's time is held back to the start of any outage that the database lacks.
 Its other readers take that time only as a lower bound.
@@ -36,14 +37,14 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 
 **The costs.**
 
-- A TTL that lapses in an outage or just after it ends late, by at most the outage and its grace. While a node stays saturated, no TTL of its shards ends.
+- A TTL that lapses in an outage or just after it ends late, by at most the outage and its grace. While a node stays saturated, no TTL ends, and each owner makes one commit a second.
 - An adoption reads one more row for each shard. One or two small commits follow it, for which no call waits. Appends and failovers have no further round trip.
 - A stream whose deadline has not passed costs what it did.
 
 **What is left.**
 
 - A backup [has no outages](bug-442-rebuild-ends-ttls.md), and a node of 0.2.0 [neither writes nor ends any](bug-438-upgrade-revives-expired-streams.md).
-- A request that a relay refuses for its own overload is not known to the owner. Nor is one at a relay that is cut from the database too, which is like a dead node to its clients.
+- A request that a relay refuses for lack of memory, or for a full link, is not known to the owner. Nor is one beyond a subject's 1,000 streams a second, or one at a relay that is cut from the database too, which is like a dead node to its clients.
 
 **The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.
 

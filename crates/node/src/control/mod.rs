@@ -48,9 +48,7 @@ use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::peer::handshake::Dialer;
 use crate::relay::Relay;
-use crate::timing::control::{
-    CUT_OFF_RELAY_CHECK_INTERVAL, CUT_OFF_RELAY_NOTICED_WITHIN, HEARTBEATS_UNKNOWN_AFTER,
-};
+use crate::timing::control::{CUT_OFF_RELAY_CHECK_INTERVAL, HEARTBEATS_UNKNOWN_AFTER};
 
 /// Builds and runs the parts above, for one node epoch.
 pub(crate) struct Controller {
@@ -134,14 +132,10 @@ impl Controller {
                 map.is_live(node) && heartbeat.report.unreachable.contains(&self.owner.epoch)
             };
             let has_peers = map.live().any(|(node, _)| node != self.owner.epoch);
-            let has_cut_off_relay = self.heartbeats().iter().any(is_cut_off);
-            if has_cut_off_relay {
-                self.owner.shards.note_outage(CUT_OFF_RELAY_NOTICED_WITHIN);
-            }
-            if has_cut_off_relay
-                || has_peers && self.context.database_silence() > HEARTBEATS_UNKNOWN_AFTER
-            {
+            if self.heartbeats().iter().any(is_cut_off) {
                 self.owner.server.note_relay_cut_off();
+            } else if has_peers && self.context.database_silence() > HEARTBEATS_UNKNOWN_AFTER {
+                self.owner.server.await_cut_off_readers();
             }
         }
     }

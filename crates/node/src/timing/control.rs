@@ -249,6 +249,9 @@ pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
 pub const CUT_OFF_RELAY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a relay's clients may have been trying in vain, when its heartbeat first shows the owner that.
 pub const CUT_OFF_RELAY_NOTICED_WITHIN: Duration = Duration::from_secs(8);
+/// How long a node must have been saturated before it tells all owners that its clients cannot get through. Each owner
+/// then commits an outage, which the usual backlog of a failover should not cause.
+pub const REPORT_SATURATION_AFTER: Duration = Duration::from_secs(6);
 /// The silence of the database after which an owner assumes that there is such a node.
 pub const HEARTBEATS_UNKNOWN_AFTER: Duration = Duration::from_secs(5);
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover

@@ -1,8 +1,9 @@
 //! No TTL ends before its stream's clients have had a chance to renew it.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use freshet_admission::Tenant;
+use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::{
     ClusterVersion, Command, Member, NewOwner, Plan, Shard, SupportedVersions,
 };
@@ -13,7 +14,7 @@ use freshet_meta::{Commit, Database, Wanted, WriteOutcome};
 use freshet_node::Node;
 use freshet_storage::StoreError;
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{self, join};
 
 use crate::backups::Vault;
 use crate::faults::Faults;
@@ -462,4 +463,31 @@ async fn a_lone_node_waits_for_no_relays_readers_while_the_database_is_down() {
     let _silence = faults.hold("sql");
     rig.host.sleep(TTL + TTL / 3).await;
     assert!(!exists(&node, &abandoned()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_time_in_which_another_node_is_saturated() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    rig.config.weight = 0;
+    let relay = rig.start(1).await.remove(0);
+    create_with_ttl(&relay, &wanted()).await;
+    rig.host.sleep(TTL * 3 / 4).await;
+    let (scheduler, end) = (&relay.admission().scheduler, rig.host.now() + TTL / 2);
+    let flood = async {
+        loop {
+            scheduler.acquire_cpu(Tenant::DEFAULT, Patience::Waits, 1_000_000).await;
+        }
+    };
+    // A paused clock does not advance by itself while the scheduler has work.
+    let pass_time = async {
+        while rig.host.now() < end {
+            tokio::time::advance(Duration::from_millis(10)).await;
+        }
+        assert!(scheduler.saturated_for() > TTL / 3);
+    };
+    future::select(pin!(pass_time), pin!(flood)).await;
+    assert!(exists(&owner, &wanted()).await);
+    rig.host.sleep(TTL).await;
+    assert!(!exists(&owner, &wanted()).await);
 }

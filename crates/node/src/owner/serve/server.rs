@@ -35,6 +35,7 @@ use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 use crate::owner::wal::WalBuffer;
 use crate::peer::Caller;
 use crate::peer::wire::{Call, CallKey, CallKind, OwnerTime, PeerResponse};
+use crate::timing::control::CUT_OFF_RELAY_NOTICED_WITHIN;
 use crate::waits::{CallWait, CallWaits};
 
 /// The number of a stream's waiting calls that are decided in one round, with their producers
@@ -202,8 +203,14 @@ impl StreamServer {
         });
     }
 
-    /// Notes that some running node cannot reach this one, and so cannot tell it of its readers.
+    /// Notes that the clients of some running node cannot get through to this one.
     pub fn note_relay_cut_off(&self) {
+        self.shards.note_outage(CUT_OFF_RELAY_NOTICED_WITHIN);
+        self.await_cut_off_readers();
+    }
+
+    /// Notes that some running node may be unable to tell this one of its readers.
+    pub fn await_cut_off_readers(&self) {
         self.sequencer.relay_outage.note(self.context.host.wall());
     }
 
