@@ -21,6 +21,8 @@ It doubles the PUTs of those objects, and adds two round trips to a handoff. The
 |---|---|
 | Fence the keys | Conditional uploads, and keys that a sweeper can predict. A stream object's key has its stream in it. |
 | Confirm nothing for 15 minutes after a seal, since S3 and Azure refuse older signatures | A node must sign no upload once it may have been sealed, though it goes on without the database. Google's bearer tokens last an hour, and a directory has no limit. |
-| A node that finds itself sealed deletes its uncommitted uploads | It shortens the time, unless the node dies first. |
+
+**The time is now short.** A node that joins again [requests a purge](../crates/node/src/control/missed_purge.rs) if one has passed while it was sealed. So its late uploads stay for as long as a purge takes, and not until the next periodic sweep,
+unless it dies first. That costs one more purge for each such return. `a_node_that_comes_back_after_a_purge_has_its_late_upload_purged` shows it. The first purge's confirmation is still wrong.
 
 **The test,** which is expected to fail, is `no_upload_lands_after_a_confirmed_purge`. The review's script `late_upload_outlives_a_confirmed_purge.py` shows it on real nodes.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_admission::Admission;
 use freshet_core::cluster::{ClusterMap, Command, RecentLatencies, WalGap};
-use freshet_core::{ClusterLife, NameHash, NodeEpoch, StreamName};
+use freshet_core::{ClusterLife, LogPosition, NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
 use freshet_storage::lsm::{RunReader, TableSizes};
@@ -47,6 +47,8 @@ pub(crate) struct NodeContext {
     pub ref_checks: ForkRefCheckQueue,
     /// The owners that sealed nodes cannot reach, and that this node's relay is to tell so.
     pub cut_off_reports: Mutex<BTreeSet<NodeEpoch>>,
+    /// The last purge that had completed while this node was live, or 0. `None` before its first epoch.
+    pub last_purge_seen: Mutex<Option<LogPosition>>,
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
     pub testimonies: Testimonies,
@@ -125,6 +127,7 @@ impl NodeContext {
             former_members: FormerMembers::new(&host),
             ref_checks: ForkRefCheckQueue::default(),
             cut_off_reports: Mutex::default(),
+            last_purge_seen: Mutex::default(),
             quarantine: Quarantine::new(
                 host.clone(),
                 log_stores.clone(),

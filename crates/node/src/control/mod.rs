@@ -18,6 +18,7 @@ mod expected_nodes;
 mod failover;
 mod failure_detector;
 mod heartbeater;
+mod missed_purge;
 mod peer_witnesses;
 mod recovery;
 mod reliever;
@@ -119,7 +120,8 @@ impl Controller {
         let _reliever = host.spawn(ThreadPool::Control, reliever.run_forever());
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         let store_probe = host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever());
-        join(store_probe, self.watch_for_cut_off_relays_forever()).await.0
+        let purges = missed_purge::repeat_and_watch_forever(&self.context, self.owner.epoch);
+        join(store_probe, join(self.watch_for_cut_off_relays_forever(), purges)).await.0
     }
 
     /// Tells the owner for as long as some live node's heartbeat says that it cannot reach this one.
