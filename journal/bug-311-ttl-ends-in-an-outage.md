@@ -45,6 +45,7 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 
 - A backup [has no outages](bug-442-rebuild-ends-ttls.md), and a node of 0.2.0 [neither writes nor ends any](bug-438-upgrade-revives-expired-streams.md).
 - A request that a relay refuses for lack of memory, or for a full link, is not known to the owner. Nor is one beyond a subject's 1,000 streams a second, or one at a relay that is cut from the database too, which is like a dead node to its clients.
+  `an_append_for_which_its_relay_has_no_memory_renews_the_ttl` is expected to fail, and nothing has been built for it.
 
 **The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.
 

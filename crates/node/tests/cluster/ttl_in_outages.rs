@@ -18,6 +18,7 @@ use futures::future::{self, join};
 
 use crate::backups::Vault;
 use crate::faults::Faults;
+use crate::http::post;
 use crate::rebuild::lose_and_rebuild;
 use crate::restored_streams::{restore, select};
 use crate::rig::{Rig, append, create, impatient, name, owns, plan_shard, read_all, stamped};
@@ -490,4 +491,37 @@ async fn a_ttl_outlasts_a_time_in_which_another_node_is_saturated() {
     assert!(exists(&owner, &wanted()).await);
     rig.host.sleep(TTL).await;
     assert!(!exists(&owner, &wanted()).await);
+}
+
+/// The owner sees what it would if the stream's writer were retrying through a relay that cannot reach it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 368")]
+async fn a_replayed_streams_ttl_ends_while_the_database_is_down_though_its_owner_has_a_peer() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = OUTAGE;
+    create_with_ttl(&rig.start(1).await[0], &abandoned()).await;
+    let (node, faults) = rig.start_faulty().await;
+    rig.until_replayed(&node).await;
+    rig.config.weight = 0;
+    let (_relay, relay_faults) = rig.start_faulty().await;
+    rig.until("the peer", async || node.map().live().count() == 2).await;
+    let _silence = [faults.hold("sql"), relay_faults.hold("sql")];
+    rig.host.sleep(TTL + TTL / 3).await;
+    assert!(!exists(&node, &abandoned()).await, "bug 368");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 311")]
+async fn an_append_for_which_its_relay_has_no_memory_renews_the_ttl() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create_with_ttl(&node, &wanted()).await;
+    rig.host.sleep(TTL / 2).await;
+    let pool = &node.admission().uploads;
+    let hoard = pool.charge(Tenant::DEFAULT, pool.memory().limit());
+    let refused = post(&node, "/v1/stream/streams/0", "x".repeat(200 << 10).into()).await;
+    assert_eq!(refused.status(), 429);
+    drop(hoard);
+    rig.host.sleep(TTL * 3 / 4).await;
+    assert!(exists(&node, &wanted()).await, "bug 311");
 }
