@@ -11,7 +11,7 @@
 **Its cost.** A look-up for each fork. A token that may only fork cannot make one. Its fork also ends as `unknown` if the first answer is lost, and would have told of an old deletion.
 
 Browsers, Bun and React Native resend a request by themselves, which hides the doubt. So there every `deleted_since` after a look-up ends the fork as `unknown`: "a fork that the runtime sends twice is not made again after its erasure".
-That leaves a token that may only fork, in those runtimes. It learns of old deletions only from that refusal, so it must go on.
+That leaves a token that may only fork, in those runtimes. It learns of old deletions only from that refusal, so it must go on. `a_token_that_may_only_fork_undoes_no_erasure` is expected to fail.
 
 **The test** is the shared case "a fork whose answer is lost is made once, and not again after its erasure".
 The finder's script now shows no harm.
