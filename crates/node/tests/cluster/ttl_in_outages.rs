@@ -475,11 +475,11 @@ async fn a_ttl_outlasts_a_time_in_which_another_node_is_saturated() {
     create_with_ttl(&relay, &wanted()).await;
     rig.host.sleep(TTL * 3 / 4).await;
     let (scheduler, end) = (&relay.admission().scheduler, rig.host.now() + TTL / 2);
-    let flood = async {
+    let flood = future::join_all((0..100).map(async |_| {
         loop {
-            scheduler.acquire_cpu(Tenant::DEFAULT, Patience::Waits, 1_000_000).await;
+            scheduler.acquire_cpu(Tenant::DEFAULT, Patience::Waits, 1000).await;
         }
-    };
+    }));
     // A paused clock does not advance by itself while the scheduler has work.
     let pass_time = async {
         while rig.host.now() < end {
