@@ -87,7 +87,6 @@ A stream whose fixed expiry fell into that downtime is served for up to a day mo
   `no_fixed_expiry_is_early_though_every_clock_stays_ahead` is expected to fail.
 - **The clocks of the node, the database and a bucket all jump ahead alike across a reboot,** as they can on one machine. The node then believes its three witnesses, and retentions end early.
   The rule for a directory would be safe there too. It is not applied, since every cluster whose nodes all start on new machines would then keep records beyond their retention, with no clock wrong.
-- **`restore --prefix`** judges a fixed expiry by the cluster's time alone. If that is ahead, it reports a stream as expired that much too soon, and leaves it in the backup.
 - **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.
 
 ## What failed

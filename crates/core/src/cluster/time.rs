@@ -35,6 +35,12 @@ impl TimeSetting {
         Ok(Self { version, database_lead, other_leads, skipped, reached, ..Self::default() })
     }
 
+    /// The most by which any clock was behind the cluster's time.
+    pub fn largest_lag(&self) -> Duration {
+        let least = self.other_leads.iter().copied().fold(self.database_lead, i64::min);
+        Duration::from_millis(least.min(0).unsigned_abs())
+    }
+
     /// The most by which any clock was ahead of the cluster's time.
     pub fn largest_lead(&self) -> Duration {
         let largest = self.other_leads.iter().copied().fold(self.database_lead, i64::max);

@@ -309,7 +309,8 @@ where
 
     fn context_at(&self, now: Timestamp) -> Context<'static> {
         let steps = ClockSteps { skipped: self.backup.time_setting.skipped, stops: &[] };
-        Context { now, steps, ..Context::default() }
+        let clock_lag = self.backup.time_setting.largest_lag();
+        Context { now, steps, clock_lag, ..Context::default() }
     }
 
     async fn begin_with_ancestors(

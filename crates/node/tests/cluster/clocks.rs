@@ -944,3 +944,17 @@ async fn a_jump_of_the_two_other_clocks_during_a_stop_hides_no_record() {
     store.skew.set(20_000);
     assert_are_kept(&Skewed::by(0, &rig).start(&mut rig).await, &names).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_has_a_stream_whose_fixed_expiry_has_passed_only_by_the_databases_clock() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    database_clock.set(DAY_MS);
+    rig.store = Faults::new(rig.store.clone(), rig.database.clone());
+    let node = Skewed::by(0, &rig).start(&mut rig).await;
+    assert_keeps_a_stream_until_its_fixed_expiry(&rig, &node).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    node.call(name(0), Op::Delete).await.unwrap();
+    restore(&node, (&vault, &backup), select("streams/", false)).await;
+    assert_eq!(read_all(&node, &name(0)).await, Ok(Vec::new()));
+}
