@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use hyper::Request;
+use serde_json::json;
 
-use crate::http::{get, send};
+use crate::http::{get, post, send};
 use crate::rig::{Rig, create, name};
 
 #[tokio::test(start_paused = true)]
@@ -35,4 +36,19 @@ async fn deletions_are_refused_after_a_pause(seconds: u64) {
     assert_eq!(get(node, &stream).await.status(), 200);
     rig.host.sleep(Duration::from_secs(2)).await;
     assert_eq!(status("DELETE", &stream).await, 204);
+}
+
+/// The append was sent before the erasure, and has lain in the node's socket since.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 515")]
+async fn an_append_that_may_have_waited_out_a_short_pause_brings_no_erased_stream_back() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let erase = Request::post("/v1/erase?stream=streams/0").body(String::new()).unwrap();
+    assert_eq!(send(node, erase).await.status(), 200);
+    tokio::time::advance(Duration::from_secs(3)).await;
+    let items = json!([{"append": {"stream": "streams/0", "create": true, "records": [1]}}]);
+    post(node, "/v1/batch", items).await;
+    assert_eq!(get(node, "/v1/stream/streams/0").await.status(), 404, "bug 515");
 }

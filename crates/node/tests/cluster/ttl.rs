@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use freshet_core::cluster::{Command, Plan};
-use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
+use freshet_core::stream::{Answer, Configure, Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_core::{NodeEpoch, Seq, StreamName};
 use freshet_host::{Connection, Event, Network, ThreadPool};
 use freshet_node::{Node, Tail};
@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, stream};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy_bidirectional};
 
-use crate::http::{Lines, post};
+use crate::http::{Lines, get, post};
 use crate::rig::{Rig, append, name, name_at, owns, plan_shard, soon, stamped};
 use crate::wiretap::Wiretap;
 
@@ -546,4 +546,19 @@ async fn a_ttl_counts_from_the_late_acknowledgement_of_a_creation_an_append_or_a
         rig.host.sleep(TTL / 8).await;
         assert!(!exists(&node, &name(0)).await, "it expired late after call {late}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 503")]
+async fn a_stalled_reader_of_events_keeps_a_stream_that_has_got_its_ttl_meanwhile() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let created = node.call(name(0), Op::Create(Create::default())).await;
+    let Ok(Answer::Created(info)) = created else { panic!("{created:?}") };
+    let _events = get(&node, "/v1/stream/streams/0?offset=-1&live=sse").await;
+    let expiry = Some(Expiry::Idle { seconds: TTL.as_secs() });
+    let change = Configure { stream: Some(info.id), expiry, ..Configure::default() };
+    node.call(name(0), Op::Configure(change)).await.unwrap();
+    rig.host.sleep(Duration::from_secs(70) + LONG).await;
+    assert!(exists(&node, &name(0)).await, "bug 503");
 }
