@@ -150,16 +150,19 @@ async fn no_other_user_may_read_the_data_or_the_backups() {
     let mut node = Solo::start().await;
     node.stream("s", Http1).put("1").expect(201).await;
     node.crash().await;
+    let assert_private = |path| {
+        let mode = node.dir.path().join(path).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{path}");
+    };
+    // SQLite deletes this file when the backup closes the database.
+    assert_private("freshet-data/meta.db-wal");
     assert!(node.run(&["backup", "--backups=backups"]).await.success());
     // The folder of this database exists already.
     let restore = ["restore", "--backups=backups", "--sql=sqlite:new.db", "--store=new"];
     assert!(node.run(&restore).await.success());
     let folders = ["freshet-data", "freshet-data/bucket", "backups", "new"];
-    let files = ["freshet-data/meta.db-wal", "backups/backup-source", "new.db"];
-    for path in folders.into_iter().chain(files) {
-        let mode = node.dir.path().join(path).metadata().unwrap().permissions().mode();
-        assert_eq!(mode & 0o077, 0, "{path}");
-    }
+    let files = ["backups/backup-source", "new.db"];
+    folders.into_iter().chain(files).for_each(assert_private);
 }
 
 #[tokio::test]
