@@ -86,7 +86,8 @@ The database counts for a backup only if it has the bucket's last claim and its 
 `rebuild --accept-loss` has the shards of a lost owner skip numbers.
 
 **The tests** are `a_backup_a_rebuild_and_verify_report_what_only_the_database_can_tell_of`, the former expected failure `a_backup_notices_the_loss_of_all_that_a_shards_last_owner_has_written`, and
-`a_backup_goes_on_without_a_database_that_is_silent_or_another_clusters`. For false alarms, every backup of the tests of whole nodes and of the simulation now has the witness.
+`a_backup_goes_on_without_a_database_that_is_silent_or_another_clusters`. For false alarms, the backups that must succeed in the tests of whole nodes and in the simulation now have the witness.
+On real processes, a backup with `--sql` failed after a kill and two forgotten writes, and one without succeeded. With the database down, it succeeded after 17 s.
 
 **The cost** is four queries and one for every 32 shards, a listing of the markers and one more reading of the roots.
 

@@ -57,7 +57,7 @@ impl Vault {
     }
 
     pub async fn take(&self) -> Backup {
-        self.try_take(EarlierCopies::Trust).await.unwrap()
+        self.try_take_with_database().await.unwrap()
     }
 
     pub fn source(&self) -> BackupSource {
@@ -74,10 +74,22 @@ impl Vault {
             .await
     }
 
+    /// Goes by the bucket alone.
     pub async fn try_take(&self, earlier_copies: EarlierCopies) -> Result<Backup, BackupError> {
+        self.try_take_with(DatabaseWitness::default(), earlier_copies).await
+    }
+
+    pub async fn try_take_with_database(&self) -> Result<Backup, BackupError> {
+        self.try_take_with(self.witness().await.unwrap_or_default(), EarlierCopies::Trust).await
+    }
+
+    async fn try_take_with(
+        &self,
+        witness: DatabaseWitness,
+        earlier_copies: EarlierCopies,
+    ) -> Result<Backup, BackupError> {
         self.progress.take();
         let progress = self.progress.borrow().clone();
-        let witness = self.witness().await.unwrap_or_default();
         backup::take(self.source(), &witness, &self.backups, earlier_copies, progress).await
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_node::{NoWitness, RebuildConsent, RebuildError};
-use freshet_storage::backup::{BackupError, EarlierCopies};
+use freshet_storage::backup::BackupError;
 
 use crate::backups::Vault;
 use crate::rebuild::{REPLACE, try_rebuild};
@@ -56,7 +56,7 @@ async fn a_backup_a_rebuild_and_verify_report_what_only_the_database_can_tell_of
     use LastWriter::*;
     for case @ (last_writer, records) in [(Same, 1), (Same, 200), (Standby, 1), (Finished, 1)] {
         let rig = put_bucket_back(last_writer, records).await;
-        let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+        let backup = Vault::of(&rig).try_take_with_database().await;
         let is_refused =
             matches!(backup, Err(BackupError::DamagedCluster(_) | BackupError::NoRoot(_)));
         assert!(is_refused, "{case:?}: {backup:?}");
@@ -89,5 +89,5 @@ async fn a_backup_goes_on_without_a_database_that_is_silent_or_another_clusters(
 async fn a_backup_without_the_database_notices_the_loss_of_all_that_the_last_owner_has_written() {
     let vault = Vault::of(&put_bucket_back(LastWriter::Standby, 1).await);
     let _outage = vault.source_faults.hold("sql");
-    assert!(vault.try_take(EarlierCopies::Trust).await.is_err(), "bug 5");
+    assert!(vault.try_take_with_database().await.is_err(), "bug 5");
 }

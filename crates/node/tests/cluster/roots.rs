@@ -343,6 +343,6 @@ async fn a_backup_notices_the_loss_of_all_that_a_shards_last_owner_has_written()
     lost.retain(|key| !earlier.contains(key));
     rig.store.delete(&lost).await.unwrap();
 
-    let backup = Vault::of(&rig).try_take(EarlierCopies::Trust).await;
+    let backup = Vault::of(&rig).try_take_with_database().await;
     assert!(backup.ok().is_none_or(|backup| backup.streams == 1), "bug 5");
 }
