@@ -150,8 +150,9 @@ async fn no_other_user_may_read_the_data_or_the_backups() {
     let mut node = Solo::start().await;
     node.stream("s", Http1).put("1").expect(201).await;
     node.crash().await;
+    let dir = node.dir.path().to_owned();
     let assert_private = |path| {
-        let mode = node.dir.path().join(path).metadata().unwrap().permissions().mode();
+        let mode = dir.join(path).metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{path}");
     };
     // SQLite deletes this file when the backup closes the database.
