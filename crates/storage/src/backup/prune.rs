@@ -25,7 +25,8 @@ use serde::{Deserialize, Serialize};
 
 use super::error::BackupError;
 use super::hold::held_backups;
-use super::shard::{PARALLEL_SHARDS, scan_reader};
+use super::reader::PARALLEL_SHARDS;
+use super::shard::scan_reader;
 use super::store::{Backup, BackupStore, SourceIdentity};
 use crate::gc::stream_object_pages;
 use crate::lsm::{Scan, Table};

@@ -13,11 +13,14 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::OnceCell;
 
 use super::error::BackupError;
-use super::shard::PARALLEL_SHARDS;
 use super::store::{Backup, BackupStore};
 use crate::lsm::{CacheSizes, ListQuery, ListScan, Manifest, RecordReader, RunOrder, RunReader};
 use crate::markers::MarkedShard;
 use crate::{ReadError, keys};
+
+/// The most shards that are worked on at once. They are few, so that each gets enough of the bandwidth
+/// to be done before compaction has rewritten it.
+pub(super) const PARALLEL_SHARDS: usize = 8;
 
 const CACHES: CacheSizes = CacheSizes {
     index_bytes: 256 << 20,

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::copier::{ObjectCopier, PARALLEL_OBJECTS, StreamObject, run_objects};
 use super::forks::ForkGraph;
+use super::reader::PARALLEL_SHARDS;
 use super::restored_copies::RecentCopies;
 use super::store::Backup;
 use crate::gc::stream_object_pages;
@@ -23,10 +24,6 @@ use crate::lsm::{BlockRef, CacheSizes, Manifest, RecordSource, Run, RunReader, S
 use crate::markers::MarkedShard;
 use crate::pack_sweep::{ancestors_with_packs, pack_pages};
 use crate::{ReadError, RetryingStore};
-
-/// The most shards that are worked on at once. They are few, so that each gets enough of the bandwidth
-/// to be done before compaction has rewritten it.
-pub(super) const PARALLEL_SHARDS: usize = 8;
 
 /// A reader for scans, which read each index once and no block through the cache.
 pub(super) fn scan_reader(bucket: &RetryingStore) -> RunReader {
