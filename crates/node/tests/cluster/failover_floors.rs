@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_core::cluster::Command;
+use freshet_host::Event;
 use freshet_node::{Node, NodeConfig};
 use futures::future::join_all;
 
@@ -115,4 +116,31 @@ async fn a_failover_ends_soon_after_a_slow_partition_of_the_store_has_healed() {
     cluster.rig.host.sleep_about(Duration::from_secs(20)).await;
     *cluster.store.limits.lock() = Limits::default();
     assert!(cluster.time_until_served().await < Duration::from_secs(10));
+}
+
+async fn time_failover_with_database_that_takes(round_trip: Duration) -> Duration {
+    let mut cluster = Cluster::start().await;
+    cluster.create(100..110).await;
+    cluster.delay_database(round_trip);
+    cluster.write(100..110, 8, 8).await;
+    cluster.nodes.pop();
+    let took = tokio::select! {
+        biased;
+        took = cluster.time_until_served() => took,
+        () = cluster.write(100..110, 8, 100) => panic!("the failover has not ended"),
+    };
+    assert_eq!(cluster.rig.host.count(Event::Rejoined), 0);
+    took
+}
+
+/// Only a few seeds in a hundred fail.
+#[test]
+#[should_panic(expected = "bug 129")]
+fn a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_database() {
+    let round_trip = Duration::from_millis(900);
+    for seed in (1_799_500_000_000_000_000..).take(600) {
+        let took =
+            crate::seeded::run_with_seed(seed, time_failover_with_database_that_takes(round_trip));
+        assert!(took < round_trip * 36, "bug 129: {took:?}");
+    }
 }

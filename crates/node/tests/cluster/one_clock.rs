@@ -178,3 +178,15 @@ async fn a_restore_leaves_out_just_what_had_expired_by_the_uptime() {
         assert_eq!([has_record(&node, 0).await, has_record(&node, 1).await], [false, true]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 520")]
+async fn a_stream_whose_fixed_expiry_has_passed_during_a_stop_takes_no_append() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let node = reboot(&mut rig, &machine, 0).await;
+    create_with(&node, 0, expiring(Expiry::At(node.host().wall() + SECOND * 60))).await;
+    drop(node);
+    let node = reboot(&mut rig, &machine, 1).await;
+    rig.host.sleep(SECOND * 20).await;
+    assert!(node.call(name(0), crate::rig::stamped(0, "new")).await.is_err(), "bug 520");
+}

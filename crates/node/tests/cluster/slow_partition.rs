@@ -113,12 +113,14 @@ fn sealing_seeds(wait: &Range<Duration>, seeds: &[u64]) -> Vec<u64> {
 /// Without the probes of a stuck WAL's keys, seven runs in eight seal a node.
 #[test]
 fn no_node_is_sealed_while_a_sixteenth_of_the_keys_hang() {
-    assert_eq!(sealing_seeds(&HANG, &Vec::from_iter(1..=8)), [0_u64; 0]);
+    let once_failing = [1799440580000679860, 1799440454000203958, 1799440644000921588];
+    assert_eq!(sealing_seeds(&HANG, &Vec::from_iter((1..=8).chain(once_failing))), [0_u64; 0]);
 }
 
 #[test]
 fn no_node_is_sealed_while_a_sixteenth_of_the_keys_take_seconds() {
-    assert_eq!(sealing_seeds(&SECONDS, &Vec::from_iter(1..=8)), [0_u64; 0]);
+    let once_failing = [1799440551000570327, 1799440605000774285, 1799440580000679860];
+    assert_eq!(sealing_seeds(&SECONDS, &Vec::from_iter((1..=8).chain(once_failing))), [0_u64; 0]);
 }
 
 #[tokio::test(start_paused = true)]
