@@ -164,7 +164,8 @@ impl StoreProbe {
             if (STORE_PROBE_TIMEOUT..STORE_STALL_TIMEOUT).contains(&self.owner.store_silence()) {
                 join_all([(); WIDE_PROBES].map(|()| self.probe_within(STORE_PROBE_TIMEOUT))).await;
             }
-            self.context.host.sleep(STORE_PROBE_INTERVAL).await;
+            let until_due = STORE_PROBE_TIMEOUT.saturating_sub(self.owner.store_silence());
+            self.context.host.sleep(until_due.max(STORE_PROBE_INTERVAL)).await;
         }
     }
 
