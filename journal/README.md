@@ -174,7 +174,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Clocks, ownership and copies
 
-- [Bug 1](bug-01-wrong-clocks.md): a node with a wrong clock deleted streams.
+- [Bug 1](bug-01-wrong-clocks.md): a node with a wrong clock deleted streams. Time that only one clock has seen ages nothing.
 - [Bug 2](bug-02-stale-reads.md): a former primary, or a restored database, confirmed a replaced owner.
 - [Bug 12](bug-12-copies-that-pass-for-the-original.md): copies of the database and of the bucket passed for the original.
 - [Bug 13](bug-13-fences-without-conditions.md): a failover trusted fences in a store that had begun to overwrite.
@@ -213,7 +213,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Backups, restores and rebuilds
 
-- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile. A receipt, and each WAL receipt, shows that one is lost. So do a node's WAL and runs. The loss of all that it wrote goes unnoticed by a backup (open).
+- [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile. Receipts, WALs, runs and the database show that one is lost. Without the database, a backup misses the loss of all that a node wrote (open).
 - [Bug 6](bug-06-shared-log-folder.md): each life of a cluster has its own folder in the log buckets.
 - [Bug 16](bug-16-slow-prune.md): a prune deletes only what the cluster has dropped, so its DELETEs may land at any time.
 - [Bug 17](bug-17-reused-object-keys.md): two histories of one cluster share no object keys.
@@ -241,7 +241,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 228](bug-228-verify-missed-the-secret.md): `backup verify` reads the secret too.
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.
 - [Bug 225](bug-225-second-run-undid-an-erasure.md): erasures are logged as keyed hashes, and no restore undoes them.
-- [Bug 207](bug-207-wals-left-by-a-move.md), partly open: `adopt-copy` names the folders in which the original's WALs stay.
+- [Bug 207](bug-207-wals-left-by-a-move.md): no purge is confirmed beside the WALs of a moved or restored cluster's original.
 - [Bug 208](bug-208-positions-in-a-copied-folder.md), partly open: a copied `freshet-data/` begins a life of its own.
 - [Bug 279](bug-279-feed-after-an-undone-deletion.md): a running feed dropped the new records of a stream whose deletion a rollback had undone.
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.
@@ -266,7 +266,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 161](bug-161-earlier-releases-restore.md): a copy that began at another record is not taken for restored.
 - [Bug 141](bug-141-streams-named-like-a-note.md): a stream is not taken for a restore's note by its name alone.
 - [Bug 124](bug-124-overwrite-with-another-token.md): that also holds if the runs' tokens have different rights.
-- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore, and a backup from the future gets its true time. If the cluster and its backups are both in directories, the machine's clock still counts (open).
+- [Bug 94](bug-94-backup-clocks.md): a fast clock expires nothing in a restore or a prune. In directories, the uptime is the second clock.
 - [Bug 95](bug-95-short-backup-entry.md): a backup's entry that ends early is damaged, and not absent.
 - [Bug 104](bug-104-overwrite-left-lost-records.md): a new `--overwrite` also replaces a stream that only looks as it was restored.
 
@@ -286,7 +286,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 210](bug-210-cut-off-relay-answered-late.md): a change has a lease of 7 s, so that a node that is cut off answers in time for a retry. A large change's lease begins with its last bytes.
 - [Bug 291](bug-291-blanks-rationed-a-new-writer.md): a new writer cut one batch a second while it made its keys.
 - [Bug 292](bug-292-request-that-crossed-a-goaway.md): the Rust client gave `unknown` for a request that crossed a `GOAWAY`.
-- [Bug 260](bug-260-waiting-clients.md): producers that passed themselves in a node's queue kept it busy with 409s for good.
+- [Bug 260](bug-260-waiting-clients.md): a long queue keeps its producers' order, and producers are paused in turn if it is lost.
 - [Bug 255](bug-255-keep-alive-closed-unannounced.md): a node with memory to spare closed keep-alive connections unannounced.
 - [Bug 256](bug-256-buffered-live-reads.md): live reads delivered nothing through a default nginx or Express.
 
@@ -448,7 +448,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 110](bug-110-stale-owner.md): `/owner` reads the command log before it answers.
 - [Bug 116](bug-116-first-node-of-a-restart.md): no new owners are announced while more nodes await recovery than are fit.
 - [Bug 61](bug-61-busy-failover.md), partly open: a failover's backlog delays healthy streams and their tails.
-- [Bug 62](bug-62-retry-storms.md), partly open: retries keep an overload alive.
+- [Bug 62](bug-62-retry-storms.md), partly open: a lasting overload pauses clients that give up, unless they ignore `Retry-After`.
 - [Bug 129](bug-129-slow-database.md), partly open: no failover happened while the database was slow.
 - [Bug 138](bug-138-large-packets.md): probes are padded, so that a path which drops large packets fails them.
 - [Bug 146](bug-146-unwatched-tail-link.md): a tail link is pinged, and given up when it is silent.
@@ -491,7 +491,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 311](bug-311-ttl-ends-in-an-outage.md): each shard keeps its outages, and a TTL that lapses in one gets a grace.
 - [Bug 312](bug-312-nginx-logs-tokens.md): nginx keeps no error log for Freshet, and has a format without queries.
 - [Bug 313](bug-313-repeated-put-records-no-key.md): any caller's `PUT` gives a key to a subscription that has none.
-- [Bug 314](bug-314-late-upload-outlives-a-purge.md), open: neither a wait nor a fence is built.
+- [Bug 314](bug-314-late-upload-outlives-a-purge.md), open: a node that comes back repeats the purge, but its upload still lands.
 - [Bug 315](bug-315-ttl-after-a-slow-repeat.md): a replay renews touches too.
 - [Bug 316](bug-316-shortened-retention.md): the owner looks up the records' ages before it decides the change.
 - [Bug 317](bug-317-configured-fork-keeps-inherited-records.md): a delta with settings has all cohorts.
@@ -604,7 +604,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 423](bug-423-first-pass-gets-no-warning.md): every feed notes when it began, as groups did.
 - [Bug 424](bug-424-tool-ran-before-its-approval-was-stored.md): the model is called once the message is stored.
 - [Bug 425](bug-425-late-store-probes.md): an idle probe of the store looks for a reason every 150 ms.
-- [Bug 426](bug-426-node-that-cannot-read-runs.md): open, with a test that is expected to fail.
+- [Bug 426](bug-426-node-that-cannot-read-runs.md): a node is sealed once dozens of its reads of runs have failed, while another's are prompt.
 - [Bug 427](bug-427-restart-during-the-release-check.md): a node seals only the outdated members that it has watched.
 - [Bug 428](bug-428-move-revived-expired-streams.md): only a restore renews TTLs, as of its backup's time.
 - [Bug 429](bug-429-last-records-behind-a-410.md): `last=N` steps over skips in memory too; live reads and inherited records are open.
@@ -632,7 +632,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 453](bug-453-append-ran-on-after-a-signal.md): after a signal, `append` reads only what was waiting.
 - [Bug 454](bug-454-timeout-killed-append.md): two signals within 500 ms are one.
 - [Bug 459](bug-459-stopped-shard-silenced-subscriptions.md): subscriptions go on without a stopped shard.
-- [Bug 460](bug-460-export-renews-a-forks-ttl.md): an export's read renews a fork's TTL; open.
+- [Bug 460](bug-460-export-renews-a-forks-ttl.md): an export's reads are no use of a stream.
 - [Bug 461](bug-461-slow-feed-gave-up.md): any new change renews a feed's patience.
 - [Two leads that are no bugs](leads-of-the-clients.md): a webhook's offset behind a trim, and DuckDB on an export's folder.
 - [Bug 475](bug-475-chat-pages-reordered-a-question.md): a replay begins before any stored copy of a question that was posted again.
@@ -641,7 +641,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bugs 456 and 457](bug-456-ttl-ends-while-a-run-is-damaged.md): a shard is out while damage hides its heads.
 - [Bug 466](bug-466-woken-node-refuses-tokens.md): a woken node that cannot take tokens is not ready.
 - [Bug 470](bug-470-late-sweep-skips-shards.md): every shard is due after a whole period.
-- [Bug 474](bug-474-retention-that-an-earlier-release-lengthened.md): open. A cohort does not say which release has made it.
+- [Bug 474](bug-474-retention-that-an-earlier-release-lengthened.md): a shortening trusts no age from before the upgrade.
 - [Bug 458](bug-458-coordinator-with-503s.md): for a coordinator without shards, a 503 is silence.
 - [Bug 467](bug-467-poison-for-every-reader.md): open; a batch that crashes every reader is retried for each shard.
 - [Bug 464](bug-464-relays-sealed-every-writer.md): a node that has lost every owner and cannot take shards is blamed itself.
@@ -653,9 +653,55 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 477](bug-477-proxy-held-a-starting-node.md): on a starved machine, the lab's proxy kept a cluster from starting.
 - [A witness outside the store](witness-outside-the-store.md): the database or a peer knows of each batch before it is acknowledged. The model rules out telling it beside the PUTs.
 - [Bug 462](bug-462-writer-waits-for-an-emptied-buckets-key.md): a write waits for no key of a lost bucket, and appends behind empty batches count as lag.
-- [Bug 472](bug-472-sealed-witnesses-are-not-asked.md), open: a recovery asks only live witnesses.
-- [Bug 473](bug-473-late-heartbeat-undoes-the-witness.md), open: a late heartbeat replaces a newer one.
-- [Bug 476](bug-476-restart-waits-for-slow-listings.md), open: a restart of all nodes waits for every page of a listing.
+- [Bug 472](bug-472-sealed-witnesses-are-not-asked.md): a witness is a process, and is asked even after its seal.
+- [Bug 473](bug-473-late-heartbeat-undoes-the-witness.md): a heartbeat names the one that it replaces.
+- [Bug 476](bug-476-restart-waits-for-slow-listings.md): a restart of all nodes waits for only one page of a listing. That wait has no limit (open).
 - [Bug 468](bug-468-lowest-lag-limit.md): the least that a lagging WAL accepts allows for two copies.
 - [Bug 457](bug-457-ttl-ends-while-a-run-is-missing.md): a missing run counts as an outage, like a damaged one.
 - [Bug 471](bug-471-slow-runs-sealed-writers.md): the first fix of bug 426 sealed healthy writers, and was undone.
+- [Bug 495](bug-495-shortened-retention-keeps-inherited-records.md): a cohort's beginning gives a fork's age.
+- [Bug 501](bug-501-ttl-ends-between-failed-loads.md): a shard is out from a failed load until its owner can read that head.
+- [Bug 503](bug-503-later-ttl-under-a-stalled-reader.md): open. A response of events does not learn of a later TTL.
+- [Bug 513](bug-513-restore-ends-a-fixed-expiry-early.md): a restore judges a fixed expiry by the earliest clock.
+- [Bug 515](bug-515-held-append-undoes-an-erasure.md): open. A node carries out a creating append after a short pause.
+- [Bug 500](bug-500-standbys-without-owner-or-database.md): a node that reaches no owner and no database sends its clients elsewhere.
+- [Bug 294](bug-294-slow-keys.md): slow keys get no healthy node sealed, but a failover must wait for them.
+- [Bug 491](bug-491-replays-starved-new-tails.md): a batch tail's wait for memory rises in priority.
+- [Bug 493](bug-493-replays-stopped-feeds.md): replays do not count against the memory of feeds and webhooks.
+- [Bug 514](bug-514-unacknowledged-streams-starve-a-subscription.md): open. A subscription has room for 256 pending streams.
+- [Bug 517](bug-517-burst-fills-a-small-disk.md): open, and without a test. A quarter of a very small disk does not hold a checkpoint.
+- [Bug 478](bug-478-init-beside-a-mistyped-store.md): `init` checks a used database's pairing.
+- [Bug 479](bug-479-comment-in-a-log-bucket-or-a-sqlite-path.md): a log bucket's URL and a SQLite path may not end in a comment.
+- [Bug 480](bug-480-rebuild-forgets-the-grace.md): markers and backups have the shards' outages.
+- [Bug 497](bug-497-second-restore-undoes-erasures.md): open. A restore knows no successor of its original.
+- [Bug 498](bug-498-loss-hides-a-restored-copy.md): open. A restored copy does not name its original.
+- [Bug 512](bug-512-erasures-in-a-damaged-backup.md): open. A restore passes over a damaged later backup.
+- [Bug 516](bug-516-retry-after-a-restore-by-prefix.md): open. A restore by prefix forgets producers.
+- [Bug 490](bug-490-backup-has-copies-without-links.md): one more round gives a backup the links of young copies.
+- [Bug 510](bug-510-moved-original-with-log-buckets.md): a restore takes its original's name from the markers.
+- [Bug 486](bug-486-pause-uses-up-a-witness-time.md): a pause no longer uses up the time that a witness has to answer.
+- [Bug 487](bug-487-failing-heartbeats-without-a-pause.md): a heartbeat that has failed is followed by a whole interval.
+- [Bug 488](bug-488-tags-on-coarse-file-systems.md): where times are coarse, a directory's tag covers a file's first bytes.
+- [Bug 481](bug-481-failed-request-dropped-later-turns.md): an edit has an ID, and names what it drops.
+- [Bug 482](bug-482-offset-behind-held-bytes.md): an offset within a character is marked.
+- [Bug 483](bug-483-shared-crlf.md): a CRLF is one character.
+- [Bug 484](bug-484-events-in-another-charset.md): events keep their stream's charset.
+- [Bug 485](bug-485-damaged-run-silenced-subscriptions.md): a subscription's feed goes round damaged shards.
+- [Bug 489](bug-489-late-question-dropped-later-turns.md): turns are replayed in the order of their posts.
+- [Bug 492](bug-492-retention-undid-an-edit.md): an edit needs no place in the history.
+- [Bug 494](bug-494-approval-after-the-chat-was-gone.md): an approval needs its stored answer.
+- [Bug 496](bug-496-unfinished-copy-restored-as-whole.md): an unfinished copy in a backup is not restored.
+- [Bug 502](bug-502-unfinished-copy-denied-numbers.md): numbers wait for a restore, as offsets do.
+- [Bug 499](bug-499-resume-and-the-next-owners-deletions.md): erasures wait for a replay's commit, and a bridge stands in for lost references.
+- [Bug 511](bug-511-key-commands-undid-each-other.md): key commands take turns.
+- [Bug 504](bug-504-late-post-that-nothing-follows.md): a post takes effect as of its posting.
+- [Bug 505](bug-505-failed-edit-overwrote-a-later-one.md): a failed edit yields to later turns.
+- [Bug 506](bug-506-edit-beside-an-unfinished-answer.md): an answer is dropped with its question.
+- [Bug 507](bug-507-denial-revived-an-approval.md): an approval needs its answer's first turn.
+- [Bug 508](bug-508-rendered-page-misses-an-answer.md): open; a replay of a finished answer has side effects.
+- [Bug 509](bug-509-feed-gives-up-after-repeats.md): ruled out.
+- [Independent checks](independent-checks.md): what was tried against the fixes, and which proofs hold.
+- [Bug 518](bug-518-old-node-sealed-new-ones.md): silent runs count only from version 2.
+- [Bug 519](bug-519-slow-runs-delay-a-seal.md): open; slow runs delay every seal for a stall.
+- [Bug 520](bug-520-reboot-revives-a-fixed-expiry.md): open; a stream whose expiry is put off takes appends.
+- [Bug 521](bug-521-stalled-reader-outlasts-its-token.md): open; a full socket hides a token's end.

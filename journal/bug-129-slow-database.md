@@ -60,7 +60,7 @@ From about 550 ms a failover misses its 10 s. `a_failover_takes_under_ten_second
 **Fewer round trips cannot pass that test.** By count, a failover needs two for which a live node's heartbeat may be late, and one each to read the heartbeats, seal, declare the recovery, read the sealed node's rows, finish, read the map, read the manifests and check the claim.
 Those ten take 9 s at 900 ms, and the store's steps about a second more. Each read of the heartbeats or of the map also waits for the one in flight.
 
-The system takes 16 round trips at 500 ms, and 22 to 28 at 900 ms, where the node's other calls fill its connections. Two of about 100 seeds took 38 and 39, and were not traced, so a test that allowed 36 was withdrawn. The system is not close to its floor here.
+The system takes 16 round trips at 500 ms, and 22 to 28 at 900 ms, where the node's other calls fill its connections. Two of about 100 seeds took 38 and 39, and were not traced, so `a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_database`, which allows 36, is expected to fail. The system is not close to its floor here.
 More connections would close some of that gap, but every node would take them from a database that is overloaded already.
 
 From a second, every heartbeat times out, so the database counts as down. `a_failover_ends_soon_after_the_database_is_quick_again` shows that this does not outlast its cause: all streams were served after 1.7 to 4.1 s.

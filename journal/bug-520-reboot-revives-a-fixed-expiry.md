@@ -8,4 +8,4 @@
 
 **Not yet tried.** Refuse changes while the deadline has passed and its delay has not. That is safe whether or not the clock was right.
 
-**Test.** None yet.
+**Test.** `a_stream_whose_fixed_expiry_has_passed_during_a_stop_takes_no_append` is expected to fail.

@@ -92,6 +92,46 @@ These were checked by reading.
 | 136 | holds for the present steps: eight round trips of 1.5 s. "At that floor" is true after a kill only. The test's own case takes 20 s, against about 16 by its count. |
 | 189 | not shown. The 18 s assumes six owners; the journal says that one owner is in time, and that this was not tried. No attempt has failed since. |
 | 339 | none. The journal says "Not tried yet". Its argument covers only a commit that is in doubt, not the windows' length. |
+| 129 (again) | the floor stands as above, but no test bounds the system's round trips now, and its author has seen 39. |
+
+## Attempts to break later fixes
+
+| Bug | What was tried |
+|---|---|
+| 1 | Three imitated reboots, also alternating with 0.2.0, expired nothing early and kept feed positions. But a reboot or whole restore revives a stream past its fixed expiry, and loses a new record under its name: bug 520. Short TTLs set just after a reboot ended late. |
+| 94 | Backups, prunes and a restore by prefix in directories, across three imitated reboots and beside 0.2.0's backups, dropped nothing young. No clock was made wrong. |
+| 27 | A reader with a full socket kept its stream for nearly four minutes, but did so even after its token had expired and its subject was suspended: bug 521. No proxy was tried. |
+| 311 | Refused reads, appends, batches and tails kept their streams for three TTLs, beside a node of 0.2.0, and stored nothing. Refused HEADs and requests beyond the token's scope renewed nothing. |
+| 474 | The finder's script, with its upgrade from 0.2.0, finds no harm. |
+| 495 | Of 54 forks with various changes of retention, none lost its inherited records early, whether this release or 0.2.0 had made it. They went 33 to 48 s after the fork, under a retention of 30 s. |
+| 107 | Sixteen of 0.2.0's deep chains, with long names, trims and deletions, went through a rebuild and a restore. No fork was falsely called untraced, and all were erased. No real loss of ancestry was tried. |
+| 207 | A restored cluster confirmed no purge beside its original's WALs, yet removed its own deleted bytes. Release 0.2.0 still took, pruned, verified and restored backups in a place with the new notes. |
+| 208 | Restarts, rebuilds, an upgrade and rollbacks kept offsets and feed positions. A bucket whose objects were all written again refused feed positions, and kept every record of a killed node, with or without log buckets. |
+| 304 | The review's script finds no harm, and a new node joins 0.2.0's cluster without any flag. But --create is refused whenever FRESHET_MUST_EXIST is set, even to false, and the reverse. |
+| 460 | The finder's script finds no harm. Exports of forks were complete through either node of a cluster that mixed this release with 0.2.0. |
+| 478 | Init refused a mistyped prefix, and accepted a running cluster of 0.2.0, a trailing slash, and a restored cluster. |
+| 479 | A comment was refused in a log bucket and in a SQLite path. |
+| 480 | The finder's script finds no harm after a whole restore. Release 0.2.0 read the backups that this release took before the upgrade was finalised. |
+| 496 | The finder's script now gets a clear failure in place of a short stream. Ninety-nine finished copies and their forks were all restored again. |
+| 499 | The deleted source's name is freed. The erasure now waits until the earlier WAL is committed, so that half of the script loses nothing and gives no verdict. After an ordinary crash, an erasure took 0.4 s. |
+| 502 | The finder's script finds no harm. |
+| 426 | Its script passes, in 5.5 s. With reads of runs slow for all, new nodes sealed nobody, but a node of 0.2.0 sealed healthy new ones (518). A node cut from the store was then sealed later than by 0.2.0 (519). |
+| 518 | Made reads of runs hang for one node of 0.2.0 and two new ones. The old one sealed both, twice, and their warm streams were away until the fault ended. Either release alone sealed nobody. |
+| 519 | Slowed reads of runs by 3 s for all nodes, and cut one from the store. Its streams were away for 10.5 and 14.1 s, against 5 s with 0.2.0. |
+| 5 | Took 280 backups with the database as witness, on SQLite and PostgreSQL, through kills, a database crash and a rolling upgrade from 0.2.0. None raised a false alarm, nor did 13 verifications. No loss was staged. |
+| 472 | Both of its cases now report the loss. So does a loss just after the upgrade's finalisation, or during a crash of the database. A node of 0.2.0 recovered a new one's WAL whole. |
+| 473 | Its script now reports the loss. Under load, late heartbeats, lost answers, a crash of PostgreSQL and 400 ms of delay sealed nobody, and lost nothing. |
+| 476 | With listings of 6 s, a restarted node served 6.8 s after it was ready, which was 14 s after its start. |
+| 486 | Only read, and paused a node for 5 s under load. Nothing was lost. The race itself was not staged. |
+| 294 | Beside nodes of 0.2.0, a writer whose WAL writes hung was still replaced in 6.3 s, and an outage of the store sealed nobody. Slow keys were not staged. |
+| 488 | Only read; nothing found. |
+| 260 | Only read; nothing found. |
+| 62 | Only read; nothing found. |
+| 464 | Its script passes with four standbys cut from the writers and the store: no seal, and no wait over 0.7 s. In four other cuts, beside nodes of 0.2.0, only cut-off nodes were sealed. |
+| 500 | Four standbys that lost the writers and the database became unready, and were ready 0.3 s after the cut ended. An outage of the database alone left all seven nodes ready. |
+| 487 | Made PostgreSQL refuse every heartbeat under load. Each node opened ten connections a second, appends went on, and nobody was sealed. |
+| 491 | Not tried; its fix was in no build in time. |
+| 493 | Not tried; its fix was in no build in time. |
 
 ## Changed tests
 
@@ -111,6 +151,7 @@ These were checked by reading.
 | Renew no fork's TTL by exporting it | accepted. An expected failure becomes a plain test, unchanged. |
 | Mend unfinished copies, and deletions that build on a lost WAL | accepted. A set-up moves into a function, and all assertions stay. |
 | Replace a salvage's test with one that asserts its damage | accepted. The old test could delete an object that was no longer live. The new one waits for a state, asserts its premise, and removes nothing. |
+| Give a backup the links of the copies that are restored during it | it only adds tests. It was not run. |
 | Replace the tests of a stuck WAL's seal by stricter ones | the detector's half is ACCEPTED (the old case demanded the bug; both sides of 1.8 s are checked). The slow_partition.rs half is NOT AS STRICT: it drops the six seeds that were known to seal a node, and the search of 600, for seeds 1 to 8. At the journal's old rates (5 of 253, 5 of 117) the two tests pass without the fix with odds of 85% and 70%. Remedy: keep 1 to 8, and add the known seeds (HANG 1799440580000679860, 1799440454000203958, 1799440644000921588; SECONDS 1799440551000570327, 1799440605000774285, 1799440580000679860). Dropping "two of eight may seal" is stricter. |
 | Let the database tell a backup of writes that the bucket has lost | NOT AS STRICT. `Vault::try_take` now always passes the witness, and `take_from` returns the same `NoRoot` from `witness.stale_roots` before `find_wals`. So the backup's asserts in roots.rs (lines 99, 117, 140, 177, 280) and three_zones.rs (172) no longer prove that the bucket alone shows the loss, though that is what a backup without --sql relies on. The simulation's backups also nearly always have the witness now. Remedy: let `try_take` pass `DatabaseWitness::default()` as before, and give the witness only to bug 5's tests. The changes in roots.rs and wal_witnesses.rs themselves are as strict or stricter. |
 | Let a heartbeat replace only the one that its node expects | ACCEPTED. `set_heartbeat` is the old unconditional write, repeated equal reports still write, and the contract gains two asserts. No limit or timing changes. |
@@ -121,3 +162,8 @@ These were checked by reading.
 | Seal the right node in partitions and on partly slow stores | ACCEPTED. 426's test only loses its should_panic, and the rig's split does nothing until used. |
 | End an overload once its cause has ended | ACCEPTED. 260's test only loses its should_panic, with the same seeds and windows. |
 | Replace a salvage's test with one that asserts its damage | ACCEPTED. It adds a wait and an assert, and removes nothing. |
+| Replace the bound on a failover with a slow database by a test of its fix | REJECTED. A fault test failed in 2 of about 100 seeds, untraced, and its replacement has no failover at all. The checks for no lost record and no rejoin went too. Restore it with the failing seed as an expected failure. |
+| Replace the lab's check of healthy seals after a kill | ACCEPTED. A killed epoch is not healthy, so the old check was wrong. The excuse covers only that node's epochs from before its restart, for 10 s. |
+| Drop a test of large chunks that passes without its fix | allowed, since it is from today and nothing says that it failed. It removes the bound of 30 s for a tail that is far behind. |
+| Let the simulation's database refuse a heartbeat that is out of turn | ACCEPTED. It only passes the new refusal on. |
+| Show bug 293, and that bug 61 ends with its cause | ACCEPTED. The two existing tests keep their faults, load and limits. |
