@@ -61,7 +61,7 @@ Any change to a node sends the simulation's seeds another way, and three of its 
 | `a8c9ce87` | Seed 4 of `peak` took 81% of the cores before any trouble, and 80% is allowed. | Seeds 0 to 13 took 76.3% on average, and 75.8% at `72a49042`. An idle timer that the fix of bug 311 had added was then removed. |
 | `a8c9ce87` | Seed 19 of bug 71's search had a healthy node sealed on a slow, narrow store. | Not traced. The second copies of bug 307 are a suspect. |
 | `04e0f661` | Seed 1 of `peak` took just over 80% of the cores. | Seeds 0 to 7 took 77.5% on average, and 77.3% at `d0cd6e6d`. They differ from each other by up to five points. |
-| Two commits that removed idle timers | Seeds 4 and 6 took 80%. Then seed 6 had a p99 of 1 s ten seconds after a slow core, against 0.4 s before it. | The second is not traced. With half as many looks at unhurried keys, seeds 0 to 6 take 76.1% on average, and pass. |
+| Two commits that removed idle timers | Seeds 4 and 6 took 80%. Then seed 6 had a p99 of 1 s ten seconds after a slow core, against 0.4 s before it. | The second is not traced. Half as many looks at unhurried keys gave 76.1% on average, but broke two tests of latency and requests, and was undone. The suite passes with one of the two timers removed. That variant was chosen because it passes, so the margin is no wider. |
 | A commit that was not kept | Seed 326 of `faults` served a record after its retention. | It looks like bug 211. |
 
 That these seeds pass at a later commit does not show that their causes are gone.

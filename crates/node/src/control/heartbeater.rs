@@ -93,7 +93,6 @@ impl Heartbeater {
             shard_free_since = is_shard_free.then(|| shard_free_since.unwrap_or(now));
             let is_needed = shard_free_since
                 .is_some_and(|since| now - since >= FREE_SHARD_ENDS_PROBATION_AFTER);
-            self.run_probe.wake_if_needed();
             let has_passed = now - begun >= probation && self.run_probe.stall().is_none();
             is_settled |=
                 (is_needed || has_passed) && self.has_joined() && peers.has_tried_neighbours(&map);

@@ -14,7 +14,6 @@ use freshet_storage::keys;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::context::NodeContext;
 use crate::timing::control::{RUNS_STALL_TIMEOUT, SLOW_STORE_PROBE_TIMEOUT, STORE_PROBE_INTERVAL};
@@ -23,25 +22,17 @@ pub(super) struct RunProbe {
     context: Arc<NodeContext>,
     /// Since when every probe has gone unanswered.
     silent_since: Mutex<Option<Instant>>,
-    is_needed: Notify,
 }
 
 impl RunProbe {
     pub fn new(context: Arc<NodeContext>) -> Arc<Self> {
-        Arc::new(Self { context, silent_since: Mutex::default(), is_needed: Notify::new() })
+        Arc::new(Self { context, silent_since: Mutex::default() })
     }
 
     /// For how long the folder has been silent, if that is long enough to count.
     pub fn stall(&self) -> Option<Duration> {
         let silence = self.context.host.now() - (*self.silent_since.lock())?;
         (silence >= RUNS_STALL_TIMEOUT).then_some(silence)
-    }
-
-    /// Each heartbeat calls this, so that a healthy node needs no timer for the probe.
-    pub fn wake_if_needed(&self) {
-        if self.context.bucket.longest_failing(keys::RUNS).is_some() {
-            self.is_needed.notify_one();
-        }
     }
 
     /// Probes only while some request for a run is failing.
@@ -54,7 +45,7 @@ impl RunProbe {
                 *self.silent_since.lock() = None;
                 host.sleep(STORE_STALL_TIMEOUT).await;
             }
-            self.is_needed.notified().await;
+            host.sleep(STORE_PROBE_INTERVAL).await;
         }
     }
 

@@ -31,7 +31,7 @@ pub const CLEAR_RING_AFTER: Duration = Duration::from_secs(1);
 /// The longest that a stored blank waits for others to be confirmed with.
 pub const KEY_GROUP_WAIT: Duration = Duration::from_secs(1);
 /// How often the requests for new keys are looked at, while there is no hurry.
-pub const KEY_MAKING_TICK: Duration = Duration::from_millis(100);
+pub const KEY_MAKING_TICK: Duration = Duration::from_millis(50);
 /// The longest time between a record's write and the renewal of its ring, however long
 /// `--reclaim-within` is. A renewal costs a busy writer one lap of blanks.
 pub const LONGEST_RING_RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
