@@ -6,6 +6,7 @@ import { Freshet } from "freshet-client";
 
 import { serve } from "../../../testing/browser/rig.js";
 import { expectFailure } from "../../../testing/clients/expected-failure.js";
+import { startCluster } from "../../../testing/clients/rig.js";
 
 globalThis.Bun = {};
 
@@ -28,24 +29,24 @@ test("a fork that the runtime sends twice is not made again after its erasure", 
 });
 
 test("the same holds for a token that may only fork", async (t) => {
-  const { url } = await serve(t);
-  const direct = new Freshet({ url });
+  const cluster = await startCluster(t);
+  const direct = new Freshet({ url: cluster.urls, token: cluster.token() });
   await direct.append("source", ["secret"], { create: true });
   let puts = 0;
   const resending = async (target, init) => {
-    if (init.method === "POST") {
-      const { headers } = await fetch(target, init);
-      return new Response("this token may not look a name up", { status: 403, headers });
-    }
     if (init.method === "PUT" && puts++ === 0) {
       assert.equal((await fetch(target, init)).status, 201);
       await direct.erase("fork");
     }
     return fetch(target, init);
   };
-  const forking = new Freshet({ url, fetch: resending }).fork("fork", { source: "source" });
-  await forking.catch((error) => assert.equal(error.code, "unknown"));
-  return expectFailure("bug 399", "a_token_that_may_only_fork_undoes_no_erasure", () =>
-    assert.rejects(direct.info("fork"), { code: "not_found" }, "bug 399"),
-  );
+  const token = cluster.token({ read: ["source"], write: [], fork: ["source", "fork"] });
+  const client = new Freshet({ url: cluster.urls, token, fetch: resending });
+  await assert.rejects(client.append("fork", [1], { create: true }), { code: "forbidden" });
+  const outcome = await client.fork("fork", { source: "source" }).catch((error) => error.code);
+  return expectFailure("bug 399", "a_token_that_may_only_fork_undoes_no_erasure", async () => {
+    await assert.rejects(direct.info("fork"), { code: "not_found" }, "bug 399");
+    assert.equal(outcome, "unknown");
+    await client.fork("fork", { source: "source" });
+  });
 });
