@@ -98,7 +98,7 @@ export class Freshet {
     const { source, before } = options;
     const headers: Record<string, string> = {
       "stream-forked-from": streamPath(source),
-      // A token that may only fork can look nothing up, and learns of a deletion from a refusal.
+      // On 0.2.0, a token that may only fork learns of a deletion only from a refusal.
       [LAST_DELETION_HEADER]: await lastDeletionOf(this.#cluster, stream).catch((error) => {
         if (hasCode(error, "forbidden", "gone")) return NO_DELETION;
         throw error;

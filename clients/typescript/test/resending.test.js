@@ -5,7 +5,6 @@ import { test } from "node:test";
 import { Freshet } from "freshet-client";
 
 import { serve } from "../../../testing/browser/rig.js";
-import { expectFailure } from "../../../testing/clients/expected-failure.js";
 import { startCluster } from "../../../testing/clients/rig.js";
 
 globalThis.Bun = {};
@@ -43,10 +42,7 @@ test("the same holds for a token that may only fork", async (t) => {
   const token = cluster.token({ read: ["source"], write: [], fork: ["source", "fork"] });
   const client = new Freshet({ url: cluster.urls, token, fetch: resending });
   await assert.rejects(client.append("fork", [1], { create: true }), { code: "forbidden" });
-  const outcome = await client.fork("fork", { source: "source" }).catch((error) => error.code);
-  return expectFailure("bug 399", "a_token_that_may_only_fork_undoes_no_erasure", async () => {
-    await assert.rejects(direct.info("fork"), { code: "not_found" }, "bug 399");
-    assert.equal(outcome, "unknown");
-    await client.fork("fork", { source: "source" });
-  });
+  await assert.rejects(client.fork("fork", { source: "source" }), { code: "unknown" });
+  await assert.rejects(direct.info("fork"), { code: "not_found" });
+  await client.fork("fork", { source: "source" });
 });

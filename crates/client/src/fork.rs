@@ -67,7 +67,7 @@ pub async fn create(
     }
 }
 
-/// A token that may only fork can look nothing up, and learns of a deletion from a refusal instead.
+/// On 0.2.0, a token that may only fork learns of a deletion only from a refusal.
 async fn last_deletion_of(
     cluster: &ClusterHandle,
     name: &StreamName,

@@ -265,7 +265,7 @@ class AsyncFreshet:
         try:
             headers[LAST_DELETION_HEADER] = await last_deletion_of(self._cluster, stream)
         except FreshetError as error:
-            # A token that may only fork can look nothing up, and learns of a deletion from a refusal.
+            # On 0.2.0, a token that may only fork learns of a deletion only from a refusal.
             if error.code not in ("forbidden", "gone"):
                 raise
         if before is not None:

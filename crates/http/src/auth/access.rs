@@ -189,6 +189,10 @@ impl Access {
         if matches!(op, Op::LookUp) && may_remove() {
             return Ok(());
         }
+        // A fork that names its name's last deletion cannot undo a later one, however often it is resent.
+        if matches!(op, Op::LookUpName) && self.may(Right::Fork, name).is_ok() {
+            return Ok(());
+        }
         self.may(Right::needed_for(op), name)?;
         match op {
             Op::Create(create) => self.may_create_with(name, &create.settings),
