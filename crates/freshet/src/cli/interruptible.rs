@@ -1,4 +1,4 @@
-//! Standard input that ends at the first SIGINT or SIGTERM, so that what has been read can still be stored.
+//! Standard input that ends at the first SIGINT, SIGTERM or SIGHUP, so that what has been read can still be stored.
 
 use std::io::{self, Read, stdin};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::thread;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionread, retry_on_intr};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::flag;
 use signal_hook::iterator::Signals;
 
@@ -29,7 +29,8 @@ impl InterruptibleInput {
     /// A second signal ends the process at once. One that the process was started to ignore stays ignored.
     pub fn new() -> io::Result<Self> {
         let [is_signalled, is_next_fatal] = <[Arc<AtomicBool>; 2]>::default();
-        let heeded = Vec::from_iter([SIGINT, SIGTERM].into_iter().filter(|&it| !is_ignored(it)));
+        let heeded =
+            Vec::from_iter([SIGINT, SIGTERM, SIGHUP].into_iter().filter(|&it| !is_ignored(it)));
         for &signal in &heeded {
             flag::register_conditional_default(signal, is_next_fatal.clone())?;
             flag::register(signal, is_signalled.clone())?;

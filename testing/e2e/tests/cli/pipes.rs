@@ -106,7 +106,7 @@ async fn an_interrupted_append_stores_what_it_was_given_and_closes_nothing() {
     let (cluster, shell) = start(1).await;
     for (name, signal, input_ends) in [("a", Signal::INT, true), ("b", Signal::TERM, false)] {
         shell.text(&format!("create {name} --type text")).await;
-        let mut append = shell.spawn_heeding_sigint(&format!("append {name} --close"));
+        let mut append = shell.spawn_heeding_signals(&format!("append {name} --close"));
         let mut stdin = append.stdin.take().unwrap();
         stdin.write_all(b"first\n").await.unwrap();
         shell.text(&format!("tail {name} --from 0 --limit 1")).await;

@@ -41,10 +41,10 @@ impl Shell {
         self.start(Command::new(programs::freshet().unwrap()), line, stdout)
     }
 
-    /// A command would otherwise ignore SIGINT if the tests do, as a script's background job does.
-    pub fn spawn_heeding_sigint(&self, line: &str) -> Child {
+    /// A command would otherwise ignore SIGINT or SIGHUP if the tests do, as in a background job or under `nohup`.
+    pub fn spawn_heeding_signals(&self, line: &str) -> Child {
         let mut env = Command::new("/usr/bin/env");
-        env.arg("--default-signal=INT").arg(programs::freshet().unwrap());
+        env.arg("--default-signal=INT,HUP").arg(programs::freshet().unwrap());
         self.start(env, line, Stdio::piped())
     }
 

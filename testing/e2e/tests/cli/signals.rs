@@ -55,12 +55,27 @@ async fn an_interrupted_append_ends_though_its_input_never_pauses() {
 async fn two_signals_that_arrive_together_count_as_one() {
     let (cluster, shell) = start(1).await;
     shell.text("create a --type text").await;
-    let mut append = shell.spawn_heeding_sigint("append a");
+    let mut append = shell.spawn_heeding_signals("append a");
     let mut stdin = begin(&shell, &mut append).await;
     stdin.write_all(b"last\n").await.unwrap();
     for signal in [Signal::STOP, Signal::INT, Signal::TERM, Signal::CONT] {
         send(&append, signal);
     }
     failed(finish(append).await, 1, "the first 2 records of the input stored");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_append_whose_terminal_hangs_up_stores_its_last_lines() {
+    let (cluster, shell) = start(1).await;
+    shell.text("create a --type text").await;
+    let mut append = shell.spawn_heeding_signals("append a");
+    let mut stdin = begin(&shell, &mut append).await;
+    send(&append, Signal::STOP);
+    stdin.write_all(b"last\n").await.unwrap();
+    send(&append, Signal::HUP);
+    send(&append, Signal::CONT);
+    failed(finish(append).await, 1, "the first 2 records of the input stored");
+    assert_eq!(shell.text("read a").await, "first\nlast\n");
     cluster.stop().await.unwrap();
 }
