@@ -17,3 +17,5 @@ Version 7 has such a chunk, and a replay uses it wherever the SDK shows that it 
 **Test.** "a reload in a continued answer takes no decision from the chat or the model" in `chat-agreement.test.js`, which fails without the fix. The script that found the bug shows no harm. `a_resumed_page_shows_a_denial` is expected to fail.
 
 **An independent trial** of the first fix. The script shows no harm.
+
+**Not tried:** refusing such a resumption with an error. A second reading of version 6.0.357 found no chunk that sets a decision.

@@ -9,3 +9,5 @@
 **Open. What was tried.** Such a transport replayed the newest answer even if it was finished. That passed the test. But a page that had the answer already got its calls in `onToolCall` again, and the SDK ran `onFinish` and `sendAutomaticallyWhen`, which can call the model at each reload. A transport can withhold the calls, but not the other two. A fix needs the server to tell the page what it has left out, which is a new interface.
 
 **Test.** `a_rendered_page_gets_a_finished_answer` is expected to fail. The case behind it is the one that the attempt broke.
+
+**Not tried:** giving the transport a function that returns the page's messages. That would serve [bug 374](bug-374-resume-ran-a-tool-again.md) too.

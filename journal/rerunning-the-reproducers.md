@@ -86,3 +86,14 @@ At `bd2d0362`, ten of the full-size misses ran again with cores to spare, and ni
 Since `b9080a29`, the harness returns from a pause only when the node has stopped. For one node that is stricter than before. The same calls were made 1,000 times on a loaded node: no thread ran on afterwards,
 and a second pause of a stopped node returned too. But a pause took up to 21 ms, and `many-nodes` and `bench scale --freeze` paused their victims in a loop, so a zone no longer fell silent in one instant.
 `pause_together` now signals all before it waits for any.
+
+## The clients and connectors, at `9f828315`
+
+The 41 scripts for bugs 318 to 338 and 370 to 388 ran once each, without their controls. Bug 383 has none. 39 showed no harm, and these two needed mending:
+
+| Bug | Why the script stopped, or counted harm | What its copy does |
+|---|---|---|
+| 323 | It calls the cookbook's `load`, which has taken the client too since the fix. | It passes the client. |
+| 337 | Two threads printed their 15 s at once, which it read as 1,515 s. | It writes each time and its separator in one call. |
+
+Neither copy shows harm.
