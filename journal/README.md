@@ -631,6 +631,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 452](bug-452-append-heeded-an-ignored-signal.md): an ignored signal stays ignored.
 - [Bug 453](bug-453-append-ran-on-after-a-signal.md): after a signal, `append` reads only what was waiting.
 - [Bug 454](bug-454-timeout-killed-append.md): two signals within 500 ms are one.
+- [Bug 525](bug-525-hangup-killed-append.md): SIGHUP ends the input of `freshet append`, as SIGTERM does.
 - [Bug 459](bug-459-stopped-shard-silenced-subscriptions.md): subscriptions go on without a stopped shard.
 - [Bug 460](bug-460-export-renews-a-forks-ttl.md): an export's reads are no use of a stream.
 - [Bug 461](bug-461-slow-feed-gave-up.md): any new change renews a feed's patience.
