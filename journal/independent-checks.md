@@ -167,3 +167,23 @@ These were checked by reading.
 | Drop a test of large chunks that passes without its fix | allowed, since it is from today and nothing says that it failed. It removes the bound of 30 s for a tail that is far behind. |
 | Let the simulation's database refuse a heartbeat that is out of turn | ACCEPTED. It only passes the new refusal on. |
 | Show bug 293, and that bug 61 ends with its cause | ACCEPTED. The two existing tests keep their faults, load and limits. |
+
+## Changed tests, up to `9f828315`
+
+These verdicts come from reading the changes. The tests were not run without their fixes.
+
+| Commit | Verdict |
+|---|---|
+| Replace the lab's check of healthy seals after a kill | Accepted. It excuses only the killed node's epochs from before its restart, and only for 10 s after the kill. Its own test refuses a pause, a later epoch and a later seal. |
+| Replace a test of file modes with one that looks at SQLite's log before the backup | Accepted. The same seven paths have the same mask, and a missing file still fails. Only the node's own log is checked, as before, and not one that a backup might create. |
+| Run the lints beside the tests that only compute | Accepted. Every step, filter and number of threads stays. A failed lint fails the script at its `wait`, and both builds of other releases end before any test of real clusters begins. |
+| Replace the test that demanded a regular end of a TTL's events | Accepted. Both times and both assertions on the stream stay. The check of the response's regular end went with that end. |
+| Record the formats of the stops and the upgrade; Give the tests' directory no Date | Accepted. Only the new model with one clock got a later bound, of a whole TTL after a reboot. No early bound moved, and the model with three clocks starts its nodes as before. |
+| Count a shortened retention from no earlier than the upgrade | Accepted with a reservation. The former expected failure passes with no time of an upgrade, so only the new test of a cluster guards that time. |
+| Keep the scheduler's queue full in the test of a saturated node | Accepted. It changes how a new test causes its fault. The assertion of saturation and both on the TTL stay. |
+| Replace the test of streams that expired unseen by a busy and an idle case | Accepted as a record of a cost. The old case keeps both assertions, but its restore is now bug 442's expected failure. |
+| Replace a test's times for a lengthened retention | Accepted. It still pins the second, now 9 s later, which is within the promised sixteenth of 160 s. |
+| Replace the tests of refused backups with ones that have no database again | As strict as at first. `try_take` goes by the bucket alone again. `take` keeps the database, so few successful backups in these tests go without it. |
+| Put back bug 294's known seeds | Accepted. All six are back beside seeds 1 to 8, and none may seal a node. The search of 600 is not back, and any change to nodes sends a seed another way. |
+| Put back a withdrawn bound as an expected failure | Accepted as an open bug's test, but it bounds nothing. The load, the 36 round trips and the checks for lost records and rejoins are back. It would still pass if every seed took twice as long. |
+| Keep the writer alive until its witness is gone | Still lighter. The test of the main store's outage makes 119 appends where it made 599, and the commit gives no reason. |

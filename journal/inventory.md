@@ -33,7 +33,7 @@ A row is open until it has been fixed, ruled out, or shown to be harmless.
 | l-26 | docs/log-buckets | Chosen | None is a default. A write that such a store forgets is now reported by the witness; its bytes are gone, which is what these options trade |
 | w-1 | journal/bug-231, docs/clients | Fixed | Bug 297, in all clients. A caller's own numbers and 0.1.0's offsets still fit any stream. |
 | w-2 | journal/bug-208, journal/eras-for-copies, journal/bug-279 | Open | Bug 208. Fixed for a bucket whose objects were written again. Open for snapshots, after an attempt that its journal entry records. |
-| w-3 | docs/promises, journal/bug-02, journal/restored-logs, journal/database-failover, journal/marks-off-the-failover | Open | Not examined yet |
+| w-3 | docs/promises, journal/bug-02, journal/restored-logs, journal/database-failover, journal/marks-off-the-failover | Open | Bug 2's two cases are fixed: on real nodes, neither a restored database nor a former primary gives a stale read. A VM that is rolled back, or frozen with its uptime, was not tried. docs/promises.md assumes that uptime runs on. |
 | w-4 | journal/bug-27-missing-volume | Fixed | Bug 304. Only a node without any flag, and without a `freshet-data/`, begins a cluster: that is the README's first start. |
 | w-5 | journal/bug-271, journal/bug-225 | Fixed | Bug 303. Streams under an erasure that failed still count as erased, by choice. |
 | w-6 | journal/eras-for-copies | Open | Bug 463. Fixed for whole restores, with an expected failure for other copies. |
@@ -50,18 +50,18 @@ A row is open until it has been fixed, ruled out, or shown to be harmless.
 | w-17 | journal/bug-224, docs/feed | Open | By reading, a warehouse keeps a deleted stream's records after an export of 0.1.0 and a forgotten deletion. Not reproduced. |
 | w-18 | journal/bug-292, journal/promise-check | Open | It harms no data, but a fenced holder's `unknown` misses P26, and is untraced. |
 | w-19 | journal/feeding-a-warehouse, docs/tenants | Chosen | The manual promises the gauge only for groups that a node has served, and `POST /v1/feed/status` answers for any. Usage errs only in the tenant's favour. Read, and not tried. |
-| s-1 | docs/backups, journal/bug-225, journal/bug-271 | Fixed | Bug 361. Where no record is at hand, the operator must give `--without-original`. |
+| s-1 | docs/backups, journal/bug-225, journal/bug-271 | Open | Bug 361 is fixed. Where no record is at hand, the operator must give `--without-original`. Bugs 497 and 512 are what is left. |
 | s-2 | journal/rerunning-the-reproducers, docs/erasure | Open | 362 and 365 are fixed. The late upload is bug 314, after which its node now repeats the purge. |
 | s-3 | journal/bug-207 | Fixed | Bug 207, for a move, a restore and the rebuild of a copy. |
 | s-4 | journal/bug-107 | Open | Bug 107. Erasures name the forks whose ancestors' names are lost. Open, with an expected failure, for a fork of 0.1.0 that has lost its whole lineage. |
 | s-5 | journal/bug-234 | Open | By reading, only a step of the upgrade keeps 0.1.0's subscriptions from telling names after their key's retirement. Not reproduced. |
 | s-6 | journal/bug-290 | Chosen | A late append without a condition looks like a new one, which must succeed. Conditional appends are fenced. |
 | s-7 | docs/tenants, journal/bug-36, docs/recovering | Open | Fixed for a paused node (417), not for one that is cut off |
-| s-8 | journal/bug-235, journal/promise-check | Open | Not examined yet |
+| s-8 | journal/bug-235, journal/promise-check | Open | Reproduced where the only clock is slow: bug 526. Four live reads ended with their token although their owner was paused. Busy nodes were not tried. |
 | s-9 | journal/bug-239, journal/bug-237 | Chosen | An operator may have chosen those modes, and a fork holds its own writer's records. |
 | s-10 | docs/clients, journal/client-batches-and-routes | Chosen | Every client now checks an address before it gives that a token (318, 319). Over plain HTTP an impostor can relay any check to a real node, so only TLS stops one. |
 | s-11 | docs/promises, docs/recovering | Open | Bug 12. Two whole copies share nothing by which one could fence the other. No trial was made. |
-| s-12 | docs/security, journal/bug-31, journal/panics | Open | Not examined yet |
+| s-12 | docs/security, journal/bug-31, journal/panics | Open | The scripts of bugs 28 to 37 find no harm, and in a small `chaos noisy-neighbour` no other tenant's request failed. Five subjects together tripled the others' p99. Nothing limits an address or the number of subjects, as docs/security.md says. |
 | s-13 | docs/erasure, journal/bug-225, docs/security | Chosen | docs/erasure.md and docs/security.md state these limits. No trial was made. |
 | c-1 | journal/real-faults | Open | Bug 339, with an expected failure. A model shows that a fix needs the store to overrule the database in recoveries too. |
 | c-2 | journal/serving-before-the-checkpoint | Open | Bug 467, with an expected failure: 53 deaths |
@@ -71,7 +71,7 @@ A row is open until it has been fixed, ruled out, or shown to be harmless.
 | c-6 | docs/recovering, journal/listing-a-sealed-ring | Open | Bug 56's floor: an object that answers 500 may come back, so only an operator can give it up. The status names it after 10 s, and a salvage ends with nothing lost |
 | c-7 | journal/bug-245, docs/erasure | Chosen | By reading. Each 503 ends with its cause, and an erasure that went ahead could miss forks. Restarts that outrun one shard's walk are such a cause |
 | c-8 | journal/bug-259 | Chosen | Such a runtime drops a request's calls when it ends, and a shared producer's records must wait for those to keep their order. Nothing is acknowledged falsely. A producer in each request works. It was not run again. |
-| c-9 | journal/bug-201, journal/bug-215 | Chosen | A wake's 256 links bound a subscription's state. A worker that acknowledges none of them is given no more, and nothing is missed. No time is promised on a store that slow. It was not run again. |
+| c-9 | journal/bug-201, journal/bug-215 | Open | Bug 514, with an expected failure: 256 unacknowledged streams hold up a subscription's others. No time is promised on a very slow store. |
 | c-10 | journal/bug-246, journal/feeding-a-warehouse | Fixed | The doubling pauses end it: `a_worker_whose_share_is_due_waits_for_its_changes_before_it_takes_more`. A worker that never commits a change keeps its share, since two would otherwise handle one stream. |
 | c-11 | journal/copies | Fixed | The stop is right, since a wrong bucket looks the same. A test shows that `rebuild --replace` ends it with nothing lost, and the error now says so |
 | c-12 | journal/bug-244, journal/credentials-and-full-disks | Chosen | By reading. A prune must write its note before it deletes, or a running backup loses objects. It works once any file has been removed |
@@ -79,40 +79,40 @@ A row is open until it has been fixed, ruled out, or shown to be harmless.
 | u-2 | journal/promise-check, journal/starved-uploads | Fixed | Bug 260. A real node stores over 18,800 of 19,000 a second from the end of the cause on. |
 | u-3 | journal/bug-81 | Open | Bug 81, with an expected failure. Six attempts failed; its floor is one delivery of the WAL. |
 | u-4 | journal/bug-61, journal/promise-check | Open | Bug 61. Its journal has the floor, a failed attempt, and a test that the delay ends once the node is back. |
-| u-5 | journal/slow-partition | Open | Not examined yet |
+| u-5 | journal/slow-partition | Open | Bug 294. Its seals are fixed. The late failover was reproduced on real nodes, and is a known issue without an expected failure. |
 | u-6 | journal/bug-70, journal/bug-71 | Open | Bugs 70 and 71. No new attempt was made. |
 | u-7 | journal/bug-189 | Open | Bug 189, now with an expected failure at 10 s. |
-| u-8 | journal/bug-129 | Open | Bug 129's floor: ten round trips by count, where the system takes 16 to 28. Calls no longer time out in their queue. Served within about 4 s once the database is quick. |
+| u-8 | journal/bug-129 | Open | Bug 129's floor: ten round trips by count, where the system takes 16 to 28, and over 36 in a few seeds. Calls no longer time out in their queue. Served within about 4 s once the database is quick. |
 | u-9 | journal/bug-136 | Open | Bug 136's floor: the system takes the eight round trips that the protocol has, and a test bounds them. |
-| u-10 | docs/benchmarks, journal/the-target-on-many-machines | Open | Not examined yet |
-| u-11 | docs/benchmarks, journal/bug-210 | Open | Not examined yet |
-| u-12 | journal/the-target-on-many-machines | Open | Not examined yet |
+| u-10 | docs/benchmarks, journal/the-target-on-many-machines | Open | Neither reproduced nor ruled out: that load needs dozens of machines, and one shared machine was at hand. |
+| u-11 | docs/benchmarks, journal/bug-210 | Open | By reading, the wait is the lease of 7 s that bug 115's fix needs, and stays within the promised 10 s. The small scenario passes. The full one, which missed its 4 s, was not run again. |
+| u-12 | journal/the-target-on-many-machines | Open | The direct clients are a known issue. The small `failure-at-peak` passes, with its slow node. The flapping and the splits were seen on many machines, and were not tried again. |
 | u-13 | journal/throttled-at-random | Open | Bug 293. The slow appends have an expected failure. The timeout did not show in over 50 seeds. |
 | u-14 | journal/bug-67 | Open | Bug 67. Its journal shows that no schedule keeps both promises. |
 | u-15 | journal/proving-uploads | Open | The known issue of slow listings, which is the price of bug 26's fix. Not tried again |
 | u-16 | journal/eras-for-copies | Open | A known issue without a test: the scan is the price of refusing a copy's later offsets. No fix tried. |
-| u-17 | journal/bug-291 | Open | Not examined yet |
+| u-17 | journal/bug-291 | Open | Read, and not run again. The appends took at most 2 s just after throttling, when P39 lets them wait. The cause is untraced. |
 | u-18 | docs/promises, journal/a-thousand-nodes | Open | Not reproduced: it needs over 500 nodes, which one machine cannot run. |
 | u-19 | docs/promises | Chosen | By reading. The database decides who owns what, and the store holds every record, so no safe failover or append exists without them. |
-| u-20 | docs/batch, journal/benchmark-runs | Open | Not examined yet |
+| u-20 | docs/batch, journal/benchmark-runs | Chosen | Reproduced: with one node paused, a batch took 2.1 s, where its healthy streams alone took 0.2 s. A call has one answer, as docs/batch.md says. Large records were not tried. |
 | u-21 | journal/pacing-that-never-ended | Open | Since bug 260's fix, a node catches up under `bench steady`. `bench target`, with its batches and replays, was not run again. |
 | x-1 | docs/benchmarks, journal/benchmark-runs | Open | Bug 394: the wait is untraced, and has no test. The seals were a mistake of the lab, which is mended. |
-| x-2 | journal/the-target-on-many-machines | Open | Not examined yet |
-| x-3 | journal/rerunning-the-reproducers | Open | Not examined yet |
-| x-4 | journal/promise-check, journal/benchmark-runs | Open | Not examined yet |
+| x-2 | journal/the-target-on-many-machines | Open | As u-10. A cause in the code is still not ruled out. |
+| x-3 | journal/rerunning-the-reproducers | Ruled out | The full `chaos partition` with one bucket passed at `9f828315`, in one run with spare cores. No stream was away for over 2.5 s. The failed run had a load average of 50 to 150. |
+| x-4 | journal/promise-check, journal/benchmark-runs | Open | The full `chaos epoch-burst` ended and passed at `9f828315`, with a longest wait of 1.1 s. The other runs were not repeated. |
 | x-5 | journal/promise-check | Open | Bug 367 |
-| x-6 | journal/rerunning-the-reproducers | Open | Not examined yet |
+| x-6 | journal/rerunning-the-reproducers | Ruled out | All four passed at `9f828315`, in one run each with spare cores and one bucket. Three log buckets were not tried again. |
 | x-7 | journal/bug-264 | Open | Three small losses of power on one node were clean (journal of bug 264). Not repeated at its own size. |
 | x-8 | journal/last-seeds, journal/unsettled-fault-tests | Open | Those seeds need their old commits, and were not replayed. No failure of their kinds came in 21,000 fresh seeds; see journal/last-seeds |
 | x-9 | journal/last-seeds | Open | As x-8 |
-| x-10 | journal/the-target-on-many-machines, journal/wal-rings | Open | Not examined yet |
-| x-11 |  | Open | Not examined yet |
+| x-10 | journal/the-target-on-many-machines, journal/wal-rings | Open | Not reproduced: the longest of 32,365 calls to three nodes took 0.45 s. That load was light, on one machine and without log buckets, so it rules nothing out. |
+| x-11 |  | Open | Neither report has a log, a seed or a script from which to reproduce it. In the small `failure-at-peak`, no wait passed its limit. |
 | x-12 | journal/rebuild, journal/damaged-logs | Ruled out | By two trials, in crates/node/tests/cluster/late_objects.rs. Lost keys show until all but one are back, and no WAL is swept before every shard has a later root |
-| x-13 | journal/promise-check, journal/store-congestion, journal/admission, journal/many-nodes-at-once | Open | Not examined yet |
+| x-13 | journal/promise-check, journal/store-congestion, journal/admission, journal/many-nodes-at-once | Open | Not reproduced: the small `short-store` and `many-nodes` sealed no healthy node, and read everything back. Their full sizes and the erasures under faults were not run again. |
 | x-14 | journal/promise-check | Fixed | Bug 469 |
 | x-15 |  | Open | The producers and the throttling fix withstood one independent run, and the restore's fix gave bug 512. The profile-guided binary is untried. |
 | x-16 | docs/stores, journal/cluster-version | Open | No real provider, Docker engine or pod was at hand. Two real releases have since run together |
-| x-17 |  | Open | Not examined yet |
+| x-17 |  | Open | Tried once on real nodes: moving a third of 50,000 streams added 9 kB to 6 MB of objects (B12), and fifty times the streams took a dump of the database from 14 to 34 kB (O2, in part). F5 and F8 held. P23, P32 and the partial checks were not tried. |
 | t-1 | 361a2123, 5f3c6333 | Fixed | No short read is allowed, at both distances, for 500 and 403 |
 | t-2 | 5f3c6333 | Fixed | A lost key with late blanks holds again, with a witness. An emptied bucket with a window of 2 and two batches passed, in 8,218,862 states |
 | t-3 | 2d625348 | Fixed | Both faults are injected, and an open slot needs a harmed WAL or a silent key |

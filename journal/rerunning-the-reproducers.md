@@ -97,3 +97,20 @@ The 41 scripts for bugs 318 to 338 and 370 to 388 ran once each, without their c
 | 337 | Two threads printed their 15 s at once, which it read as 1,515 s. | It writes each time and its separator in one call. |
 
 Neither copy shows harm.
+
+## Again, at `9f828315`
+
+An independent check ran the scripts of bugs 1 to 294, and those of the later bugs in restores, the WAL, expiry, erasure and failovers. The build was of the dev profile, on seven shared cores.
+Bug 50's script and those of the later bugs in clients were not run. The WAL's scripts ran three times. Those of bugs 55, 77, 224, 295, 301 and 341 did too, and those of 347 and 357 ten times, since they can miss their bug.
+
+The scripts of the open bugs 61, 81, 129, 136, 294, 310 and 339 show harm. Four others were stopped by later fixes, and the rest show none.
+
+| Bug | Why the script stopped | What its copy does | Result |
+|---|---|---|---|
+| 5 | Since bug 361, a restore asks the original for its erasures. | It gives the restore the store's credentials. | No harm |
+| 6 | The same, and the script has emptied the original. | It passes `--without-original`. | No harm |
+| 17 | The same, and the original has been put back from a copy. With `--original` the script failed too. | It passes `--without-original`. | No harm |
+| 348 | An unfinished copy now refuses appends. | It demands such a refusal, and counts empty reads and reused numbers. | No harm |
+
+These chaos scenarios ran once each with one bucket, on 23 shared cores at a load average of 6 to 32, and passed: `partition` and `epoch-burst` at their full size, and `noisy-neighbour`, `failure-at-peak`, `short-store`, `many-nodes` and `surge` at the small one.
+In `many-nodes`, a restart of all nodes took 9.8 of the 10 s allowed.
