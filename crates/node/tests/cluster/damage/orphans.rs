@@ -91,7 +91,9 @@ impl Scene {
     /// Every erasure must name this fork of stream 0, and none may delete it for a stranger's sake.
     async fn assert_named_until_erased(&self, fork: usize) {
         for _ in 0..2 {
-            assert_eq!(self.erase(0).await.unwrap().untraced, [self.names[fork].clone()]);
+            let erased = self.erase(0).await.unwrap();
+            assert_eq!(erased.kept, []);
+            assert_eq!(erased.untraced, [self.names[fork].clone()]);
             assert!(self.is_erased(0).await && !self.is_erased(fork).await);
         }
         let streams = self.node.streams(Tenant::DEFAULT);
