@@ -704,6 +704,6 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Independent checks](independent-checks.md): what was tried against the fixes, and which proofs hold.
 - [Bug 518](bug-518-old-node-sealed-new-ones.md): silent runs count only from version 2.
 - [Bug 519](bug-519-slow-runs-delay-a-seal.md): open; slow runs delay every seal for a stall.
-- [Bug 520](bug-520-reboot-revives-a-fixed-expiry.md): open; a stream whose expiry is put off takes appends.
+- [Bug 520](bug-520-reboot-revives-a-fixed-expiry.md): a stream whose expiry is put off takes no appends. The delay itself is open.
 - [Bug 521](bug-521-stalled-reader-outlasts-its-token.md): open; a full socket hides a token's end.
 - [Bug 526: expired tokens work while every clock is slow](bug-526-tokens-on-one-slow-clock.md)

@@ -78,7 +78,7 @@ A fixed expiry that a step jumps over now keeps the time that it had left, up to
 The tests are in `one_clock.rs`. [The model](../crates/node/tests/cluster/expiry_model.rs) of TTLs and retentions also runs on one clock, which jumps an hour in each reboot.
 
 **The cost.** In a directory, the downtime across a reboot ages nothing, nor does the time between a backup and its whole restore. Outside Linux that goes for every stop of over 5 s.
-A stream whose fixed expiry fell into that downtime is served for up to a day more. Such a start takes one command, and up to five more reads and writes of small files. A cluster in a bucket pays only the later fixed expiry after a step.
+A stream whose fixed expiry fell into that downtime can be read for up to a day more, and [takes no appends](bug-520-reboot-revives-a-fixed-expiry.md). Such a start takes one command, and up to five more reads and writes of small files. A cluster in a bucket pays only the later fixed expiry after a step.
 
 ## What is left
 
@@ -87,6 +87,7 @@ A stream whose fixed expiry fell into that downtime is served for up to a day mo
   `no_fixed_expiry_is_early_though_every_clock_stays_ahead` is expected to fail.
 - **The clocks of the node, the database and a bucket all jump ahead alike across a reboot,** as they can on one machine. The node then believes its three witnesses, and retentions end early.
   The rule for a directory would be safe there too. It is not applied, since every cluster whose nodes all start on new machines would then keep records beyond their retention, with no clock wrong.
+  `a_jump_of_every_clock_across_a_reboot_expires_nothing_in_a_bucket` is expected to fail.
 - **An earlier release** recorded no setting, in its cluster or its backups. Its deadlines count as if the clock that set them was right.
 
 ## What failed

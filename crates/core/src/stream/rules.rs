@@ -11,7 +11,7 @@ use super::configure::configure;
 use super::fork::StreamAncestry;
 use super::producer::StampCheck;
 use super::{
-    Ack, Answer, Append, Change, CohortChoice, Context, Create, Creation, Decision, Info,
+    Ack, Answer, Append, Change, CohortChoice, Context, Create, Creation, Decision, Expiry, Info,
     OffsetTerm, Op, Read, Refusal, Retention, Settings, Start, StreamHead, Write,
 };
 use crate::{LogicalTime, Seq, Span, StreamTag, Timestamp};
@@ -323,9 +323,13 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     if has_other_end && !append.if_next.is_some_and(|it| head.will_reach(it, context.era())) {
         return refuse(Refusal::NotNext { next });
     }
-    // The next numbers belong to records in the backup.
     let producer = append.stamp.as_ref().map(|stamp| &stamp.producer);
-    if head.unfinished_restore(context.era()).is_some_and(|restore| Some(restore) != producer) {
+    let must_wait = match head.unfinished_restore(context.era()) {
+        // The next numbers belong to records in the backup.
+        Some(restore) => Some(restore) != producer,
+        None => is_past_fixed_expiry(head, context),
+    };
+    if must_wait {
         return refuse(Refusal::Unavailable);
     }
     let Append { bodies, stamp, writer_seq, close, trim, .. } = append;
@@ -364,6 +368,13 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     } else {
         Decision::Log(head.id, write, answer)
     }
+}
+
+/// Whether every clock has passed the stream's fixed expiry. The stream is then kept only because the clocks' step may
+/// be wrong. If the step is right, an append was meant for the name's next stream, and would be deleted with this one.
+fn is_past_fixed_expiry(head: &StreamHead, context: &Context) -> bool {
+    let expiry = head.settings().map(|settings| settings.expiry);
+    matches!(expiry, Some(Expiry::At(deadline)) if deadline + context.clock_lag <= context.now)
 }
 
 fn skip(info: Info, numbers: Range<Seq>, at: Timestamp) -> Decision {

@@ -861,6 +861,22 @@ async fn a_jump_of_every_clock_across_a_reboot_expires_nothing() {
     }
 }
 
+/// The node sees what it would after a day for which the cluster was stopped.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 1:")]
+async fn a_jump_of_every_clock_across_a_reboot_expires_nothing_in_a_bucket() {
+    let (mut rig, database_clock) = rig_with_database_clock();
+    let (store, machine) = (ClockedStore::install(&mut rig), Skewed::by(0, &rig));
+    let names = write_streams(&machine.in_boot(1).start(&mut rig).await).await;
+    for clock in [&database_clock, &store.skew, &machine.wall] {
+        clock.set(DAY_MS);
+    }
+    let node = machine.in_boot(2).start(&mut rig).await;
+    for name in &names {
+        assert_eq!(read_all(&node, name).await.unwrap(), ["precious"], "bug 1: {name}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_fixed_expiry_is_early_in_a_cluster_that_began_with_two_clocks_ahead() {
     let (mut rig, database_clock) = rig_with_database_clock();

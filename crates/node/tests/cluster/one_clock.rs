@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::Bodies;
-use freshet_core::stream::{Create, Expiry, Op, Retention, Settings};
+use freshet_core::stream::{Append, Configure, Create, Expiry, Op, Refusal, Retention, Settings};
 use freshet_host::Host;
 use freshet_node::Node;
 use freshet_storage::backup::{self, BackupStore};
@@ -12,7 +12,7 @@ use crate::backups::Vault;
 use crate::clocks::{Skewed, rig_with_one_clock};
 use crate::rebuild::lose_and_rebuild;
 use crate::restored_streams::{restore, select};
-use crate::rig::{Rig, name, read_all};
+use crate::rig::{Rig, name, read_all, stamped};
 use crate::ttl::exists;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -179,14 +179,57 @@ async fn a_restore_leaves_out_just_what_had_expired_by_the_uptime() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 520")]
-async fn a_stream_whose_fixed_expiry_has_passed_during_a_stop_takes_no_append() {
-    let (mut rig, machine) = rig_with_one_clock();
-    let node = reboot(&mut rig, &machine, 0).await;
+/// Starts a node a day after stream 0 was left with a minute until its fixed expiry.
+async fn start_past_a_fixed_expiry(rig: &mut Rig, machine: &Skewed) -> Node {
+    let node = reboot(rig, machine, 0).await;
     create_with(&node, 0, expiring(Expiry::At(node.host().wall() + SECOND * 60))).await;
     drop(node);
-    let node = reboot(&mut rig, &machine, 1).await;
+    let node = reboot(rig, machine, 1).await;
     rig.host.sleep(SECOND * 20).await;
-    assert!(node.call(name(0), crate::rig::stamped(0, "new")).await.is_err(), "bug 520");
+    node
+}
+
+fn append_or_create() -> Op {
+    let (bodies, or_create) = (Bodies::one(b"new").unwrap(), Some(Expiry::Never));
+    Op::Append(Append { bodies, or_create, ..Append::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_fixed_expiry_has_passed_during_a_stop_takes_no_append() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let node = start_past_a_fixed_expiry(&mut rig, &machine).await;
+    for append in [stamped(0, "new"), append_or_create()] {
+        assert_eq!(node.call(name(0), append).await, Err(Refusal::Unavailable));
+    }
+    assert!(has_record(&node, 0).await);
+    rig.host.sleep(SECOND * 45).await;
+    node.call(name(0), append_or_create()).await.unwrap();
+    rig.host.sleep(SECOND * 60).await;
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["new"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_a_new_expiry_or_a_corrected_clock_ends_the_doubt_about_a_fixed_expiry() {
+    let keep = Op::Configure(Configure { expiry: Some(Expiry::Never), ..Configure::default() });
+    let both = &["kept", "new"][..];
+    for (remedy, records) in [(Some(Op::Delete), &both[1..]), (Some(keep), both), (None, both)] {
+        let (mut rig, machine) = rig_with_one_clock();
+        let node = start_past_a_fixed_expiry(&mut rig, &machine).await;
+        match remedy {
+            Some(op) => drop(node.call(name(0), op).await.unwrap()),
+            None => machine.wall.set(0),
+        }
+        rig.host.sleep(SECOND * 10).await;
+        node.call(name(0), append_or_create()).await.unwrap();
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
+    }
+}
+
+/// The node sees what it would if its clock had jumped, and the stream still had 40 s to live.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 520")]
+async fn a_name_is_free_at_once_if_its_fixed_expiry_has_passed_during_a_stop() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let node = start_past_a_fixed_expiry(&mut rig, &machine).await;
+    assert!(node.call(name(0), append_or_create()).await.is_ok(), "bug 520");
 }
