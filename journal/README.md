@@ -706,4 +706,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 519](bug-519-slow-runs-delay-a-seal.md): open; slow runs delay every seal for a stall.
 - [Bug 520](bug-520-reboot-revives-a-fixed-expiry.md): a stream whose expiry is put off takes no appends. The delay itself is open.
 - [Bug 521](bug-521-stalled-reader-outlasts-its-token.md): open; a full socket hides a token's end.
+- [Bug 524](bug-524-eventsource-and-charsets.md): open; a browser's `EventSource` refuses text in another charset.
+- [Bug 527](bug-527-backward-pages-from-a-marked-offset.md): open; backward pages from an event's offset repeat bytes.
+- [Bug 528](bug-528-held-bytes-after-a-trim.md): open; a reader of events can miss the start of a character.
+- [Bug 522](bug-522-create-beside-must-exist.md): open; `--create` is refused beside a variable that is false.
+- [Bug 523](bug-523-deep-forks-through-an-old-node.md): open; a deep fork is not restored through a node of 0.2.0.
+- [Bug 529](bug-529-tools-before-a-copys-first-start.md): open; a backup or a rebuild fails before a copy's first start.
 - [Bug 526: expired tokens work while every clock is slow](bug-526-tokens-on-one-slow-clock.md)
