@@ -53,6 +53,43 @@ The first must be served within 10 s, so the second cannot be reported.
 The proofs rest on one premise: that a writer which reaches only the store acknowledges appends. That is the promise that appends outlast an outage of the database, for a node that is alone or whose peers have died.
 More writes to the store would not help, since the same pair exists with each of those forgotten too. They would only raise the number of faults that it takes.
 
+## Waiting for a witness
+
+[An independent check](independent-checks.md) refused those proofs: a writer knows when it has no witness, and could wait, and so could a recovery. That is right. The proofs show a conflict with the promises of availability, and no more.
+Three ways to wait were built on `9f828315`, and each ran once against the tests of whole nodes. None is in use.
+
+    cargo test -p freshet-node --test cluster -- --skip slow_partition:: --skip pooled_overload:: --skip lasting_overload::
+
+| Attempt | The change | Tests that it broke |
+|---|---|---|
+| No acknowledgement without a witness | `WitnessState::clearance` ignores `are_all_silent`. | 84 of 1,160, counting five expected failures, of which three are these bugs' own |
+| The same, unless the node is alone | It ignores that field unless `witnesses_of` is empty. | 2 of 1,160. All three bugs still show, since their tests have a lone writer. |
+| A recovery without a witness waits for the last log bucket | If every testimony's `uptime` is below the age of the writer's heartbeat, `WalReader::until_excused` gives stragglers a day. | 7 of the 216 that match `three_zones`, `log_`, `wal` or `indisting`, counting bug 7's own |
+
+**The first** stops a lone node's appends for a whole outage of the database, though [they are promised to go on](../docs/promises.md). Many of its failures are of tests that only use such appends to stage another fault. These demand them:
+
+- `without_the_database_an_owner_takes_more_than_its_wal_buffer_holds_but_not_for_ever`
+- `only_the_first_append_of_an_outage_waits_for_the_database`
+- `writes_with_deadlines_go_on_without_the_database_though_every_put_is_slow`
+- `a_node_stays_ready_but_says_so_when_any_kind_of_call_to_the_database_goes_unanswered`
+
+It would not be a whole fix either. A peer forgets in a restart, and a heartbeat is not flushed. Flushed heartbeats, and a recovery that waits for a witness, were not built.
+
+**The second** broke `a_writer_that_reaches_only_the_store_learns_of_its_seal_and_ends_its_tails` and `an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone`.
+Both only stage their faults with such a write, and could be rewritten. But no node can be sealed without the database, so dead peers stay in the map. If one of two nodes died in an outage, the other would
+take no append until its end. No test showed that, and yet it breaks the same promise. If that promise is ever limited to nodes that are alone or reach a chosen peer, this is the change to make.
+
+**The third** keeps a cluster from restarting while one log bucket is down, which is the fault that three buckets are for. Beside bug 7's expected failure, it broke:
+
+- `nodes_that_started_while_a_bucket_was_down_join_again_only_if_it_comes_back_empty`
+- `a_writer_waits_for_no_key_of_a_log_bucket_that_has_been_emptied`
+- `late_blanks_in_an_emptied_bucket_let_no_sealed_writer_acknowledge`
+- `a_key_that_a_bucket_got_late_counts_as_lost_once_an_object_has_said_that_it_was_there`
+- `a_bucket_that_loses_its_end_while_another_is_down_stops_the_shards_until_that_is_back`
+- `the_audit_finds_acknowledged_batches_in_a_bucket_that_the_recovery_did_not_hear`
+
+A wait of 3 s would outlast the slow bucket in bug 7's test, and leave the bug for a slower one, so it was not built.
+
 ## Tests that are strict again
 
 | The rings had loosened | Now |
