@@ -81,14 +81,14 @@ pub fn with_version(version: u8, value: &impl Serialize, cluster: ClusterVersion
     bytes.into()
 }
 
-/// Encodes a value whose last field was `added` by the cluster's version 2. An earlier cluster gets the version before,
+/// Encodes a value whose last field was `added` by the cluster's version 3. An earlier cluster gets the version before,
 /// which ends without that field.
 pub fn with_added_field<T: Versioned>(
     value: &T,
     added: &impl Serialize,
     cluster: ClusterVersion,
 ) -> Bytes {
-    if cluster >= ClusterVersion::V2 {
+    if cluster >= ClusterVersion::V3 {
         return with_version(T::VERSION, value, cluster);
     }
     let (bytes, mut field) = (with_version(T::VERSION - 1, value, cluster), Vec::new());

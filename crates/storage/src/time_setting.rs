@@ -92,17 +92,15 @@ pub(crate) async fn by_uptime(bucket: &RetryingStore) -> Option<Timestamp> {
     Some(Timestamp((since_boot.as_millis() as u64).saturating_add_signed(boot_time)))
 }
 
-/// Returns the earliest time at which a node has noted that the cluster `is_upgraded` to version 2, and notes the
-/// present time if none has. A rebuild can undo an upgrade, so a cluster that is not upgraded loses its note.
-pub async fn note_upgrade(bucket: &RetryingStore, is_upgraded: bool) -> Option<Timestamp> {
+/// Returns the earliest time at which a node has noted that the cluster has version 2 or later, and notes the
+/// present time if none has.
+pub async fn note_upgrade(bucket: &RetryingStore) -> Timestamp {
     let now = bucket.host().wall();
-    match (read_framed(bucket, keys::UPGRADE_TIME).await, is_upgraded) {
-        (Some(UpgradeTime(time)), true) => return Some(time),
-        (None, true) => write_framed(bucket, keys::UPGRADE_TIME, &UpgradeTime(now)).await,
-        (Some(_), false) => bucket.delete(&[keys::UPGRADE_TIME.to_owned()]).await,
-        (None, false) => {}
+    if let Some(UpgradeTime(time)) = read_framed(bucket, keys::UPGRADE_TIME).await {
+        return time;
     }
-    is_upgraded.then_some(now)
+    write_framed(bucket, keys::UPGRADE_TIME, &UpgradeTime(now)).await;
+    now
 }
 
 async fn write_framed(bucket: &RetryingStore, key: &str, value: &impl Versioned) {

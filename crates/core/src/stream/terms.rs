@@ -4,7 +4,6 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::fork::StreamAncestry;
-use crate::version::ClusterVersion;
 use crate::{LogicalTime, Offset, StreamTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,15 +38,6 @@ impl OffsetTerm {
 }
 
 impl Terms {
-    /// Leaves out what some node cannot decode in the cluster's `version`.
-    pub fn fit_to(&mut self, version: impl FnOnce() -> ClusterVersion) {
-        if let Some(OffsetTerm::CopyOf(originals)) = self.offsets.as_deref_mut()
-            && version() < ClusterVersion::V2
-        {
-            originals.truncate(StreamAncestry::MAX_ORIGINALS_IN_V1);
-        }
-    }
-
     pub fn requiring(offset: Option<Offset>) -> Self {
         Self { last_deletion: None, offsets: OffsetTerm::requiring(offset) }
     }

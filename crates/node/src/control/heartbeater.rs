@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::{
-    ClusterMap, ClusterVersion, Heartbeats, Moment, NodeReport, ShardLoad,
-};
+use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NodeReport, ShardLoad};
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Instant, ThreadPool};
 use parking_lot::Mutex;
@@ -153,9 +151,7 @@ impl Heartbeater {
     fn stalled(&self, map: &ClusterMap) -> Duration {
         let own = self.owner.epoch;
         let of_runs = self.run_probe.stall().filter(|_| {
-            // A sealer of 0.2.0 does not try the runs itself.
-            map.version() >= ClusterVersion::V2
-                && map.shards_of(own).next().is_some()
+            map.shards_of(own).next().is_some()
                 && map.live().any(|(node, _)| node != own && map.takes_shards(node))
         });
         self.owner.store_silence().max(of_runs.unwrap_or_default())

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, ClusterVersion, Heartbeats};
+use freshet_core::cluster::{ClusterMap, Heartbeats};
 use freshet_core::timing::late_after;
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Connection, Task, ThreadPool};
@@ -31,9 +31,6 @@ const WITNESSES_PER_ZONE: usize = 2;
 const MOST_SEALED_WITNESSES_PER_ZONE: usize = 8;
 
 fn witnesses_of(map: &ClusterMap, writer: NodeEpoch) -> Vec<NodeEpoch> {
-    if map.version() < ClusterVersion::V2 {
-        return Vec::new();
-    }
     let mut by_zone = BTreeMap::<&str, Vec<NodeEpoch>>::new();
     for (node, member) in map.live().filter(|&(node, _)| node != writer) {
         by_zone.entry(&member.zone).or_default().push(node);
@@ -87,9 +84,6 @@ fn possible_witnesses(
     heartbeats: &Heartbeats,
     writer: NodeEpoch,
 ) -> BTreeMap<String, Duration> {
-    if map.version() < ClusterVersion::V2 {
-        return BTreeMap::new();
-    }
     let silence = heartbeats.get(&writer).map_or(Duration::ZERO, |it| it.age);
     let mut members =
         BTreeMap::from_iter(context.former_members.within(silence + WITNESS_CHOICE_LAG));

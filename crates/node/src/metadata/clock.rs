@@ -16,7 +16,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, ClusterVersion, Command, Moment, TimeSetting};
+use freshet_core::cluster::{ClusterMap, Command, Moment, TimeSetting};
 use freshet_core::stream::{ClusterStop, SkippedTime};
 use freshet_core::timing::{CLOCK_STEP_SPREAD, heartbeat_interval};
 use freshet_core::{LogPosition, NodeEpoch, StreamEpoch, Timestamp};
@@ -115,15 +115,10 @@ impl ClusterClock {
         *self.upgraded_by.lock()
     }
 
-    /// Learns [`Self::upgraded_by`], as soon as the cluster that `node` has joined has version 2, and the node a shard.
+    /// Learns [`Self::upgraded_by`], as soon as `node` has a shard.
     async fn learn_upgrade_time(&self, node: NodeEpoch) {
-        let is_upgraded = |map: &ClusterMap| map.version() >= ClusterVersion::V2;
-        if !is_upgraded(&*self.map_watcher.reach(LogPosition(node.0)).await) {
-            time_setting::note_upgrade(&self.store, false).await;
-            self.map_watcher.wait_for(is_upgraded).await;
-        }
         self.map_watcher.wait_for(|map| map.shards_of(node).next().is_some()).await;
-        *self.upgraded_by.lock() = time_setting::note_upgrade(&self.store, true).await;
+        *self.upgraded_by.lock() = Some(time_setting::note_upgrade(&self.store).await);
     }
 
     pub fn moment(&self) -> Moment {

@@ -3,17 +3,16 @@
 use std::time::Duration;
 
 use freshet_core::Seq;
-use freshet_core::cluster::{ClusterVersion, Command};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
     Answer, Append, Configure, Create, Expiry, Info, Op, ProducerId, Retention, Settings, Stamp,
 };
 use freshet_node::Node;
+use freshet_storage::keys;
 use futures::FutureExt;
 use futures::future::join;
 
 use crate::rig::{Rig, append, create, name, stamped};
-use crate::ttl_in_outages::join_as_earlier_release;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -102,12 +101,14 @@ async fn a_shortened_retention_counts_from_when_a_slow_write_became_durable() {
 #[tokio::test(start_paused = true)]
 async fn a_shortened_retention_counts_from_no_earlier_than_the_upgrade_under_any_later_node() {
     let rig = Rig::new();
-    rig.seal(join_as_earlier_release(&rig).await).await;
     let node = rig.start(1).await.remove(0);
     create_with_retention(&node, 86_400).await;
     append(&node, &name(0), 0, "old").await;
     rig.host.sleep(SECOND * 200).await;
-    node.propose(Command::RaiseVersion(ClusterVersion::V2)).await.unwrap();
+    // That release notes no time of an upgrade.
+    drop(node);
+    rig.store.delete(&[keys::UPGRADE_TIME.to_owned()]).await.unwrap();
+    let node = rig.start(1).await.remove(0);
     let later = rig.host.sleep(SECOND * 30);
     rig.host.sleep(SECOND).await;
     drop(node);

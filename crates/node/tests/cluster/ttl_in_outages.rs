@@ -4,13 +4,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use freshet_admission::{Patience, Tenant};
-use freshet_core::cluster::{
-    ClusterVersion, Command, Member, NewOwner, Plan, Shard, SupportedVersions,
-};
+use freshet_core::cluster::{ClusterVersion, Command, Member, Plan, SupportedVersions};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings, Shortage};
 use freshet_core::{LogPosition, NodeEpoch, StreamName};
-use freshet_meta::{Commit, Database, Wanted, WriteOutcome};
+use freshet_meta::{Database, Wanted, WriteOutcome};
 use freshet_node::Node;
 use freshet_storage::StoreError;
 use futures::FutureExt;
@@ -205,7 +203,7 @@ async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_while_its_recovery_hu
     assert!(exists(&node, &StreamName::new("again/0").unwrap()).await);
 }
 
-/// Adds a member of release 0.2.0, which has no process.
+/// Adds a member of release 0.3.0, which has no process.
 pub async fn join_as_earlier_release(rig: &Rig) -> NodeEpoch {
     let member = Member {
         url: "earlier".into(),
@@ -215,41 +213,13 @@ pub async fn join_as_earlier_release(rig: &Rig) -> NodeEpoch {
         window: 32,
         log_buckets: Default::default(),
         sealed: false,
-        versions: SupportedVersions { oldest: ClusterVersion::V1, newest: ClusterVersion::V1 },
-        release: "0.2.0".into(),
+        versions: SupportedVersions { oldest: ClusterVersion(1), newest: ClusterVersion::V2 },
+        release: "0.3.0".into(),
     };
     let joined =
         rig.database.join(LogPosition(0), rig.host.random(), Command::Join(member).to_bytes());
     let Ok(WriteOutcome::Done(LogPosition(epoch))) = joined.await else { panic!() };
     NodeEpoch(epoch)
-}
-
-/// The earlier release neither ends an outage nor begins one. It takes all shards, and then stops or is killed.
-#[tokio::test(start_paused = true)]
-async fn the_time_for_which_an_earlier_release_has_served_a_shard_is_no_outage() {
-    for is_killed in [false, true] {
-        let rig = Rig::new();
-        rig.seal(join_as_earlier_release(&rig).await).await;
-        let trial = rig.start(1).await.remove(0);
-        create_streams(&rig, &trial).await;
-        let shards = Vec::from_iter(trial.map().shards().iter().map(Shard::id));
-        trial.drain().await;
-        drop(trial);
-
-        let node = join_as_earlier_release(&rig).await;
-        let assign =
-            Command::Assign(shards.iter().map(|&shard| NewOwner { shard, node }).collect());
-        rig.database.propose(LogPosition(0), assign.to_bytes()).await.unwrap();
-        rig.host.sleep(OUTAGE).await;
-        if !is_killed {
-            let command =
-                Some(Command::Release { node, shards, new_owners: Vec::new() }.to_bytes());
-            let release = Commit { node, number: 1, command, ..Commit::default() };
-            rig.database.commit(LogPosition(0), &release).await.unwrap();
-        }
-        rig.seal(node).await;
-        assert!(!exists(&rig.start(1).await[0], &abandoned()).await, "{is_killed}");
-    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -259,7 +229,7 @@ async fn a_ttl_outlasts_a_stop_before_an_upgrade_is_finalised() {
         rig.seal(join_as_earlier_release(&rig).await).await;
         let node = rig.start(1).await.remove(0);
         create_streams(&rig, &node).await;
-        assert_eq!(node.map().version(), ClusterVersion::V1);
+        assert_eq!(node.map().version(), ClusterVersion::V2);
         if !is_killed {
             node.drain().await;
         }

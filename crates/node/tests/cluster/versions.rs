@@ -155,10 +155,10 @@ async fn the_bucket_of_an_idle_cluster_learns_that_its_upgrade_is_final() {
     let node = rig.start(1).await.remove(0);
     let vault = Vault::of(&rig);
     rig.host.sleep(Duration::from_secs(60)).await;
-    assert_eq!(vault.take().await.version, ClusterVersion::V1);
-    node.propose(Command::RaiseVersion(ClusterVersion::V2)).await.unwrap();
-    rig.host.sleep(Duration::from_secs(1)).await;
     assert_eq!(vault.take().await.version, ClusterVersion::V2);
+    node.propose(Command::RaiseVersion(ClusterVersion::V3)).await.unwrap();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(vault.take().await.version, ClusterVersion::V3);
 }
 
 /// Makes the markers of a stopped cluster say that it has this version.

@@ -6,7 +6,6 @@
 //! So a held backup can be whole, and yet off the list. A hold that has passed the check is therefore
 //! *confirmed* with a second object, by which later runs find the backup.
 
-use bytes::Bytes;
 use freshet_core::Timestamp;
 use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec::{self, DecodeError, Versioned};
@@ -38,15 +37,6 @@ impl Versioned for BackupHold {
 
     fn cluster_version(&self) -> ClusterVersion {
         self.backup.version
-    }
-
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        if cluster >= ClusterVersion::V2 {
-            return codec::with_version(Self::VERSION, self, cluster);
-        }
-        let mut bytes = [&[4], &self.backup.to_bytes_in(cluster)[1..]].concat();
-        codec::encode(&(self.restore_id, &self.prefix, self.since), &mut bytes);
-        bytes.into()
     }
 
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -44,11 +44,9 @@ pub struct SpooledOp {
 impl Versioned for SpooledOp {
     const VERSION: u8 = 3;
 
-    /// No spool has an op of the kind that version 3 has added.
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        let mut bytes = vec![if cluster < ClusterVersion::V2 { 2 } else { Self::VERSION }];
-        codec::encode(self, &mut bytes);
-        bytes.into()
+    /// A spool stays on its machine, so even the mock of the next release writes this format.
+    fn to_bytes_in(&self, _: ClusterVersion) -> Bytes {
+        codec::with_version(Self::VERSION, self, ClusterVersion::V2)
     }
 
     /// The earlier versions have fewer kinds of op, and version 1 no retention that keeps the last records.

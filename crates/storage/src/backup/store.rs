@@ -100,10 +100,6 @@ impl Versioned for Backup {
         self.version
     }
 
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        codec::with_added_field(self, &self.outages, cluster)
-    }
-
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
         let backup = Self::take_earlier_version(version, &mut bytes)?;
         codec::decode(bytes).map(|()| backup)

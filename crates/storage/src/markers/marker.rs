@@ -157,10 +157,6 @@ impl Versioned for MarkerBody {
         self.version
     }
 
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        codec::with_added_field(self, &self.outages, cluster)
-    }
-
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         // Each version has added fields at the end, and version 6 also the first. An empty list, like `None` and 0, is one zero.
         let missing: &[u8] = match version {

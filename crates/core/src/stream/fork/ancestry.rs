@@ -19,8 +19,6 @@ pub struct StreamAncestry {
 impl StreamAncestry {
     /// The most originals that an import may bring. Each era adds one for every ancestor, so this is 60 eras of the deepest fork.
     pub const MAX_ORIGINALS: usize = 4096;
-    /// The most that a node of 0.2.0 can decode.
-    pub const MAX_ORIGINALS_IN_V1: usize = 128;
 
     /// The last offset that the stream shares with each of the others, nearest first.
     pub fn shared_ends(&self, era: Era) -> impl Iterator<Item = Offset> {

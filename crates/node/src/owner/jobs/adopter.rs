@@ -23,7 +23,6 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
-use super::earlier_owners::EarlierOwners;
 use super::early_replay::EarlyReplays;
 use super::gc::GarbageCollector;
 use super::number_skip::{end_era, skip_numbers};
@@ -53,7 +52,6 @@ pub(crate) struct Adopter {
     replayer: WalReplayer,
     early_replays: EarlyReplays,
     order_check: OrderCheck,
-    earlier_owners: Mutex<EarlierOwners>,
     /// The shards whose last adoption has been [held up](Self::hold_up).
     held_up: Mutex<BTreeSet<NameHash>>,
     ready_for: Mutex<Vec<NameHash>>,
@@ -91,7 +89,6 @@ impl Adopter {
             early_replays: EarlyReplays::new(replayer.clone()),
             replayer,
             order_check: OrderCheck::default(),
-            earlier_owners: EarlierOwners::new(context.map()).into(),
             held_up: Mutex::default(),
             ready_for: Mutex::default(),
             previous_loads: Mutex::default(),
@@ -110,7 +107,6 @@ impl Adopter {
         let mut expected = Vec::new();
         loop {
             let map = maps.borrow_and_update().clone();
-            self.earlier_owners.lock().note(&map);
             let move_here = Some(Plan::Move(self.committer.epoch));
             // A prefetch is not declared as a job, so a crash in it could not be blamed on the
             // shard. Shards that may have crashed nodes already are therefore left out.
@@ -493,7 +489,7 @@ impl Adopter {
                 manifests.push(Arc::new(self.context.fatal.unwrap_or_stop(manifest).await));
                 let stored = outages_in(&snapshot.tables, shard.range);
                 let rows = self.context.fatal.unwrap_or_stop(stored).await;
-                outages.push(self.earlier_owners.lock().true_outages(shard.id(), &rows));
+                outages.push(rows.iter().map(|row| row.outage).collect());
             }
             first.get_or_insert(snapshot);
         }

@@ -12,7 +12,6 @@ mod checkpoint_pipeline;
 mod checkpointer;
 mod compaction;
 mod compactor;
-mod earlier_owners;
 mod early_replay;
 mod fork_ref_walk;
 mod gc;

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use freshet_admission::{MemoryPool, Patience};
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::ForkReply;
-use freshet_core::stream::{Answer, Op, Read, Refusal, Shortage, Start, Terms};
+use freshet_core::stream::{Answer, Op, Read, Refusal, Shortage, Terms};
 use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use hashbrown::HashTable;
@@ -119,15 +118,13 @@ impl CallTable {
         let mut parts = SmallVec::<[OwnerPart; 4]>::new();
         let mut waiting = Vec::new();
         let mut waiting_streams = BTreeSet::new();
-        for (place, NewCall { name, kind, mut terms, is_in_group }) in calls.enumerate() {
-            terms.fit_to(|| self.context.map().version());
+        for (place, NewCall { name, kind, terms, is_in_group }) in calls.enumerate() {
             let hash = self.context.hash(&name);
             let shard = routes.destination(hash);
             // A read that names its stream's ID comes from a tail that has fallen behind.
             let is_urgent = matches!(kind, CallKind::Subscribe(Read { stream: Some(_), .. }, _));
             let class = TrafficClass { tenant, is_urgent, is_ordered: is_in_group };
             let id = StreamId { node, serial: first_serial + place as u64 };
-            let kind = self.in_clusters_version(kind);
             let call = Call { id, name, epoch: shard.epoch, first_sent: None, terms, class, kind };
             let part = shard.owner.map(|owner| {
                 let index =
@@ -183,22 +180,6 @@ impl CallTable {
             );
         }
         outcomes
-    }
-
-    /// The nearest kind of call that every member understands.
-    fn in_clusters_version(&self, kind: CallKind) -> CallKind {
-        let is_earlier = || self.context.map().version() < ClusterVersion::V2;
-        match kind {
-            CallKind::Do(Op::ConfigureOnly(_, change)) if is_earlier() => {
-                CallKind::Do(Op::Configure(change))
-            }
-            CallKind::Do(Op::Read(read @ Read { from: Start::PeekAt(seq), .. }))
-                if is_earlier() =>
-            {
-                CallKind::Do(Op::Read(Read { from: Start::At(seq), ..read }))
-            }
-            _ => kind,
-        }
     }
 
     /// Whether a new call can be sent over a link that is ready, without joining its stream's queue.

@@ -10,7 +10,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ErasureScope, PlannedErasure};
 use freshet_core::erasure_log::{self, ErasureMark};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
@@ -150,9 +149,8 @@ impl Erasure<'_> {
         let Some(after) = after.filter(|it| *it.as_str() >= *prefix) else {
             return self.planned(ErasureScope::Prefix(prefix)).await.map(Some);
         };
-        // A node of 0.2.0 would refuse a plan with a range.
         let context = &self.calls.context;
-        if !after.as_str().starts_with(&prefix) || context.map().version() < ClusterVersion::V2 {
+        if !after.as_str().starts_with(&prefix) {
             return Ok(None);
         }
         let page_end = ErasureMark::of_page_end(context.identity.seed, &after);
