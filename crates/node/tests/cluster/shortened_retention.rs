@@ -8,7 +8,6 @@ use freshet_core::stream::{
     Answer, Append, Configure, Create, Expiry, Info, Op, ProducerId, Retention, Settings, Stamp,
 };
 use freshet_node::Node;
-use freshet_storage::keys;
 use futures::FutureExt;
 use futures::future::join;
 
@@ -107,7 +106,7 @@ async fn a_shortened_retention_counts_from_no_earlier_than_the_upgrade_under_any
     rig.host.sleep(SECOND * 200).await;
     // That release notes no time of an upgrade.
     drop(node);
-    rig.store.delete(&[keys::UPGRADE_TIME.to_owned()]).await.unwrap();
+    rig.store.delete(&["clock/upgraded".to_owned()]).await.unwrap();
     let node = rig.start(1).await.remove(0);
     let later = rig.host.sleep(SECOND * 30);
     rig.host.sleep(SECOND).await;
