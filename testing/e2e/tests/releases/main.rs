@@ -45,9 +45,10 @@ macro_rules! release {
 release!(release_070fa5e, "070fa5e");
 release!(release_67822936, "67822936");
 release!(release_72a49042, "72a49042");
+release!(release_68a9f1c4, "68a9f1c4");
 
 /// The release that this build runs beside.
-const LAST_RELEASE: &str = "72a49042";
+const LAST_RELEASE: &str = "68a9f1c4";
 
 /// A restore ends with a rebuild, so this covers both.
 #[tokio::test]
