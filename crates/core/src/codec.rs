@@ -97,6 +97,12 @@ pub fn with_added_field<T: Versioned>(
     bytes.slice(..bytes.len() - field.len())
 }
 
+/// Encodes a value to which the cluster's version 3 has added only variants. An earlier cluster has none of those, and
+/// gets the same bytes under the version before.
+pub fn with_added_variants<T: Versioned>(value: &T, cluster: ClusterVersion) -> Bytes {
+    with_version(T::VERSION - u8::from(cluster < ClusterVersion::V3), value, cluster)
+}
+
 /// Adds `value` to the end of `bytes`.
 pub fn encode<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, OntoVec(bytes))

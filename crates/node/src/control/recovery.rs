@@ -231,7 +231,7 @@ impl Recovery<'_> {
         let node = self.row.node;
         loop {
             let copy = reader.skip_to_fences().await;
-            let save = copy.save(&self.context.bucket, node);
+            let save = copy.save(&self.context.bucket, node, self.context.map().version());
             if let (Err(error), ..) = join3(reader.skip_to_end(), save, self.check_store()).await {
                 tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
                 std::future::pending().await

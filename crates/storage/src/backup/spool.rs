@@ -42,16 +42,21 @@ pub struct SpooledOp {
 }
 
 impl Versioned for SpooledOp {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 
-    /// A spool stays on its machine, so even the mock of the next release writes this format.
-    fn to_bytes_in(&self, _: ClusterVersion) -> Bytes {
-        codec::with_version(Self::VERSION, self, ClusterVersion::V2)
+    /// Only a cluster of version 3 takes the ops that came with this version.
+    fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::V3
+    }
+
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        // A spool stays on its machine, so even the mock of the next release writes this format.
+        codec::with_added_variants(self, cluster.min(ClusterVersion::V3))
     }
 
     /// The earlier versions have fewer kinds of op, and version 1 no retention that keeps the last records.
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        if let 1 | 2 = version { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
+        if let 1..=3 = version { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
     }
 }
 

@@ -6,7 +6,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use freshet_core::codec::Versioned;
+use freshet_core::cluster::ClusterVersion;
+use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::{BatchNo, NodeEpoch};
 use serde::{Deserialize, Serialize};
 
@@ -24,17 +25,26 @@ pub struct EndCopy {
 }
 
 impl Versioned for EndCopy {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        codec::with_added_variants(self, cluster)
+    }
+
+    /// Version 1 has fewer kinds of entry.
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version == 1 { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
+    }
 }
 
 impl EndCopy {
-    /// Recoveries that copy the same batches write the same bytes, so they may share the key.
-    pub async fn save(&self, bucket: &RetryingStore, writer: NodeEpoch) {
+    /// Recoveries that copy the same batches write the same frames, so they may share the key.
+    pub async fn save(&self, bucket: &RetryingStore, writer: NodeEpoch, cluster: ClusterVersion) {
         if self.batches.is_empty() {
             return;
         }
         let mut body = Vec::new();
-        frame::write(&mut body, |payload| payload.extend(self.to_bytes()));
+        frame::write(&mut body, |payload| payload.extend(self.to_bytes_in(cluster)));
         let bucket = bucket.with_priority(StorePriority::Recovery);
         bucket.put(&keys::end_copy(writer, &self.batches), &[body.into()], Put::Overwrite).await;
     }

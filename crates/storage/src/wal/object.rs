@@ -20,8 +20,10 @@ use crate::frame;
 const MAGIC: [u8; 3] = *b"FWL";
 /// Version 10. The byte counts on from the digits of the earlier versions.
 const VERSION: u8 = b'9' + 1;
+/// Version 11, which the cluster's version 3 has. It differs only in having more kinds of [`Entry`].
+const VERSION_IN_V3: u8 = VERSION + 1;
 /// The same, except in the [mock release](mock_release).
-const NEWEST_VERSION: u8 = VERSION + mock_release::IS_BUILT as u8;
+const NEWEST_VERSION: u8 = VERSION_IN_V3 + mock_release::IS_BUILT as u8;
 /// The first frame holds those and the object's length, in every version. Its size is fixed and its
 /// checksum is its own, so that no flipped bit can make a whole object pass for a torn one.
 const FIRST_FRAME_BYTES: usize = frame::HEADER_BYTES + 12;
@@ -169,7 +171,11 @@ impl SlotObject {
                 mock_release::scramble(&mut bytes[frame::HEADER_BYTES..]);
             }
         });
-        let version = if cluster.is_mock() { NEWEST_VERSION } else { VERSION };
+        let version = match cluster {
+            _ if cluster.is_mock() => NEWEST_VERSION,
+            _ if cluster >= ClusterVersion::V3 => VERSION_IN_V3,
+            _ => VERSION,
+        };
         let length = PREAMBLE_BYTES + header.len() + frames.iter().map(Bytes::len).sum::<usize>();
         let kind = WalObjectKind::Batches;
         let mut front = Preamble { kind, node, slot, length: length as u64 }.encode(version);
