@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::rings::Rings;
 use crate::codec::{self, DecodeError, Versioned};
 use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
+use crate::version::ClusterVersion;
 use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
 
 /// The payload of a heartbeat: the node's health for the failure detector, and its load for the
@@ -55,6 +57,9 @@ pub struct NodeReport {
     /// need GETs.
     pub index_percent: u16,
     pub latencies: RecentLatencies,
+    /// The addresses of the peers that may be witnesses of the node's WAL beyond `durable`. A recovery asks them.
+    /// Before the cluster's version 3, a heartbeat names none.
+    pub witnesses: Vec<String>,
 }
 
 /// Histograms of the last few seconds, which are only shown to operators. Each has a count for each bucket of the
@@ -101,10 +106,19 @@ impl NodeReport {
 }
 
 impl Versioned for NodeReport {
-    const VERSION: u8 = 11;
+    const VERSION: u8 = 12;
+
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        codec::with_added_field(self, &self.witnesses, cluster)
+    }
 
     /// After an upgrade, a killed node's last report is still needed as the witness of where its WAL ends.
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version == 11 {
+            let mut extended = bytes.to_vec();
+            codec::encode(&Self::default().witnesses, &mut extended);
+            return codec::decode(&extended);
+        }
         let (6 | 10) = version else { return Err(DecodeError::Version(version)) };
         let mut report = Self::default();
         (report.settled, report.unreachable, report.doubted) = codec::take(&mut bytes)?;

@@ -140,6 +140,7 @@ impl Heartbeater {
             waived_parts,
             latencies: self.context.latencies.lock().clone(),
             index_percent: *self.index_percent.lock(),
+            witnesses: Vec::new(),
         };
         // If this heartbeat is the last, the recovery must still learn when the shards were last served.
         report.time = time - self.owner.shards.unstored_outage().saturating_sub(report.out_for());
