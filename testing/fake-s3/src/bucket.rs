@@ -87,6 +87,13 @@ impl Bucket {
         etag
     }
 
+    /// Makes an object look as if it had been written at this time.
+    pub fn backdate(&mut self, key: &str, time: SystemTime) {
+        if let Some(object) = self.objects.get_mut(key) {
+            object.modified = time;
+        }
+    }
+
     /// Returns whether there was such an object.
     pub fn remove(&mut self, key: &str) -> bool {
         self.replaced.remove(key);

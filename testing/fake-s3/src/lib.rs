@@ -42,6 +42,9 @@ use tokio::net::{TcpListener, TcpSocket};
 pub const ACCESS_KEY: &str = "freshet";
 pub const SECRET_KEY: &str = "freshet-secret";
 pub const REGION: &str = "us-east-1";
+/// A PUT's header with the time to give its object, in RFC 3339. Without the original times, a bucket that is
+/// loaded from files is a copy to its nodes.
+pub const WRITTEN_AT: &str = "lab-written-at";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

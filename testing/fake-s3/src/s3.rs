@@ -166,6 +166,8 @@ impl S3 for Api {
         let torn = is_torn.then(|| body.slice(..rand::random_range(0..body.len().max(1))));
         let body =
             Body::keep(body, self.0.dir.as_deref()).await.map_err(S3Error::internal_error)?;
+        let written_at = request.headers.get(crate::WRITTEN_AT).and_then(|it| it.to_str().ok());
+        let written_at = written_at.and_then(|it| humantime::parse_rfc3339(it).ok());
         let (input, faults) = (Arc::new(request.input), conditions.faults);
         if happens(faults.duplicate_rate) {
             let (store, input, body) = (self.0.clone(), input.clone(), body.clone());
@@ -177,7 +179,11 @@ impl S3 for Api {
         let landing = self.perform(input.bucket.clone(), lead, move |bucket| {
             match fate {
                 PutFate::Lands | PutFate::LandsAfter(_) => {
-                    return put_if(bucket, &input, body, faults);
+                    let etag = put_if(bucket, &input, body, faults)?;
+                    if let Some(time) = written_at {
+                        bucket.backdate(&input.key, time);
+                    }
+                    return Ok(etag);
                 }
                 PutFate::LandsButFails | PutFate::Tears => {
                     drop(put_if(bucket, &input, torn.map_or(body, Body::InMemory), faults));

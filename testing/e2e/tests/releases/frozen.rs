@@ -25,12 +25,12 @@ pub struct Frozen {
 
 impl Frozen {
     pub async fn on_sqlite(release: &str) -> Self {
-        Self::unpack(&format!("{release}-sqlite.tar.gz")).await
+        Self::unpack(&format!("{release}-sqlite.tar.gz"), "-xzmf").await
     }
 
-    /// Serves the main bucket and the log buckets. There is no database yet.
+    /// Serves the main bucket and the log buckets, whose objects keep their times. There is no database yet.
     pub async fn on_s3(release: &str) -> Self {
-        let mut frozen = Self::unpack(&format!("{release}-postgres.tar.gz")).await;
+        let mut frozen = Self::unpack(&format!("{release}-postgres.tar.gz"), "-xzf").await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let conditions =
@@ -40,8 +40,11 @@ impl Frozen {
         for file in files_below(&buckets) {
             let url =
                 format!("http://{address}/{}", file.strip_prefix(&buckets).unwrap().display());
+            let written_at = fs::metadata(&file).unwrap().modified().unwrap();
             let object = fs::read(file).unwrap();
             let request = client.put(url).header("content-length", object.len());
+            let request = request
+                .header(fake_s3::WRITTEN_AT, humantime::format_rfc3339(written_at).to_string());
             let response = request.body(object).send().await;
             response.unwrap().error_for_status().unwrap();
         }
@@ -63,10 +66,10 @@ impl Frozen {
         postgres
     }
 
-    async fn unpack(archive: &str) -> Self {
+    async fn unpack(archive: &str, flags: &str) -> Self {
         let folder = TempDir::new().unwrap();
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("../releases").join(archive);
-        succeed(Command::new("tar").arg("-xzmf").arg(archive).current_dir(&folder)).await;
+        succeed(Command::new("tar").arg(flags).arg(archive).current_dir(&folder)).await;
         let expected = fs::read(folder.path().join("expected.json")).unwrap();
         let expected = Expected(serde_json::from_slice(&expected).unwrap());
         let ports = std::array::from_fn(|_| Port::claim().unwrap());
