@@ -67,8 +67,8 @@ pub use freshet_core::stream::{
     Op, Page, Paging, ProducerId, Read, Refusal, Retention, Settings, Stamp, Start,
 };
 pub use freshet_core::{
-    BadHeaders, BadOffset, Bodies, Headers, Offset, Record, Seq, Span, StreamId, StreamName,
-    StreamTag, Timestamp,
+    BadHeaders, BadOffset, Bodies, Headers, Mark, MarkedOffset, Offset, Record, Seq, Span,
+    StreamId, StreamName, StreamTag, Timestamp,
 };
 
 pub use self::claim::ClaimHolder;

@@ -14,6 +14,7 @@ pub mod feed;
 mod headers;
 mod life;
 pub mod listing;
+mod mark;
 pub mod mock_release;
 mod name;
 mod numbers;
@@ -28,11 +29,12 @@ mod version;
 
 pub use headers::{BadHeaders, Headers};
 pub use life::ClusterLife;
+pub use mark::{MAX_HELD_BYTES, Mark};
 pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
 pub use numbers::{
     BatchNo, Era, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch,
     StreamId, Timestamp,
 };
-pub use offset::{BadOffset, Offset, StreamTag};
+pub use offset::{BadOffset, MarkedOffset, Offset, StreamTag};
 pub use portion::portion;
 pub use record::{Bodies, Record, RecordTooLarge, Span};

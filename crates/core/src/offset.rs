@@ -9,18 +9,17 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Era, Seq, StreamId};
+use crate::{Era, Mark, Seq, StreamId};
 
 /// Digits in each half of an offset's text.
 const DIGITS: usize = 16;
 /// The second half is the tag times this. Offsets are meant to be opaque, but `y-durable-streams` adds 1 to
-/// that half and expects to skip nothing. So its last four digits are ignored.
+/// that half and expects to skip nothing. So its last four digits are no part of the tag.
 const TAG_UNIT: u64 = 10_000;
 /// A stream's tag has twelve digits. That package adds in floating point, so the half must stay below 2^53.
 const TAGS: Range<u64> = 100_000_000_000..900_000_000_000;
-/// The first of the ignored digits.
+/// The first two of those four digits hold the [`Mark`].
 const MARK_PLACE: usize = 2 * DIGITS - 3;
-const MARK: u8 = b'5';
 const PENDING: u64 = 1_000_000_000_000;
 
 /// A hash of a stream's ID that fits in an offset.
@@ -77,10 +76,25 @@ pub struct Offset {
     pub tag: StreamTag,
 }
 
-/// The error for a text that is no offset.
+/// An offset as a reader of text has it, which may lie within a character or a CRLF.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MarkedOffset {
+    pub boundary: Offset,
+    pub mark: Mark,
+}
+
+/// The error for a text that is no offset, or none from which whole records can be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("give an offset as the stream has returned it, such as 0000000000000042_3141592653580000")]
-pub struct BadOffset;
+pub enum BadOffset {
+    #[error(
+        "give an offset as the stream has returned it, such as 0000000000000042_3141592653580000"
+    )]
+    Malformed,
+    #[error(
+        "an event gave this offset within a character, so whole records cannot go on from it; read its text with a plain GET first"
+    )]
+    WithinCharacter,
+}
 
 impl Offset {
     /// The text, without the cost of `Display`.
@@ -94,17 +108,6 @@ impl Offset {
             }
         }
         text
-    }
-
-    /// The text for a reader of events who is within a character there. It parses as the plain text does.
-    pub fn to_marked_ascii(self) -> [u8; 2 * DIGITS + 1] {
-        let mut text = self.to_ascii();
-        text[MARK_PLACE] = MARK;
-        text
-    }
-
-    pub fn is_marked(text: &str) -> bool {
-        text.as_bytes().get(MARK_PLACE) == Some(&MARK)
     }
 
     /// The text, unless the offset names no stream, as from a node of 0.2.0 that sends no tags.
@@ -128,18 +131,55 @@ impl From<Seq> for Offset {
     }
 }
 
+/// Refuses an offset whose reader lacks bytes before the boundary. [`MarkedOffset`] takes every offset.
 impl FromStr for Offset {
+    type Err = BadOffset;
+
+    fn from_str(text: &str) -> Result<Self, BadOffset> {
+        text.parse::<MarkedOffset>()?.between_records()
+    }
+}
+
+impl MarkedOffset {
+    pub fn to_ascii(self) -> [u8; 2 * DIGITS + 1] {
+        let mut text = self.boundary.to_ascii();
+        text[MARK_PLACE..][..2].copy_from_slice(&self.mark.to_digits());
+        text
+    }
+
+    /// The boundary, for a read of whole records.
+    pub fn between_records(self) -> Result<Offset, BadOffset> {
+        match self.mark {
+            Mark::AtBoundary | Mark::AfterCr => Ok(self.boundary),
+            Mark::Held { .. } | Mark::Unspecified => Err(BadOffset::WithinCharacter),
+        }
+    }
+
+    /// The first record of which the reader may lack a byte. A trim at this offset must keep it.
+    pub fn first_needed(self) -> Seq {
+        self.mark.first_needed(self.boundary.seq)
+    }
+}
+
+impl From<Offset> for MarkedOffset {
+    fn from(boundary: Offset) -> Self {
+        Self { boundary, mark: Mark::AtBoundary }
+    }
+}
+
+impl FromStr for MarkedOffset {
     type Err = BadOffset;
 
     fn from_str(text: &str) -> Result<Self, BadOffset> {
         let number = |half: &str| {
             let is_plain = half.len() == DIGITS && half.bytes().all(|it| it.is_ascii_digit());
-            half.parse::<u64>().ok().filter(|_| is_plain).ok_or(BadOffset)
+            half.parse::<u64>().ok().filter(|_| is_plain).ok_or(BadOffset::Malformed)
         };
-        let (seq, tag) = text.split_once('_').ok_or(BadOffset)?;
-        let offset = StreamTag(number(tag)? / TAG_UNIT).at(Seq(number(seq)?));
-        let is_possible = offset.tag == StreamTag::ANY || offset.tag.names_a_stream();
-        is_possible.then_some(offset).ok_or(BadOffset)
+        let (seq, tag) = text.split_once('_').ok_or(BadOffset::Malformed)?;
+        let boundary = StreamTag(number(tag)? / TAG_UNIT).at(Seq(number(seq)?));
+        let mark = Mark::from_digits([MARK_PLACE, MARK_PLACE + 1].map(|it| text.as_bytes()[it]));
+        let is_possible = boundary.tag == StreamTag::ANY || boundary.tag.names_a_stream();
+        is_possible.then_some(Self { boundary, mark }).ok_or(BadOffset::Malformed)
     }
 }
 
@@ -183,15 +223,32 @@ mod tests {
     fn the_second_half_is_sixteen_digits_and_zeros_name_no_stream() {
         let parse = |rest: &str| format!("0000000000000042{rest}").parse::<Offset>();
         assert_eq!(parse("_0000000000000001"), Ok(Seq(42).into()));
-        assert_eq!(parse("_9999999999999999"), Err(BadOffset));
+        assert_eq!(parse("_9999999999999999"), Err(BadOffset::Malformed));
         for rest in ["", "_", "_1", "-0000000000000000", "_000000000000000x", "_+000000000000000"] {
-            assert_eq!(parse(rest), Err(BadOffset), "{rest}");
+            assert_eq!(parse(rest), Err(BadOffset::Malformed), "{rest}");
+        }
+    }
+
+    #[test]
+    fn a_mark_parses_back_even_with_one_added_and_has_the_digit_that_0_3_0_looks_at() {
+        let boundary = tag(3, 7).at(Seq(42));
+        let held = |records| Mark::Held { records };
+        let marks = [Mark::Unspecified, held(1), held(2), held(3), Mark::AfterCr];
+        for (digit, mark) in marks.into_iter().enumerate() {
+            let text = |last| format!("0000000000000042_8038315626435{digit}0{last}");
+            let marked = MarkedOffset { boundary, mark };
+            assert_eq!(marked.to_ascii(), text(0).as_bytes());
+            assert_eq!([text(0).parse(), text(1).parse()], [Ok(marked); 2]);
+            assert_eq!(text(0).parse::<Offset>().is_ok(), mark == Mark::AfterCr);
         }
     }
 
     #[test]
     fn an_offset_of_no_known_stream_is_refused() {
-        assert_eq!(StreamTag::unknown().at(Seq(42)).to_string().parse::<Offset>(), Err(BadOffset));
+        assert_eq!(
+            StreamTag::unknown().at(Seq(42)).to_string().parse::<Offset>(),
+            Err(BadOffset::Malformed)
+        );
     }
 
     #[test]

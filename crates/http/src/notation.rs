@@ -7,12 +7,12 @@ use std::num::NonZeroU64;
 use freshet_core::batch::MAX_NUMBER;
 use freshet_core::cluster::Moment;
 use freshet_core::stream::{Configure, Expiry, ExpiryKind, Op, Retention};
-use freshet_core::{LogicalTime, Offset, StreamId, Timestamp};
+use freshet_core::{LogicalTime, MarkedOffset, StreamId, Timestamp};
 
 use crate::error::ApiError;
 
 /// Parses an offset. `what` names the header or parameter, for the error message.
-pub fn offset(what: &str, text: &[u8]) -> Result<Offset, ApiError> {
+pub fn offset(what: &str, text: &[u8]) -> Result<MarkedOffset, ApiError> {
     let offset = String::from_utf8_lossy(text).parse();
     offset.map_err(|error| ApiError::bad_request(format_args!("{what}: {error}")))
 }

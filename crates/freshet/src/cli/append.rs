@@ -17,7 +17,7 @@ use super::gatherer::Gatherer;
 use super::input;
 use super::interruptible::InterruptibleInput;
 use super::output::{count, progress};
-use super::streams::{SettingsFlags, StreamFlags, look_up, position};
+use super::streams::{SettingsFlags, StreamFlags, boundary, look_up};
 
 /// How many records are read ahead while the producer's buffer is full.
 const READ_AHEAD: usize = 64;
@@ -40,7 +40,7 @@ pub struct AppendFlags {
     #[arg(long, conflicts_with_all = ["if_next", "trim"])]
     claim: bool,
     /// Store all of the input at once, and only if the stream ends at this `next_offset` or number
-    #[arg(long, value_name = "POSITION", value_parser = position)]
+    #[arg(long, value_name = "POSITION", value_parser = boundary)]
     if_next: Option<Offset>,
     /// Store all of the input at once, and with it drop all earlier records
     #[arg(long)]

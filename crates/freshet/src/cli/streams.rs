@@ -8,8 +8,8 @@ use freshet_client::{
     Answer, Client, ContentType, Error, Expiry, Info, Item, Offset, Op, ProducerId, Refusal,
     Retention, Seq, Settings, Stream, StreamName, Timestamp,
 };
-use freshet_core::LogicalTime;
 use freshet_core::stream::{Start, skips};
+use freshet_core::{LogicalTime, MarkedOffset};
 use serde_json::{Value, json};
 
 use super::connection::ConnectionFlags;
@@ -50,9 +50,25 @@ pub fn name(text: &str) -> anyhow::Result<StreamName> {
 }
 
 /// Parses an offset, or a record's number, which is meant for whichever stream has the name.
-pub fn position(text: &str) -> Result<Offset, &'static str> {
-    let number = text.parse().map(|number| Seq(number).into());
-    number.or_else(|_| text.parse()).map_err(|_| "give a `next_offset`, or a record's number")
+fn marked_position(text: &str) -> anyhow::Result<MarkedOffset> {
+    let number = text.parse().map(|number| Offset::from(Seq(number)).into());
+    number.or_else(|_| text.parse()).ok().context("give a `next_offset`, or a record's number")
+}
+
+/// A position for a read, which gives whole records.
+pub fn position(text: &str) -> anyhow::Result<Offset> {
+    Ok(marked_position(text)?.between_records()?)
+}
+
+/// A position for a fork or a conditional append.
+pub fn boundary(text: &str) -> anyhow::Result<Offset> {
+    Ok(marked_position(text)?.boundary)
+}
+
+/// A position for a trim, which keeps the bytes that an event has held back.
+fn trim_position(text: &str) -> anyhow::Result<Offset> {
+    let offset = marked_position(text)?;
+    Ok(offset.boundary.at_most(offset.first_needed()))
 }
 
 /// The name's last deletion before its present stream. A change that carries it reaches no later stream.
@@ -148,7 +164,7 @@ pub struct CreateFlags {
     #[arg(long, value_name = "SOURCE", value_parser = name, conflicts_with = "settings")]
     fork_of: Option<StreamName>,
     /// Take only the source's records before this `next_offset`, or this record's number
-    #[arg(long, value_name = "POSITION", value_parser = position, requires = "fork_of")]
+    #[arg(long, value_name = "POSITION", value_parser = boundary, requires = "fork_of")]
     before: Option<Offset>,
     #[command(flatten)]
     stream: StreamFlags,
@@ -239,7 +255,7 @@ pub struct TrimFlags {
 #[group(required = true, multiple = false)]
 struct TrimPoint {
     /// Drop the records before this `next_offset`, or this record's number
-    #[arg(long, value_name = "POSITION", value_parser = position)]
+    #[arg(long, value_name = "POSITION", value_parser = trim_position)]
     before: Option<Offset>,
     /// Drop all but this many of the latest records
     #[arg(long, value_name = "COUNT")]

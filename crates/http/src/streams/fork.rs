@@ -26,6 +26,8 @@ pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>
     access.may(Right::Fork, &source)?;
     let sub_offset = sub_offset.map(|text| notation::number("Stream-Fork-Sub-Offset", text));
     let offset = offset.map(|text| notation::offset("Stream-Fork-Offset", text)).transpose()?;
+    // The fork inherits the bytes that an event has held back, so the marked offset goes on in it.
+    let offset = offset.map(|offset| offset.boundary);
     Ok(Some(Box::new(Fork {
         offset: offset.map(|offset| offset.seq),
         tag: offset.map_or(StreamTag::ANY, |offset| offset.tag),

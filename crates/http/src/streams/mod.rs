@@ -9,6 +9,7 @@ mod configure;
 mod create;
 mod cursor;
 mod describe;
+mod edges;
 mod erasure;
 mod fork;
 pub mod format;
@@ -17,6 +18,7 @@ mod path;
 mod query;
 mod read;
 mod sse;
+mod text;
 mod write;
 
 use std::sync::Arc;
@@ -98,8 +100,8 @@ impl StreamRequest {
             Method::DELETE => match head.uri.query() {
                 Some(query) => {
                     let before = query::trim_point(query)?;
-                    let trim = Op::Trim { before: before.seq };
-                    StreamOperation::bare(trim, Terms::requiring(Some(before)))
+                    let trim = Op::Trim { before: before.first_needed() };
+                    StreamOperation::bare(trim, Terms::requiring(Some(before.boundary)))
                 }
                 None => StreamOperation::bare(Op::Delete, Terms::default()),
             },

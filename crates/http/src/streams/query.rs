@@ -2,7 +2,7 @@
 
 use freshet_core::batch::check_op;
 use freshet_core::stream::{Op, Paging, Start};
-use freshet_core::{Offset, Seq};
+use freshet_core::{Mark, MarkedOffset, Offset, Seq};
 
 use super::cursor::EchoedCursor;
 use super::format::ReadFormat;
@@ -15,8 +15,10 @@ pub const NOW: Start = Start::Last(0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadQuery {
     pub from: Start,
-    /// Whether `from` is an offset that an event has given within a character.
-    pub is_within_character: bool,
+    /// The offset that `from` stands for, with its mark.
+    pub offset: Option<MarkedOffset>,
+    /// The offset that ends the paging, with its mark.
+    pub before: Option<MarkedOffset>,
     pub live: Option<LiveMode>,
     pub format: ReadFormat,
     /// A long-poll has only a limit.
@@ -34,18 +36,26 @@ pub enum LiveMode {
 impl ReadQuery {
     pub fn parse(query: &str) -> Result<Self, ApiError> {
         let mut from = None;
-        let mut is_within_character = false;
+        let (mut offset, mut before) = (None, None);
         let mut live = None;
         let mut cursor = EchoedCursor::default();
         let mut paging = None::<Paging>;
         let mut format = ReadFormat::Plain;
         for pair in query.split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
-            is_within_character |= key == "offset" && Offset::is_marked(value);
             let repeated = match key {
-                "offset" | "last" | "since" => from.replace(start(key, value)?).is_some(),
+                "offset" | "last" | "since" => {
+                    let start;
+                    (start, offset) = start_and_offset(key, value)?;
+                    from.replace(start).is_some()
+                }
+                "before" => {
+                    let end = end(value)?;
+                    paging.get_or_insert_default().before = Some(end.boundary);
+                    before.replace(end).is_some()
+                }
                 "live" => live.replace(mode(value)?).is_some(),
-                "limit" | "max_bytes" | "before" | "until" | "backwards" => {
+                "limit" | "max_bytes" | "until" | "backwards" => {
                     set_paging(paging.get_or_insert_default(), key, value)?
                 }
                 "cursor" => {
@@ -84,7 +94,22 @@ impl ReadQuery {
                 ));
             }
         }
-        Ok(Self { from, is_within_character, live, format, paging, cursor })
+        Ok(Self { from, offset, before, live, format, paging, cursor })
+    }
+
+    /// Refuses offsets from which the format cannot go on.
+    pub fn check_marks(&self) -> Result<(), ApiError> {
+        if self.format == ReadFormat::Records {
+            for offset in self.offset.into_iter().chain(self.before) {
+                offset.between_records().map_err(ApiError::bad_request)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The mark of the read's offset, for a chunk that begins at `start`.
+    pub fn mark_at(&self, start: Seq) -> Mark {
+        self.offset.filter(|it| it.boundary.seq == start).map_or(Mark::AtBoundary, |it| it.mark)
     }
 }
 
@@ -96,10 +121,6 @@ fn set_paging(paging: &mut Paging, key: &str, value: &str) -> Result<bool, ApiEr
         "limit" => paging.limit.replace(notation::limit(key, number()?)?).is_some(),
         "max_bytes" => paging.max_bytes.replace(notation::limit(key, number()?)?).is_some(),
         "until" => paging.until.replace(notation::time(key, value.as_bytes())?).is_some(),
-        "before" if value.contains('_') => {
-            paging.before.replace(notation::offset("`before`", value.as_bytes())?).is_some()
-        }
-        "before" => paging.before.replace(Seq(number()?).into()).is_some(),
         _ => {
             let backwards = value.parse();
             let backwards =
@@ -109,15 +130,23 @@ fn set_paging(paging: &mut Paging, key: &str, value: &str) -> Result<bool, ApiEr
     })
 }
 
-fn start(key: &str, value: &str) -> Result<Start, ApiError> {
-    match (key, notation::unescape(value)?.as_bytes()) {
-        ("last", count) => notation::number(key, count).map(Start::Last),
-        ("since", time) => notation::time(key, time).map(Start::Time),
-        (_, b"-1") => Ok(Start::Oldest),
-        (_, b"now") => Ok(NOW),
+fn start_and_offset(key: &str, value: &str) -> Result<(Start, Option<MarkedOffset>), ApiError> {
+    Ok(match (key, notation::unescape(value)?.as_bytes()) {
+        ("last", count) => (Start::Last(notation::number(key, count)?), None),
+        ("since", time) => (Start::Time(notation::time(key, time)?), None),
+        (_, b"-1") => (Start::Oldest, None),
+        (_, b"now") => (NOW, None),
         (_, offset) => {
-            notation::offset("`offset`, unless it is -1 or now", offset).map(Start::from)
+            let offset = notation::offset("`offset`, unless it is -1 or now", offset)?;
+            (offset.boundary.into(), Some(offset))
         }
+    })
+}
+
+fn end(value: &str) -> Result<MarkedOffset, ApiError> {
+    match notation::unescape(value)?.as_bytes() {
+        offset if offset.contains(&b'_') => notation::offset("`before`", offset),
+        number => Ok(Offset::from(Seq(notation::number("before", number)?)).into()),
     }
 }
 
@@ -131,7 +160,7 @@ fn mode(value: &str) -> Result<LiveMode, ApiError> {
 
 /// Parses the offset of a trim. A DELETE with any other query is an error, so a misspelt trim does
 /// not delete the stream.
-pub fn trim_point(query: &str) -> Result<Offset, ApiError> {
+pub fn trim_point(query: &str) -> Result<MarkedOffset, ApiError> {
     let advice = "use ?before=<offset> to trim the stream, or no query at all to delete it";
     let offset = query.strip_prefix("before=").ok_or_else(|| ApiError::bad_request(advice))?;
     notation::offset("`before`", notation::unescape(offset)?.as_bytes())

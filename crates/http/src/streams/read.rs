@@ -12,9 +12,11 @@ use http::request::Parts;
 use tokio::time::Instant;
 
 use super::cursor;
+use super::edges::Edges;
 use super::format::ReadFormat;
 use super::query::{LiveMode, NOW, ReadQuery};
-use super::sse::{self, UnfinishedCharacter};
+use super::sse;
+use super::text::{Charset, UnfinishedCharacter, has_no_news};
 use crate::auth::Access;
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
@@ -41,11 +43,14 @@ pub struct ReadRequest {
 
 impl ReadRequest {
     pub fn parse(head: &Parts) -> Result<Self, ApiError> {
-        let query = ReadQuery::parse(head.uri.query().unwrap_or_default())?;
+        let mut query = ReadQuery::parse(head.uri.query().unwrap_or_default())?;
         let resumes = sse::last_event_id(&head.headers)?;
         if resumes.is_some() && query.live != Some(LiveMode::Sse) {
             return Err(ApiError::bad_request("send Last-Event-ID only with live=sse"));
         }
+        query.offset = resumes.or(query.offset);
+        query.check_marks()?;
+        let resumes = resumes.map(|offset| offset.boundary);
         let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
         Ok(Self {
             query,
@@ -80,15 +85,16 @@ impl ReadRequest {
                 let (outcome, tag) = streams.call(name.clone(), read).tagged().await;
                 let response = match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
                     Answer::Read(chunk) => {
-                        let held = self.held_before(&chunk, &name, node, context).await?;
-                        self.render(chunk, held, None, node.host(), context).await
+                        let edges = Edges::of(&chunk, &self.query, &name, node, context).await?;
+                        self.render(chunk, edges, None, node.host(), context).await
                     }
                     Answer::Page(mut page) => {
                         if format == ReadFormat::Records {
                             records::shorten_page(&mut page);
                         }
-                        let held = self.held_before(&page.chunk, &name, node, context).await?;
-                        self.render(page.chunk, held, Some(page.more), node.host(), context).await
+                        let edges =
+                            Edges::of(&page.chunk, &self.query, &name, node, context).await?;
+                        self.render(page.chunk, edges, Some(page.more), node.host(), context).await
                     }
                     _ => Err(ApiError::unexpected_answer()),
                 };
@@ -125,59 +131,21 @@ impl ReadRequest {
                 chunk = long_poll(&mut tail, context) => chunk,
             };
             let mut chunk = chunk.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))?;
-            if chunk.spans.is_empty() {
-                break self
-                    .position_headers(StatusCode::NO_CONTENT, &chunk)
-                    .static_header(CACHE_CONTROL, "no-store");
-            }
             let start = chunk.start;
             let limit = self.query.paging.and_then(|paging| paging.limit);
             records::truncate(&mut chunk, limit.map_or(u64::MAX, u64::from));
-            let held = self.held_before(&chunk, tail.name(), node, context).await?;
-            let response = self.render(chunk, held, None, host, context).await;
+            let edges = Edges::of(&chunk, &self.query, tail.name(), node, context).await?;
+            if chunk.spans.is_empty() && edges.keep_the_body() {
+                break position_headers(StatusCode::NO_CONTENT, &chunk, &edges)
+                    .static_header(CACHE_CONTROL, "no-store");
+            }
+            let response = self.render(chunk, edges, None, host, context).await;
             if response.is_ok() || !context.wait_for_room().await {
                 break response?;
             }
             tail.continue_at(start);
         };
         Ok(response.number(STREAM_CURSOR, cursor::after(self.query.cursor, host)))
-    }
-
-    /// What the events have held back from a reader who now goes on with `chunk`.
-    async fn held_before(
-        &self,
-        chunk: &Chunk,
-        name: &StreamName,
-        node: &Node,
-        context: &RequestContext,
-    ) -> Result<UnfinishedCharacter, ApiError> {
-        if !self.query.is_within_character
-            || has_no_news(chunk)
-            || !self.query.format.content_type(chunk).is_text()
-        {
-            return Ok(UnfinishedCharacter::default());
-        }
-        let read = async {
-            let from = chunk.info.offset(chunk.start).into();
-            let mut tail = node.streams(context.requester()).tail(name.clone(), from);
-            let held = UnfinishedCharacter::before(chunk, &mut tail).await;
-            held.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))
-        };
-        // Boxed, so that the other reads carry no room for it.
-        Box::pin(read).await
-    }
-
-    /// A response with the headers that give the reader's position after this chunk.
-    fn position_headers(&self, status: StatusCode, chunk: &Chunk) -> ResponseBuilder {
-        let next = chunk.next_offset();
-        let is_marked = self.query.is_within_character && has_no_news(chunk);
-        ResponseBuilder::for_read(status)
-            .text(
-                STREAM_NEXT_OFFSET,
-                if is_marked { next.to_marked_ascii() } else { next.to_ascii() },
-            )
-            .flag(STREAM_UP_TO_DATE, chunk.is_up_to_date())
-            .flag(STREAM_CLOSED, chunk.is_final())
     }
 
     /// Builds the response for a chunk, or a 304. A page also says whether there is `more`.
@@ -187,7 +155,7 @@ impl ReadRequest {
     async fn render(
         &self,
         mut chunk: Chunk,
-        held: UnfinishedCharacter,
+        edges: Edges,
         more: Option<bool>,
         host: &Host,
         context: &RequestContext,
@@ -201,20 +169,20 @@ impl ReadRequest {
         let tag = (from != NOW).then(|| entity_tag(&chunk, more));
         let is_cached = tag.as_ref().is_some_and(|tag| self.has_cached(tag));
 
-        let response = self.position_headers(
+        let response = position_headers(
             if is_cached { StatusCode::NOT_MODIFIED } else { StatusCode::OK },
             &chunk,
+            &edges,
         );
         let response = match more {
             Some(more) => response
                 .static_header(FRESHET_MORE, if more { "true" } else { "false" })
-                .offset(FRESHET_PAGE_OFFSET, chunk.info.offset(chunk.start)),
+                .text(FRESHET_PAGE_OFFSET, edges.first_offset(&chunk).to_ascii()),
             None => response,
         };
-        let content_type = format.content_type(&chunk);
         let needs_bytes = live.is_none()
-            && content_type.is_text()
-            && (UnfinishedCharacter::may_end(&chunk) || sse::other_charset(content_type).is_some());
+            && Charset::of(format.content_type(&chunk))
+                .is_some_and(|it| it != Charset::Utf8 || UnfinishedCharacter::may_end(&chunk));
         let response = if needs_bytes {
             response.static_header(STREAM_CURSOR, cursor::FIRST_BYTEWISE)
         } else {
@@ -239,12 +207,12 @@ impl ReadRequest {
             .number(FRESHET_RECORD_COUNT, chunk.end() - chunk.start);
         if format == ReadFormat::Plain
             && !compresses
-            && held.is_empty()
+            && edges.keep_the_body()
             && records::are_large(&chunk)
         {
             return Ok(response.content(ResponseBody::Vectored(records::share(&chunk).into())));
         }
-        let body = held.continued_by(format.body(&chunk));
+        let body = edges.apply_to(format.body(&chunk));
         drop(chunk);
         // Boxed, so that a reader who waits does not carry room for this.
         Ok(if compresses {
@@ -276,8 +244,13 @@ async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, R
     Ok(chunk)
 }
 
-fn has_no_news(chunk: &Chunk) -> bool {
-    chunk.spans.is_empty() && !chunk.is_final()
+/// A response with the headers that give the reader's position after this chunk.
+fn position_headers(status: StatusCode, chunk: &Chunk, edges: &Edges) -> ResponseBuilder {
+    let next = edges.next_offset(chunk);
+    ResponseBuilder::for_read(status)
+        .text(STREAM_NEXT_OFFSET, next.to_ascii())
+        .flag(STREAM_UP_TO_DATE, chunk.is_up_to_date())
+        .flag(STREAM_CLOSED, chunk.is_final() && next.between_records().is_ok())
 }
 
 /// The `ETag` of a chunk. It covers the headers too, since a 304 cannot remove a cached

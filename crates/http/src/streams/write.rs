@@ -143,7 +143,7 @@ impl<'a> WriteHeaders<'a> {
     }
 
     pub fn if_next(&self) -> Result<Option<Offset>, ApiError> {
-        self.if_next.map(|text| notation::offset("Freshet-If-Next", text)).transpose()
+        self.if_next.map(|text| Ok(notation::offset("Freshet-If-Next", text)?.boundary)).transpose()
     }
 }
 

@@ -369,7 +369,7 @@ impl SubscriptionHandler<'_> {
             for AckedOffset { stream, offset } in &report.acks {
                 state.acknowledge(
                     stream,
-                    notation::offset("each ack", offset.as_bytes())?,
+                    notation::offset("each ack", offset.as_bytes())?.boundary,
                     self.service.node.era(),
                 );
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::stream::{Append, ContentType, Op};
-use freshet_core::{Bodies, Offset};
+use freshet_core::{Bodies, Offset, Seq};
 use freshet_node::Node;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -18,9 +18,15 @@ async fn listen(node: &Node, header: (&str, &str)) -> Response<Incoming> {
     send(node, request.header(header.0, header.1).body(String::new()).unwrap()).await
 }
 
-/// The whole response, which must be valid UTF-8.
-async fn text_of(response: Response<Incoming>) -> String {
-    String::from_utf8(response.collect().await.unwrap().to_bytes().into()).unwrap()
+/// The response until it ends or has been quiet for a second. It must be valid UTF-8.
+#[expect(clippy::disallowed_methods, reason = "no test is replayed")]
+pub async fn text_of(mut response: Response<Incoming>) -> String {
+    let mut bytes = Vec::new();
+    while let Ok(Some(frame)) = tokio::time::timeout(Duration::from_secs(1), response.frame()).await
+    {
+        bytes.extend(frame.unwrap().into_data().unwrap());
+    }
+    String::from_utf8(bytes).unwrap()
 }
 
 /// The data events, if each has one line.
@@ -102,7 +108,8 @@ async fn a_reader_that_never_reconnects_gets_a_record_after_ten_quiet_minutes() 
         batch(node, json!([{ "append": { "stream": name(0), "records": [2], "close": true } }]))
             .await
     };
-    let (events, _) = futures::join!(text_of(response), write);
+    let (events, _) = futures::join!(response.collect(), write);
+    let events = String::from_utf8(events.unwrap().to_bytes().into()).unwrap();
     assert_eq!(Vec::from_iter(data_of(&events)), ["[1]", "[2]"]);
 }
 
@@ -208,16 +215,81 @@ async fn a_crlf_that_records_share_is_one_line_break_wherever_its_reader_reconne
 }
 
 #[tokio::test(start_paused = true)]
-async fn text_in_another_charset_arrives_whole_and_with_that_charsets_name() {
+async fn text_in_another_charset_arrives_as_utf_8() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     let content_type = "text/plain; charset=\"ISO-8859-1\"";
     batch(node, json!([{ "create": { "stream": name(0), "content_type": content_type } }])).await;
     append_text(node, b"caf\xe9", false).await;
     let response = listen(node, ("accept", "*/*")).await;
-    assert_eq!(response.headers()["content-type"], "text/event-stream; charset=iso-8859-1");
-    let events = response.collect().await.unwrap().to_bytes();
-    assert!(events.split(|&byte| byte == b'\n').any(|line| line == b"data:caf\xe9"));
+    assert_eq!(response.headers()["content-type"], "text/event-stream; charset=utf-8");
+    assert_eq!(Vec::from_iter(data_of(&text_of(response).await)), ["café"]);
     let read = get(node, &format!("/v1/stream/{}", name(0))).await;
     assert_eq!(read.headers()["stream-cursor"], "0b");
+}
+
+#[tokio::test(start_paused = true)]
+async fn converted_text_has_no_line_that_is_too_long_for_a_stock_reader() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let content_type = "text/plain; charset=windows-1252";
+    batch(node, json!([{ "create": { "stream": name(0), "content_type": content_type } }])).await;
+    for _ in 0..30 {
+        append_text(node, &[0x80; 1000], false).await;
+    }
+    let events = text_of(listen(node, ("accept", "*/*")).await).await;
+    assert!(events.lines().all(|line| line.len() < 64 << 10));
+    assert_eq!(String::from_iter(data_of(&events)), "€".repeat(30_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_held_bytes_have_been_trimmed_is_refused() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let text = "a€b".as_bytes();
+    let events = live_events(&rig, node, &[&text[..2], &text[2..3]]).await;
+    append_text(node, &text[3..], false).await;
+    let offset = last_offset_of(&events);
+    let as_of_0_3_0 = format!("{}5000", &offset[..offset.len() - 4]);
+    for before in [1, 2].map(Seq) {
+        node.call(name(0), Op::Trim { before }).await.unwrap();
+        for offset in [offset, &as_of_0_3_0] {
+            for mode in ["", "&limit=1", "&live=long-poll", "&live=sse", "&live=sse&cursor=0b"] {
+                let path = format!("/v1/stream/{}?offset={offset}{mode}", name(0));
+                assert_eq!(get(node, &path).await.status(), 410, "{path}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trim_at_a_marked_offset_of_0_3_0_keeps_the_held_bytes() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let text = "a😀".as_bytes();
+    let events = live_events(&rig, node, &[b"a", &text[1..2], &text[2..3], &text[3..4]]).await;
+    let offset = last_offset_of(&events);
+    let offset = format!("{}5000", &offset[..offset.len() - 4]);
+    batch(node, json!([{ "trim": { "stream": name(0), "before": offset } }])).await;
+    append_text(node, &text[4..], false).await;
+    for from in ["-1", &offset] {
+        let path = format!("/v1/stream/{}?offset={from}", name(0));
+        assert_eq!(text_of(get(node, &path).await).await, "😀");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_character_that_its_stream_never_finishes_is_given_by_every_read() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let events = live_events(&rig, node, &[b"a\xe2\x82"]).await;
+    batch(node, json!([{ "close": { "stream": name(0) } }])).await;
+    let (path, offset) = (format!("/v1/stream/{}", name(0)), last_offset_of(&events));
+    for mode in ["", "&limit=1", "&live=long-poll"] {
+        let read = get(node, &format!("{path}?offset={offset}{mode}")).await;
+        assert_eq!(read.headers()["stream-closed"], "true");
+        assert_eq!(read.collect().await.unwrap().to_bytes(), b"\xe2\x82"[..], "{mode}");
+    }
+    let page = get(node, &format!("{path}?before={offset}")).await;
+    assert!(!page.headers().contains_key("stream-closed"));
 }

@@ -88,6 +88,7 @@ mod stress;
 mod subscriptions;
 mod takeover;
 mod tenants;
+mod text_positions;
 mod three_zones;
 mod ttl;
 mod ttl_in_outages;

@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use freshet_core::{Offset, Seq};
+use freshet_core::{MarkedOffset, Offset, Seq};
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 #[derive(Clone, Copy)]
-pub struct JsonPosition(pub Offset);
+pub struct JsonPosition<O = Offset>(pub O);
 
 impl Serialize for JsonPosition {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -16,7 +16,15 @@ impl Serialize for JsonPosition {
     }
 }
 
+/// For reads, which give whole records.
 impl<'de> Deserialize<'de> for JsonPosition {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let offset = deserializer.deserialize_any(PositionVisitor)?;
+        offset.between_records().map(Self).map_err(de::Error::custom)
+    }
+}
+
+impl<'de> Deserialize<'de> for JsonPosition<MarkedOffset> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_any(PositionVisitor).map(Self)
     }
@@ -25,22 +33,22 @@ impl<'de> Deserialize<'de> for JsonPosition {
 struct PositionVisitor;
 
 impl de::Visitor<'_> for PositionVisitor {
-    type Value = Offset;
+    type Value = MarkedOffset;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an offset, or a record's number")
     }
 
-    fn visit_u64<E: de::Error>(self, number: u64) -> Result<Offset, E> {
-        Ok(Seq(number).into())
+    fn visit_u64<E: de::Error>(self, number: u64) -> Result<MarkedOffset, E> {
+        Ok(Offset::from(Seq(number)).into())
     }
 
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<Offset, E> {
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<MarkedOffset, E> {
         text.parse().map_err(E::custom)
     }
 }
 
-impl JsonSchema for JsonPosition {
+impl<O> JsonSchema for JsonPosition<O> {
     fn schema_name() -> Cow<'static, str> {
         "Position".into()
     }

@@ -7,7 +7,7 @@ use freshet_core::stream::{
     Append, Configure, ContentType, Create, Expiry, OffsetTerm, Op, Paging, ProducerId, Read,
     Retention, Settings, Stamp, Start,
 };
-use freshet_core::{Bodies, StreamName};
+use freshet_core::{Bodies, MarkedOffset, StreamName};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 
@@ -46,7 +46,7 @@ pub enum JsonItem<'a> {
     Configure(JsonConfigure),
     Trim {
         stream: StreamName,
-        before: JsonPosition,
+        before: JsonPosition<MarkedOffset>,
         last_deletion: Option<String>,
     },
     Delete {
@@ -95,7 +95,7 @@ pub struct JsonWrite<'a> {
     /// Must sort after the last `stream_seq` that the stream accepted.
     stream_seq: Option<String>,
     /// Append only if the stream ends at this offset or number.
-    if_next: Option<JsonPosition>,
+    if_next: Option<JsonPosition<MarkedOffset>>,
     /// Do this only if the name has had no later deletion than this one, which is `0.0` at first.
     last_deletion: Option<String>,
 }
@@ -202,7 +202,7 @@ impl JsonItem<'_> {
             Self::Trim { before, .. } => Some(*before),
             _ => None,
         };
-        let offsets = OffsetTerm::requiring(position.map(|it| it.0));
+        let offsets = OffsetTerm::requiring(position.map(|it| it.0.boundary));
         let (op, name) = match self {
             Self::Create(write) => (Op::Create(write.create()?), write.stream),
             Self::Append(write) => (Op::Append(write.append()?), write.stream),
@@ -215,7 +215,9 @@ impl JsonItem<'_> {
             Self::LookUp { stream, create: true } => (Op::LookUpName, stream),
             Self::Claim { stream, if_epoch, .. } => (Op::Claim { if_epoch }, stream),
             Self::Configure(change) => (change.op()?, change.stream),
-            Self::Trim { stream, before, .. } => (Op::Trim { before: before.0.seq }, stream),
+            Self::Trim { stream, before, .. } => {
+                (Op::Trim { before: before.0.first_needed() }, stream)
+            }
             Self::Delete { stream, .. } => (Op::Delete, stream),
         };
         Ok(ConditionalItem { item: Item { name, op }, last_deletion, offsets })
@@ -251,7 +253,7 @@ impl JsonWrite<'_> {
             content_type,
             stamp: self.producer.as_ref().map(JsonProducer::stamp).transpose()?,
             writer_seq: self.stream_seq.clone().map(Into::into),
-            if_next: self.if_next.map(|it| it.0.seq),
+            if_next: self.if_next.map(|it| it.0.boundary.seq),
             or_create: self.create.then_some(expiry),
             retention: self.retention()?,
             close: self.close,

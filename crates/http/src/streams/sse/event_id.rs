@@ -1,12 +1,12 @@
 //! The `id` of a server-sent event, which an `EventSource` sends back as `Last-Event-ID` when it
 //! reconnects. It is the offset after the event, a colon, and the stream's ID.
 
-use freshet_core::{Offset, StreamId, StreamTag};
+use freshet_core::{MarkedOffset, StreamId, StreamTag};
 use http::HeaderMap;
 
 use crate::error::ApiError;
 
-pub fn last_event_id(headers: &HeaderMap) -> Result<Option<Offset>, ApiError> {
+pub fn last_event_id(headers: &HeaderMap) -> Result<Option<MarkedOffset>, ApiError> {
     let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) else {
         return Ok(None);
     };
@@ -14,15 +14,18 @@ pub fn last_event_id(headers: &HeaderMap) -> Result<Option<Offset>, ApiError> {
     id.to_str().ok().and_then(parse).map(Some).ok_or_else(|| ApiError::bad_request(advice))
 }
 
-fn parse(id: &str) -> Option<Offset> {
+fn parse(id: &str) -> Option<MarkedOffset> {
     let Some((offset, stream)) = id.split_once(':') else { return id.parse().ok() };
-    let (offset, stream) = (offset.parse::<Offset>().ok()?, StreamId::parse(stream)?);
-    Some(if offset.tag == StreamTag::ANY { StreamTag::of(stream).at(offset.seq) } else { offset })
+    let (mut offset, stream) = (offset.parse::<MarkedOffset>().ok()?, StreamId::parse(stream)?);
+    if offset.boundary.tag == StreamTag::ANY {
+        offset.boundary.tag = StreamTag::of(stream);
+    }
+    Some(offset)
 }
 
 /// Writes the `id` field of the event that ends at `next`. It runs once for each reader, so it avoids
 /// `Display`, which is slower.
-pub fn write_event_id(next: Offset, stream: StreamId, out: &mut Vec<u8>) {
+pub fn write_event_id(next: MarkedOffset, stream: StreamId, out: &mut Vec<u8>) {
     let StreamId { node, serial } = stream;
     out.extend_from_slice(b"id:");
     out.extend_from_slice(&next.to_ascii());

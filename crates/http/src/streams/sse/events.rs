@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use freshet_core::stream::Chunk;
-use freshet_core::{Offset, Seq, StreamId};
+use freshet_core::{MarkedOffset, Seq, StreamId};
 
-use super::characters::UnfinishedCharacter;
 use crate::streams::format::ReadFormat;
+use crate::streams::text::{Charset, UnfinishedCharacter};
 
 /// The most payload in an event of several records. Even in base64, its line is then shorter than the
 /// 64 KiB that Go's `bufio.Scanner` takes. aiohttp has such a limit too.
@@ -15,34 +15,52 @@ const EVENT_BYTES: usize = 32 << 10;
 pub struct EventPair {
     pub payload: Bytes,
     pub stream: StreamId,
-    pub next: Offset,
-    pub is_within_character: bool,
+    pub next: MarkedOffset,
     pub is_up_to_date: bool,
     pub is_final: bool,
 }
 
-/// The events of `chunk`: the first, and the others. `unfinished` is given for plain text.
+/// How the records of a response become the payloads of its events.
+#[derive(Clone, Copy)]
+pub struct PayloadStyle {
+    pub format: ReadFormat,
+    /// The stream's charset, if its events are text. `None` for JSON and for base64.
+    pub text: Option<Charset>,
+}
+
+impl PayloadStyle {
+    /// An upper bound on the size of the chunk's payloads, but for the bytes of one held character.
+    pub fn size(self, chunk: &Chunk) -> usize {
+        self.growth() * self.format.size(chunk)
+    }
+
+    fn growth(self) -> usize {
+        self.text.map_or(1, Charset::growth_in_utf8)
+    }
+}
+
+/// The events of `chunk`: the first, and the others.
 pub fn divide(
     chunk: &Chunk,
-    format: ReadFormat,
-    mut unfinished: Option<&mut UnfinishedCharacter>,
+    style: PayloadStyle,
+    unfinished: &mut UnfinishedCharacter,
 ) -> (EventPair, Vec<EventPair>) {
+    let format = style.format;
     let mut pair = |part: &Chunk| {
-        let mut payload = if part.spans.is_empty() { Bytes::new() } else { format.body(part) };
-        let (is_up_to_date, is_final) = (part.is_up_to_date(), part.is_final());
-        if let Some(unfinished) = &mut unfinished {
-            payload = unfinished.whole_characters(payload, is_final);
-        }
+        let body = if part.spans.is_empty() { Bytes::new() } else { format.body(part) };
+        let payload = match style.text {
+            Some(charset) => charset.to_utf8(unfinished.whole_characters(body, part, charset)),
+            None => unfinished.all_bytes(body, part),
+        };
         EventPair {
             payload,
             stream: part.info.id,
-            next: part.next_offset(),
-            is_within_character: unfinished.as_ref().is_some_and(|it| !it.is_empty()),
-            is_up_to_date,
-            is_final,
+            next: MarkedOffset { boundary: part.next_offset(), mark: unfinished.mark() },
+            is_up_to_date: part.is_up_to_date(),
+            is_final: part.is_final(),
         }
     };
-    if format.size(chunk) <= EVENT_BYTES {
+    if style.size(chunk) <= EVENT_BYTES {
         return (pair(chunk), Vec::new());
     }
     let mut pairs = Vec::new();
@@ -51,7 +69,8 @@ pub fn divide(
     for span in &chunk.spans {
         let mut rest = span.clone();
         for (record, seq) in span.bodies.records().zip((span.first.0..).map(Seq)) {
-            let size = format.record_size(record, &chunk.info.settings.content_type);
+            let size =
+                style.growth() * format.record_size(record, &chunk.info.settings.content_type);
             if bytes > 0 && bytes + size > EVENT_BYTES {
                 part.spans.extend(rest.clone().ending_at(seq));
                 rest = rest.starting_at(seq).expect("the span has this record");

@@ -10,11 +10,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use freshet_core::stream::{Chunk, Refusal};
 
-use super::characters::UnfinishedCharacter;
 use super::event_id::write_event_id;
-use super::events::{EventPair, divide};
+use super::events::{EventPair, PayloadStyle, divide};
 use crate::streams::cursor::BYTEWISE_MARK;
-use crate::streams::format::ReadFormat;
+use crate::streams::text::UnfinishedCharacter;
 use crate::transport::{EvictableMemory, RequestContext};
 
 /// The most payload in one frame. It is a multiple of 3, so that base64 pads only the last frame.
@@ -25,7 +24,7 @@ const FRAMING_BYTES: usize = 208;
 /// What all events of one response have in common.
 #[derive(Clone, Copy)]
 pub struct EventStyle {
-    pub format: ReadFormat,
+    pub payload: PayloadStyle,
     pub cursor: u64,
     /// See [`BYTEWISE_MARK`].
     pub is_bytewise: bool,
@@ -34,8 +33,7 @@ pub struct EventStyle {
 impl EventStyle {
     /// Whether the payload is sent as it is, and not in base64.
     pub fn is_textual(self, chunk: &Chunk) -> bool {
-        let content_type = self.format.content_type(chunk);
-        content_type.is_json() || content_type.is_text() && !self.is_bytewise
+        self.payload.text.is_some() || self.payload.format.content_type(chunk).is_json()
     }
 }
 
@@ -61,13 +59,13 @@ impl EventFrames {
     pub fn new(
         chunk: &Chunk,
         style: EventStyle,
-        unfinished: Option<&mut UnfinishedCharacter>,
+        unfinished: &mut UnfinishedCharacter,
         context: &RequestContext,
     ) -> Result<Self, Refusal> {
-        let size = style.format.size(chunk);
+        let size = style.payload.size(chunk);
         let is_large = size > FRAME_PAYLOAD_BYTES;
         let _memory = is_large.then(|| context.keep_for_response(size)).transpose()?;
-        let (current, later) = divide(chunk, style.format, unfinished);
+        let (current, later) = divide(chunk, style.payload, unfinished);
         let mut frames = Self {
             first: None,
             current: Some(current),
@@ -129,9 +127,7 @@ impl Iterator for EventFrames {
 
 fn write_control(pair: &EventPair, style: EventStyle, out: &mut Vec<u8>) {
     out.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
-    let next =
-        if pair.is_within_character { pair.next.to_marked_ascii() } else { pair.next.to_ascii() };
-    out.extend_from_slice(&next);
+    out.extend_from_slice(&pair.next.to_ascii());
     if pair.is_final {
         out.extend_from_slice(b"\",\"streamClosed\":true");
     } else {

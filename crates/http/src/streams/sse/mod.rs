@@ -1,6 +1,5 @@
 //! Live reads as server-sent events.
 
-mod characters;
 mod event_id;
 mod events;
 mod frames;
@@ -11,6 +10,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_core::Mark;
 use freshet_core::stream::{Chunk, Expiry, Refusal};
 use freshet_node::{Node, Tail};
 use futures::{Stream, StreamExt, stream};
@@ -18,13 +18,13 @@ use http::StatusCode;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use tokio::time::Instant;
 
-use self::characters::fits_in_events;
-pub use self::characters::{UnfinishedCharacter, other_charset};
 pub use self::event_id::last_event_id;
+use self::events::PayloadStyle;
 use self::frames::{EventFrames, EventStyle};
 pub use self::quirks::ReaderQuirks;
 use super::cursor;
 use super::query::ReadQuery;
+use super::text::{Charset, UnfinishedCharacter};
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::header::STREAM_SSE_DATA_ENCODING;
@@ -42,7 +42,8 @@ pub async fn respond(
     node: &Node,
     context: &Arc<RequestContext>,
 ) -> Result<ResponseBuilder, ApiError> {
-    let ReadQuery { format, cursor: echoed_cursor, is_within_character, .. } = *query;
+    let ReadQuery { format, cursor: echoed_cursor, offset, .. } = *query;
+    let at_start = || UnfinishedCharacter::Unread(offset.map_or(Mark::AtBoundary, |it| it.mark));
     let host = node.host();
     let cursor = cursor::after(echoed_cursor, host);
     // Boxed, since it is moved for each event.
@@ -50,13 +51,16 @@ pub async fn respond(
         tail,
         access: access.clone(),
         context: context.clone(),
-        style: EventStyle { format, cursor, is_bytewise: echoed_cursor.is_bytewise },
-        begins_within_character: is_within_character,
-        unfinished: None,
+        style: EventStyle {
+            payload: PayloadStyle { format, text: None },
+            cursor,
+            is_bytewise: echoed_cursor.is_bytewise,
+        },
+        unfinished: at_start(),
         ended: false,
         ttl_reader: None,
     });
-    let (opening, is_text, charset, has_ttl) = loop {
+    let (opening, is_text, has_ttl) = loop {
         let first = tokio::select! {
             biased;
             error = access.invalidated() => return Err(error),
@@ -64,29 +68,21 @@ pub async fn respond(
         };
         let first = first.map_err(|refusal| ApiError::Refused(refusal, reader.tail.tag()))?;
         let has_ttl = matches!(first.info.settings.expiry, Expiry::Idle { .. });
-        let charset = other_charset(format.content_type(&first));
-        reader.style.is_bytewise |= charset.as_deref().is_some_and(|it| !fits_in_events(it));
         let refusal = match reader.frames(&first) {
-            Ok(opening) => break (opening, reader.style.is_textual(&first), charset, has_ttl),
+            Ok(opening) => break (opening, reader.style.is_textual(&first), has_ttl),
             Err(refusal) => refusal,
         };
         reader.tail.continue_at(first.start);
-        reader.unfinished = None;
+        reader.unfinished = at_start();
         drop(first);
         if !context.wait_for_room().await {
             return Err(refusal.into());
         }
     };
-    let response = ResponseBuilder::new(StatusCode::OK);
-    let mut response = match charset.filter(|_| is_text) {
-        Some(charset) => {
-            response.text(CONTENT_TYPE, format!("text/event-stream; charset={charset}"))
-        }
-        None if quirks.needs_charset => {
-            response.static_header(CONTENT_TYPE, "text/event-stream; charset=utf-8")
-        }
-        None => response.static_header(CONTENT_TYPE, "text/event-stream"),
-    };
+    let content_type =
+        if quirks.needs_charset { "text/event-stream; charset=utf-8" } else { "text/event-stream" };
+    let mut response =
+        ResponseBuilder::new(StatusCode::OK).static_header(CONTENT_TYPE, content_type);
     if !is_text {
         response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
     }
@@ -153,9 +149,7 @@ struct SseReader {
     access: Access,
     context: Arc<RequestContext>,
     style: EventStyle,
-    begins_within_character: bool,
-    /// Only a reader of plain UTF-8 has this, once it is within a character or has got a record.
-    unfinished: Option<UnfinishedCharacter>,
+    unfinished: UnfinishedCharacter,
     /// Whether the response is over, because the stream has ended.
     ended: bool,
     ttl_reader: Option<TtlReader>,
@@ -179,29 +173,36 @@ impl SseReader {
 
     async fn next_chunk(&mut self) -> Result<Chunk, Refusal> {
         let mut chunk = self.tail.next().await?;
-        if self.style.format.shorten(&mut chunk) {
+        if self.style.payload.format.shorten(&mut chunk) {
             self.tail.continue_at(chunk.end());
         }
-        if self.unfinished.is_none()
-            && (self.begins_within_character || !chunk.spans.is_empty())
-            && !self.style.is_bytewise
-            && self.style.format.content_type(&chunk).is_text()
-            && other_charset(self.style.format.content_type(&chunk)).is_none()
-        {
-            let reads_back =
-                self.begins_within_character || UnfinishedCharacter::may_precede(&chunk);
-            self.unfinished = Some(if reads_back {
-                // Boxed, so that a waiting reader carries no room for this rare read.
-                Box::pin(UnfinishedCharacter::before(&chunk, &mut self.tail)).await?
-            } else {
-                UnfinishedCharacter::default()
-            });
+        if let UnfinishedCharacter::Unread(mark) = self.unfinished {
+            // Boxed, so that a waiting reader carries no room for a read of earlier records.
+            Box::pin(self.begin_with(&chunk, mark)).await?;
         }
         Ok(chunk)
     }
 
+    /// Chooses between text and base64, and finds out what the records before `chunk` have left unfinished.
+    async fn begin_with(&mut self, chunk: &Chunk, mark: Mark) -> Result<(), Refusal> {
+        let Some(charset) = Charset::of(self.style.payload.format.content_type(chunk)) else {
+            self.unfinished = UnfinishedCharacter::None;
+            return Ok(());
+        };
+        self.style.is_bytewise |= charset == Charset::Other;
+        self.style.payload.text = (!self.style.is_bytewise).then_some(charset);
+        // An event of text cannot begin within a character, wherever its reader has asked to begin.
+        let unmarked_start = mark == Mark::AtBoundary && !self.style.is_bytewise;
+        self.unfinished = if unmarked_start {
+            UnfinishedCharacter::before_unmarked(chunk, charset, &mut self.tail).await?
+        } else {
+            UnfinishedCharacter::before(chunk, mark, charset, &mut self.tail).await?
+        };
+        Ok(())
+    }
+
     fn frames(&mut self, chunk: &Chunk) -> Result<EventFrames, Refusal> {
         self.ended = chunk.is_final();
-        EventFrames::new(chunk, self.style, self.unfinished.as_mut(), &self.context)
+        EventFrames::new(chunk, self.style, &mut self.unfinished, &self.context)
     }
 }
