@@ -362,6 +362,7 @@ fn is_idempotent(op: &Op) -> bool {
         Op::Create(create) => create.bodies.is_empty(),
         Op::Import(_)
         | Op::Skip(_)
+        | Op::FenceProducers(_)
         | Op::Read(_)
         | Op::Inspect
         | Op::LookUp

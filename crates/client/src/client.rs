@@ -132,7 +132,13 @@ impl Client {
 
     /// The seed with which the cluster hashes names, as in its log of erasures.
     pub async fn hash_seed(&self) -> Result<freshet_core::HashSeed, Error> {
-        erasure::hash_seed(&self.cluster).await
+        Ok(freshet_core::HashSeed(erasure::routes(&self.cluster).await?.seed))
+    }
+
+    /// For a restore, which sends only what all of the cluster's nodes understand.
+    #[doc(hidden)]
+    pub async fn cluster_version(&self) -> Result<freshet_core::cluster::ClusterVersion, Error> {
+        Ok(erasure::routes(&self.cluster).await?.version)
     }
 
     /// Every stream whose name begins with `prefix`, in order, fetched a page at a time.

@@ -1,10 +1,10 @@
 //! Showing a stream's source and forks, and erasing streams together with their forks.
 
 use bytes::Bytes;
+use freshet_core::StreamName;
 use freshet_core::batch::Routes;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ForksPage, RestoredFork};
 use freshet_core::listing::MAX_LIMIT;
-use freshet_core::{HashSeed, StreamName};
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -104,9 +104,9 @@ pub async fn link_restored_forks(
     Ok(())
 }
 
-pub async fn hash_seed(cluster: &ClusterHandle) -> Result<HashSeed, Error> {
+pub async fn routes(cluster: &ClusterHandle) -> Result<Routes, Error> {
     let routes = cluster.call_any::<Routes>(Resend::Always, Method::GET, "/v1/map", Bytes::new());
-    Ok(HashSeed(routes.await.map_err(|failure| failure.error)?.seed))
+    routes.await.map_err(|failure| failure.error)
 }
 
 async fn get<T: DeserializeOwned>(

@@ -214,6 +214,7 @@ impl Supervisor {
         let run_fork_ref_task = move |task| match task {
             ForkRefTask::Settle(check) => relay.settle_fork_ref(check),
             ForkRefTask::Restore(fork, lineage) => relay.restore_fork_ref(fork, lineage),
+            ForkRefTask::Link(name, id, ancestors) => relay.restore_links(name, id, ancestors),
         };
         tokio::select! {
             biased;

@@ -104,6 +104,7 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
         | Op::LookUpName
         | Op::LookUpToReplace
         | Op::Claim { .. }
+        | Op::FenceProducers(_)
         | Op::LookUp
         | Op::Trim { .. }
         | Op::Delete

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterMap, Shard};
+use crate::cluster::{ClusterMap, ClusterVersion, Shard};
 use crate::{HashSeed, LogPosition, StreamName};
 
 /// Only ever a hint: a node that does not own a stream relays to the one that does.
@@ -16,6 +16,10 @@ pub struct Routes {
     #[serde(with = "hex")]
     #[cfg_attr(feature = "schema", schemars(with = "String"))]
     pub seed: u64,
+    /// The cluster's version, which rises when an upgrade is finalised. Releases up to 0.3.0 give none.
+    #[serde(default)]
+    #[cfg_attr(feature = "schema", schemars(with = "u16"))]
+    pub version: ClusterVersion,
     /// In order. Each ends where the next starts.
     pub shards: Vec<ShardRoute>,
 }
@@ -40,7 +44,7 @@ impl Routes {
             }
         };
         let shards = map.shards().iter().map(route).collect();
-        Self { cluster, position: map.position, seed: seed.0, shards }
+        Self { cluster, position: map.position, seed: seed.0, version: map.version(), shards }
     }
 
     /// Which of the shards holds `name`.

@@ -82,8 +82,8 @@ impl Context<'_> {
 pub enum Decision {
     /// Log this change to the stream with this ID, then give the answer.
     Log(StreamId, Change, Answer),
-    /// Log this write and then this trim, in one batch of the WAL. Then give the answer.
-    LogWithTrim(StreamId, Change, Box<Change>, Answer),
+    /// Log this write and then this other change, in one batch of the WAL. Then give the answer.
+    LogBoth(StreamId, Change, Box<Change>, Answer),
     /// Log this deletion of the stream with this ID, and then import the append.
     Replace(StreamId, Change, Append),
     /// Give this outcome. Nothing changes.
@@ -99,7 +99,7 @@ impl Decision {
     /// The stream that the answer is about, if the `call` was decided against `head`.
     pub fn stream(&self, head: &StreamHead, call: StreamId) -> StreamId {
         match self {
-            Self::Log(id, ..) | Self::LogWithTrim(id, ..) => *id,
+            Self::Log(id, ..) | Self::LogBoth(id, ..) => *id,
             Self::Replace(..) => call,
             Self::Answer(_) | Self::Read(..) | Self::OutOfOrder(..) => head.id,
         }

@@ -10,11 +10,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::encoding::NamedFields;
-use super::fork::{ForkRef, Lineage, StreamAncestry};
+use super::fork::{CopyState, ForkRef, Lineage, StreamAncestry};
 use super::{
-    CohortChoice, Cohorts, ProducerId, ProducerState, Retention, Settings, Stamp, TailState,
+    CohortChoice, Cohorts, ProducerFence, ProducerId, ProducerState, Retention, Settings, Stamp,
+    TailState,
 };
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
+
+/// The owner keeps a producer's row in memory for as long as the entry that has changed it.
+const PRODUCER_ROW_BYTES: usize = 2 * size_of::<(ProducerId, ProducerState)>();
 
 /// One change to one stream, as the WAL stores it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,6 +113,18 @@ pub enum Change {
         at: Timestamp,
     },
     Configure(Box<Reconfiguration>),
+    /// Gives a restored stream a part of its saved head, or repeats its ancestors' names so that they outlast the
+    /// loss of its creation. Only a cluster of version 3 or later logs it.
+    Copy(Box<CopyChange>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyChange {
+    pub state: CopyState,
+    /// The fences of the producers that are inline in the head.
+    pub inline: Vec<ProducerFence>,
+    /// The fences of those that have rows of their own.
+    pub rows: Vec<ProducerFence>,
 }
 
 /// A stream's new settings, and what follows from them. It counts as a use of the stream.
@@ -189,14 +205,17 @@ impl Change {
         matches!(self, Self::Write(_) | Self::Configure(_))
     }
 
-    /// The producer whose row this change updates, with the state to add to that row.
-    pub fn producer_row(&self) -> Option<(&ProducerId, ProducerState)> {
-        match self {
+    /// The producers whose rows this change updates, each with the state to add to that row.
+    pub fn producer_rows(&self) -> impl Iterator<Item = (&ProducerId, ProducerState)> {
+        let (appended, fences) = match self {
             Self::Write(Write { stamp: Some(stamp), overflow: true, span, .. }) => {
-                Some((&stamp.producer, ProducerState::after(stamp, span)))
+                (Some((&stamp.producer, ProducerState::after(stamp, span))), &[][..])
             }
-            _ => None,
-        }
+            Self::Copy(change) => (None, &change.rows[..]),
+            _ => (None, &[][..]),
+        };
+        let fenced = fences.iter().map(|it| (&it.producer, ProducerState::claimed(it.epoch)));
+        appended.into_iter().chain(fenced)
     }
 
     /// Whether this change may turn stored records into garbage for compaction to remove.
@@ -211,6 +230,7 @@ impl Change {
                 | Self::ExtendLineage(_)
                 | Self::Claim { .. }
                 | Self::Configure(_)
+                | Self::Copy(_)
         )
     }
 
@@ -245,11 +265,15 @@ impl Entry {
                 let source = lineage.source.as_str().len();
                 return fixed + source + lineage.fork_ref.bytes() + lineage.distant_bytes();
             }
+            Change::Copy(change) => {
+                let CopyChange { state, inline, rows } = &**change;
+                let fences = ProducerFence::bytes_of(inline) + ProducerFence::bytes_of(rows);
+                return fixed + state.bytes() + fences + rows.len() * PRODUCER_ROW_BYTES;
+            }
             _ => return fixed,
         };
         let producer = write.stamp.as_ref().map_or(0, |stamp| stamp.producer.as_str().len());
-        // The owner keeps the producer's row in memory for as long as the entry.
-        let row = if write.overflow { 2 * size_of::<(ProducerId, ProducerState)>() } else { 0 };
+        let row = if write.overflow { PRODUCER_ROW_BYTES } else { 0 };
         let writer_seq = write.writer_seq.as_ref().map_or(0, Bytes::len);
         let ancestors = write.creation.as_ref().map_or(0, |creation| creation.ancestry.bytes());
         fixed

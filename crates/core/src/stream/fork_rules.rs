@@ -165,7 +165,7 @@ fn create_fork(
         refuse(Refusal::Exists)
     } else {
         let cleared = cleared(head, context);
-        let ancestry = StreamAncestry { lineage: Some(lineage), originals };
+        let ancestry = StreamAncestry { lineage: Some(lineage), originals, copy: None };
         // Inherited records join the first cohort, so their age in the fork counts from now.
         let cohort = settings.retention.map_or(CohortChoice::None, CohortChoice::Begin);
         let creation = Some(Box::new(Creation { settings, cleared, ancestry }));

@@ -5,12 +5,15 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage, StreamAncestry, original_of};
+use super::fork::{
+    AncestorNames, CopyState, ForkLinks, ForkRef, KeptRecords, Lineage, RestoreGoal,
+    StreamAncestry, original_of,
+};
 use super::producer::StampCheck;
 use super::skips::{SKIPPED_NUMBERS, records_before, start_of_last};
 use super::{
-    Activity, Change, CohortChoice, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState,
-    Producers, Read, Settings, Stamp, Start, TailState, Ttl,
+    Activity, Change, CohortChoice, Cohorts, CopyChange, Entry, Expiry, Info, ProducerId,
+    ProducerState, Producers, Read, Settings, Stamp, Start, TailState, Ttl,
 };
 use crate::{
     Era, LogicalTime, Offset, Seq, StreamEpoch, StreamId, StreamName, StreamTag, Timestamp,
@@ -182,6 +185,14 @@ impl StreamHead {
             }
             Change::ExtendLineage(lineage) => {
                 self.fork_links.get_or_insert_default().note_lineage(Lineage::clone(lineage));
+                return;
+            }
+            Change::Copy(change) => {
+                self.fork_links.get_or_insert_default().note_copy(change.state.clone());
+                for fence in &change.inline {
+                    self.producers.update(&fence.producer, ProducerState::claimed(fence.epoch));
+                }
+                self.overflowed |= !change.rows.is_empty();
                 return;
             }
         };
@@ -450,11 +461,16 @@ impl StreamHead {
         })
     }
 
-    /// The ends in the ancestry. A stream from a restore by prefix has its original's records only as far as its first
-    /// producer has got, so those ends come with that limit. The end of an era applies the limit for good, and
+    /// The ends in the ancestry. A stream from a restore by prefix has its original's records only as far as the
+    /// restore has got, so those ends come with that limit. The end of an era applies the limit for good, and
     /// keeps the ends of an unfinished restore as [pending](StreamTag::pending).
     fn ends_with_limits(&self, era: Era) -> impl Iterator<Item = (Offset, Option<Seq>)> {
-        let copied = self.producers.end_of_first().filter(|_| self.lineage().is_none());
+        let copied = match self.goal() {
+            // Nobody but the restore appends before the goal's end.
+            Some(_) => Some(self.next),
+            // A copy from before the cluster's version 3 has no goal. Its first producer is the restore's.
+            None => self.producers.end_of_first().filter(|_| self.lineage().is_none()),
+        };
         let is_own_era = self.id.node.era() == era;
         let ends = self.ancestry().into_iter().flat_map(move |it| it.shared_ends(era));
         ends.filter_map(move |end| match end.tag.if_pending() {
@@ -468,10 +484,24 @@ impl StreamHead {
         self.ends_with_limits(era).filter_map(|(end, copied)| copied.and(Some(end)))
     }
 
-    /// The producer of the restore that has begun the stream, while that has yet to append some of its records.
-    /// A copy that has grown in another way has none, since it may never be finished: it may have skipped numbers
-    /// after a loss.
+    fn copy_state(&self) -> Option<&CopyState> {
+        self.ancestry()?.copy.as_deref()
+    }
+
+    fn goal(&self) -> Option<&RestoreGoal> {
+        self.copy_state()?.goal.as_ref()
+    }
+
+    pub(super) fn unmet_goal(&self) -> Option<&RestoreGoal> {
+        self.goal().filter(|goal| goal.is_ahead_of(self.next, self.closed))
+    }
+
+    /// The producer of the restore that has begun the stream, while that has yet to finish it.
     pub fn unfinished_restore(&self, era: Era) -> Option<&ProducerId> {
+        if self.goal().is_some() {
+            return self.unmet_goal().map(|goal| &goal.producer);
+        }
+        // Without a goal, a copy that has grown in another way counts as finished: it may have skipped numbers after a loss.
         let original_end = self.ends_to_copy(era).next()?.seq;
         let is_unfinished = self.producers.end_of_first()? == self.next && self.next < original_end;
         self.producers.parts().0.map(|(producer, _)| producer).filter(|_| is_unfinished)
@@ -502,7 +532,7 @@ impl StreamHead {
         let mut delta = Self { id: self.id, ..Self::default() };
         delta.note_cleared(self.cleared().unwrap_or_default());
         delta.fork_links.get_or_insert_default().ancestry =
-            StreamAncestry { lineage: self.lineage().cloned(), originals };
+            StreamAncestry { lineage: self.lineage().cloned(), originals, copy: None };
         delta
     }
 
@@ -522,6 +552,20 @@ impl StreamHead {
     /// The stream's source, if it is a fork.
     pub fn lineage(&self) -> Option<&Lineage> {
         self.ancestry()?.lineage.as_ref()
+    }
+
+    /// The names whose erasure deletes the stream, beyond those in a lineage.
+    pub fn ancestor_names(&self) -> Option<&AncestorNames> {
+        self.copy_state()?.ancestors.as_ref()
+    }
+
+    /// The change that tells once more whose erasure deletes the stream, if anyone's does.
+    pub fn repeat_of_ancestors(&self) -> Option<Change> {
+        if let Some(lineage) = self.lineage() {
+            return Some(Change::ExtendLineage(Box::new(lineage.abridged())));
+        }
+        let state = CopyState { goal: None, ancestors: Some(self.ancestor_names()?.abridged()) };
+        Some(Change::Copy(Box::new(CopyChange { state, ..CopyChange::default() })))
     }
 
     /// The least reference that the stream's source must hold, if it is a fork. One that is soft-deleted

@@ -6,7 +6,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{ContentType, Expiry, ExpiryKind, ProducerId, Retention, Settings, Stamp};
+use super::{
+    ContentType, Expiry, ExpiryKind, FencePage, ProducerFence, ProducerId, Retention, Settings,
+    Stamp,
+};
 use crate::{Bodies, Offset, Record, Seq, StreamId, StreamTag, Timestamp};
 
 /// One operation of a client on one stream.
@@ -51,6 +54,9 @@ pub enum Op {
     /// A [`Configure`](Self::Configure) whose `expiry` replaces only an expiry of this kind. Until the upgrade from
     /// release 0.2.0 is finalised, it replaces either kind.
     ConfigureOnly(ExpiryKind, Configure),
+    /// Follows an [`Import`](Self::Import) that has not brought all of its original's producers. The cluster must
+    /// have version 3.
+    FenceProducers(FencePage),
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.
@@ -270,13 +276,14 @@ impl Op {
         }
     }
 
-    /// The size in bytes of the records that the op would store.
+    /// The size in bytes of the records, or the producers, that the op would store.
     pub fn bytes(&self) -> usize {
         match self {
             Self::Create(Create { bodies, .. })
             | Self::Append(Append { bodies, .. })
             | Self::Import(Append { bodies, .. })
             | Self::Replace(Append { bodies, .. }) => bodies.packed().len(),
+            Self::FenceProducers(page) => ProducerFence::bytes_of(&page.fences),
             _ => 0,
         }
     }

@@ -83,7 +83,7 @@ pub struct ProducerState {
     epoch: u64,
     counter: u64,
     /// The latest appends, oldest first, ending with `counter`. A lone writer needs one streak. There are
-    /// none between a claim and its holder's first append.
+    /// none between a claim or a restore and the next append.
     latest: SmallVec<[AppendStreak; 1]>,
 }
 
@@ -95,13 +95,22 @@ impl ProducerState {
         Self { epoch: stamp.epoch, counter: stamp.counter, latest }
     }
 
-    /// The state that a claim leaves.
+    /// The state that a claim leaves, or a restore's fence. It refuses all earlier epochs.
     pub(super) fn claimed(epoch: u64) -> Self {
         Self { epoch, counter: 0, latest: SmallVec::new() }
     }
 
     pub(super) fn epoch(&self) -> u64 {
         self.epoch
+    }
+
+    /// Whether the producer has appended in its latest epoch.
+    pub(super) fn has_appended(&self) -> bool {
+        !self.latest.is_empty()
+    }
+
+    pub fn first_unused_epoch(&self) -> u64 {
+        self.epoch.saturating_add(self.has_appended().into())
     }
 
     fn records_of(&self, counter: u64) -> Option<Range<Seq>> {
@@ -183,6 +192,10 @@ impl Producers {
         usize::from(self.first.is_some()) + self.others.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&ProducerId, &ProducerState)> {
+        self.first.iter().map(|(id, producer)| (id, producer)).chain(&self.others)
+    }
+
     pub fn get(&self, id: &ProducerId) -> Option<&ProducerState> {
         match &self.first {
             Some((first, producer)) if first == id => Some(producer),
@@ -197,8 +210,9 @@ impl Producers {
 
     /// Whether a producer other than `own` has appended the record `from`, or a later one.
     pub(super) fn has_other_from(&self, own: Option<&ProducerId>, from: Seq) -> bool {
-        let all = self.first.iter().map(|(id, producer)| (id, producer)).chain(&self.others);
-        all.filter(|&(id, _)| Some(id) != own).any(|(_, producer)| producer.end() > Some(from))
+        self.iter()
+            .filter(|&(id, _)| Some(id) != own)
+            .any(|(_, producer)| producer.end() > Some(from))
     }
 
     pub(super) fn absorb(&mut self, newer: Self) {

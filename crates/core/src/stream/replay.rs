@@ -60,7 +60,8 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
             | Change::AddRef { .. }
             | Change::DropRef { .. }
             | Change::NarrowRef { .. }
-            | Change::ExtendLineage(_) => {}
+            | Change::ExtendLineage(_)
+            | Change::Copy(_) => {}
         }
         let of_stream = |change| Entry { name: entry.name.clone(), change, ..entry };
         let renewals = renewals.map(|change| change.map(of_stream));

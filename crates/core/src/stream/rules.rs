@@ -10,6 +10,7 @@ use super::claim::{check_holder, claim};
 use super::configure::configure;
 use super::fork::StreamAncestry;
 use super::producer::StampCheck;
+use super::restore_rules::{after_import, fence_page};
 use super::{
     Ack, Answer, Append, Change, CohortChoice, Context, Create, Creation, Decision, Expiry, Info,
     OffsetTerm, Op, Read, Refusal, Retention, Settings, Start, StreamHead, Write,
@@ -140,7 +141,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (Op::Import(append), None) => import(head, append, context),
         (Op::Import(append), Some(info)) => {
             let inline = append.stamp.as_ref().and_then(|it| head.producers.get(&it.producer));
-            match inline.or(context.producer_row) {
+            match inline.or(context.producer_row).filter(|known| known.has_appended()) {
                 Some(_) => self::append(head, &info.settings, append, context),
                 None => refuse(Refusal::Exists),
             }
@@ -161,6 +162,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             configure(head, info, change, context).unwrap_or_else(refuse)
         }
         (Op::Skip(numbers), Some(info)) => skip(info, numbers, context.timestamp(head)),
+        (Op::FenceProducers(page), Some(info)) => fence_page(head, info, page, context),
         (Op::DeleteUnlessForked | Op::Replace(_), Some(info)) if head.has_fork_refs() => {
             Decision::Answer(Ok(Answer::Found(info)))
         }
@@ -169,7 +171,9 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         }
         (Op::Replace(append), Some(info)) => {
             match import(&StreamHead::default(), append.clone(), context) {
-                Decision::Log(..) => Decision::Replace(info.id, deletion(head, context), append),
+                Decision::Log(..) | Decision::LogBoth(..) => {
+                    Decision::Replace(info.id, deletion(head, context), append)
+                }
                 _ => refuse(Refusal::Exists),
             }
         }
@@ -178,11 +182,21 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
 
 /// Creates an imported stream under a name that is free, or that an [`Op::Replace`] has just freed.
 pub fn import(head: &StreamHead, append: Append, context: &Context) -> Decision {
-    let mut ancestry = StreamAncestry::default();
-    if let Some(OffsetTerm::CopyOf(originals)) = context.offsets {
-        ancestry.originals.clone_from(originals);
+    let (originals, saved) = match context.offsets {
+        Some(OffsetTerm::Restores(saved)) => (saved.originals.clone(), Some(saved)),
+        Some(OffsetTerm::CopyOf(originals)) => (originals.clone(), None),
+        Some(OffsetTerm::Requires(_)) | None => (Vec::new(), None),
+    };
+    let ancestry = StreamAncestry { originals, ..StreamAncestry::default() };
+    match create_by_append(head, append.if_next.unwrap_or_default(), ancestry, append, context) {
+        Decision::Log(id, Change::Write(write), answer) => {
+            match saved.and_then(|saved| after_import(&write, saved, context)) {
+                Some(copy) => Decision::LogBoth(id, Change::Write(write), Box::new(copy), answer),
+                None => Decision::Log(id, Change::Write(write), answer),
+            }
+        }
+        refusal => refusal,
     }
-    create_by_append(head, append.if_next.unwrap_or_default(), ancestry, append, context)
 }
 
 /// The change that deletes the stream: a soft deletion while forks refer to it.
@@ -282,6 +296,11 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         let ack = Ack { records, duplicate: true, highest_counter, closed_at, epoch, tag };
         Decision::Answer(Ok(Answer::Appended(ack)))
     };
+    let producer = append.stamp.as_ref().map(|stamp| &stamp.producer);
+    // The append may be a retry of one that the saved stream has stored, so no definite answer is known yet.
+    if head.unmet_goal().is_some_and(|it| it.awaits_fences && Some(&it.producer) != producer) {
+        return refuse(Refusal::Unavailable);
+    }
     let received = append.stamp.as_ref().map(|stamp| stamp.counter);
     let inline = append.stamp.as_ref().and_then(|stamp| head.producers.get(&stamp.producer));
     let known = inline.or(context.producer_row);
@@ -320,15 +339,15 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     if append.writer_seq.is_some() && append.writer_seq <= head.writer_seq {
         return refuse(Refusal::WriterSeqRegressed);
     }
-    if has_other_end && !append.if_next.is_some_and(|it| head.will_reach(it, context.era())) {
-        return refuse(Refusal::NotNext { next });
-    }
-    let producer = append.stamp.as_ref().map(|stamp| &stamp.producer);
     let must_wait = match head.unfinished_restore(context.era()) {
         // The next numbers belong to records in the backup.
         Some(restore) => Some(restore) != producer,
         None => is_past_fixed_expiry(head, context),
     };
+    let may_hold_later = |wanted| must_wait && head.will_reach(wanted, context.era());
+    if has_other_end && !append.if_next.is_some_and(may_hold_later) {
+        return refuse(Refusal::NotNext { next });
+    }
     if must_wait {
         return refuse(Refusal::Unavailable);
     }
@@ -364,7 +383,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     };
     let (write, answer) = (Change::Write(write), Answer::Appended(ack));
     if trim && head.first < next {
-        Decision::LogWithTrim(head.id, write, Box::new(Change::Trim { before: next, at }), answer)
+        Decision::LogBoth(head.id, write, Box::new(Change::Trim { before: next, at }), answer)
     } else {
         Decision::Log(head.id, write, answer)
     }

@@ -1,9 +1,8 @@
 //! What a client adds to an op to say which stream of the name it means.
 
-use arrayvec::ArrayVec;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-use super::fork::StreamAncestry;
+use super::saved_head::{SavedHead, originals};
 use crate::{LogicalTime, Offset, StreamTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,15 +18,10 @@ pub struct Terms {
 pub enum OffsetTerm {
     /// The op's number was given as this offset. The op is refused unless the stream accepts it.
     Requires(Offset),
-    /// The op is an import. The stream that it creates has these [originals](StreamAncestry::originals).
+    /// The op is an import. The stream that it creates has these [originals](super::fork::StreamAncestry::originals).
     CopyOf(#[serde(deserialize_with = "originals")] Vec<Offset>),
-}
-
-/// Refuses more originals than an import may bring.
-fn originals<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Offset>, D::Error> {
-    let originals =
-        ArrayVec::<Offset, { StreamAncestry::MAX_ORIGINALS }>::deserialize(deserializer)?;
-    Ok(originals.to_vec())
+    /// The op is an import, and the stream that it creates takes over this head. The cluster must have version 3.
+    Restores(SavedHead),
 }
 
 impl OffsetTerm {
@@ -38,6 +32,14 @@ impl OffsetTerm {
 }
 
 impl Terms {
+    pub fn saved_head(&self) -> Option<&SavedHead> {
+        if let Some(OffsetTerm::Restores(saved)) = self.offsets.as_deref() {
+            Some(saved)
+        } else {
+            None
+        }
+    }
+
     pub fn requiring(offset: Option<Offset>) -> Self {
         Self { last_deletion: None, offsets: OffsetTerm::requiring(offset) }
     }

@@ -15,8 +15,8 @@ pub struct Rows(BTreeMap<ProducerId, ProducerState>);
 
 impl Rows {
     pub fn apply(&mut self, entry: &Entry) {
-        let row = entry.change.producer_row().map(|(id, row)| (id.clone(), row));
-        self.absorb(Self(row.into_iter().collect()), entry.change.is_fresh_start());
+        let rows = entry.change.producer_rows().map(|(id, row)| (id.clone(), row));
+        self.absorb(Self(rows.collect()), entry.change.is_fresh_start());
     }
 
     pub fn absorb(&mut self, newer: Self, is_fresh_start: bool) {
@@ -83,7 +83,7 @@ impl Owner {
                 self.log(stream, change);
                 Ok(answer)
             }
-            Decision::LogWithTrim(stream, write, trim, answer) => {
+            Decision::LogBoth(stream, write, trim, answer) => {
                 self.log(stream, write);
                 self.log(stream, *trim);
                 Ok(answer)

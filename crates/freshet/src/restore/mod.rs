@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args};
 use freshet_client::{Client, ConditionalItem, Error, StreamName};
+use freshet_core::cluster::ClusterVersion;
 use freshet_host::Host;
 use freshet_node::{
     ItemOutcome, NodeConfig, Rejection, RestoreError, StreamOutcome, StreamRestore,
@@ -181,7 +182,15 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         );
         spool = Some(spool_folder.create()?);
     }
+    let version = client.cluster_version().await.map_err(CommandFailure::from)?;
+    if version < ClusterVersion::V3 {
+        eprintln!(
+            "The cluster's upgrade is not finalised, so the restored streams will not know their producers. \
+             Stop those first, or run `freshet cluster finalise-upgrade`."
+        );
+    }
     let mut restore = StreamRestore {
+        version,
         now: note.cluster_time,
         seed: client.hash_seed().await.map_err(CommandFailure::from)?,
         backups: &backups,

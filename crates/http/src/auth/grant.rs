@@ -54,8 +54,8 @@ impl Right {
             | Op::LookUp
             | Op::LookUpName
             | Op::LookUpToReplace => Self::Append,
-            // A claim fences the writers of other subjects too.
-            Op::Claim { .. } => Self::Write,
+            // These fence the writers of other subjects too.
+            Op::Claim { .. } | Op::FenceProducers(_) => Self::Write,
             Op::Trim { .. } | Op::Skip(_) | Op::Configure(_) | Op::ConfigureOnly(..) => Self::Trim,
             Op::Delete | Op::DeleteUnlessForked | Op::Replace(_) => Self::Delete,
         }

@@ -143,6 +143,12 @@ impl Call {
             kind,
         }
     }
+
+    /// Whether a node of release 0.3.0 could not decode the call, or the entry that it leads to.
+    pub fn needs_v3(&self) -> bool {
+        matches!(self.kind, CallKind::Do(Op::FenceProducers(_)))
+            || self.terms.saved_head().is_some()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ use std::sync::{Arc, Weak};
 
 use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
-use freshet_core::stream::fork::{ForkRefCheck, Lineage};
+use freshet_core::stream::fork::{AncestorNames, ForkRefCheck, Lineage};
 use freshet_core::{NodeEpoch, StreamId, StreamName};
 use freshet_host::{Network, Task, ThreadPool};
 use futures::future::BoxFuture;
@@ -115,6 +115,17 @@ impl Relay {
     pub fn settle_fork_ref(&self, check: ForkRefCheck) -> BoxFuture<'static, Result<(), Refusal>> {
         let calls = self.calls.clone();
         Box::pin(async move { forks::settle_ref(&calls, check).await.map(drop) })
+    }
+
+    /// Makes an erasure of any of the `ancestors` find the stream again, if a loss has undone that.
+    pub fn restore_links(
+        &self,
+        name: StreamName,
+        id: StreamId,
+        ancestors: AncestorNames,
+    ) -> BoxFuture<'static, Result<(), Refusal>> {
+        let (calls, requester) = (self.calls.clone(), Tenant::DEFAULT.into());
+        Box::pin(async move { forks::restore_links(&calls, requester, name, id, ancestors).await })
     }
 
     /// Makes a fork's ancestors keep the records of its lineage again, if a loss has undone that.

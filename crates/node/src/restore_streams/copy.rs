@@ -9,15 +9,18 @@ use std::ops::Range;
 
 use freshet_core::batch::{self, ConditionalItem, Invalid, Item};
 use freshet_core::stream::fork::{StreamAncestry, copy_id};
-use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Outcome, ProducerId, Refusal, Stamp};
+use freshet_core::stream::{
+    Answer, Append, FencePage, OffsetTerm, Op, Outcome, ProducerId, Refusal, SavedHead, Stamp,
+};
 use freshet_core::{
-    Bodies, Era, Headers, LogicalTime, Record, Seq, StreamId, StreamName, StreamTag,
+    Bodies, Era, Headers, LogicalTime, Offset, Record, Seq, StreamId, StreamName, StreamTag,
 };
 use freshet_storage::ReadError;
 use freshet_storage::backup::{
     BackupReader, SavedStream, Spool, SpoolError, SpooledCopy, SpooledOp,
 };
 
+use super::fences;
 use super::survey::StreamSurvey;
 
 /// An append is ended before it passes this size, unless it has no record yet.
@@ -71,6 +74,8 @@ pub(super) struct StreamCopy {
     producer: ProducerId,
     /// Whether the first append has no records. A fork gets none until an erasure of its ancestors can find it.
     begins_empty: bool,
+    /// What the import takes over of the saved head, unless the cluster's version is too old for that.
+    saved_head: Option<SavedHead>,
     live: LiveStream,
     /// What the latest look-up has given. The import is conditional on it, so that it outlasts no erasure.
     last_deletion: LogicalTime,
@@ -129,6 +134,9 @@ struct CopyPosition {
     /// Whether the append with the stream's last `Stream-Seq` has been made.
     has_writer_seq: bool,
     has_closed: bool,
+    /// The last producer in the pages of fences so far.
+    last_fenced: Option<ProducerId>,
+    has_last_fences: bool,
     has_new_appends: bool,
 }
 
@@ -177,6 +185,7 @@ impl StreamCopy {
             first,
             producer,
             begins_empty,
+            saved_head: None,
             live,
             last_deletion: LogicalTime::default(),
             step,
@@ -185,6 +194,25 @@ impl StreamCopy {
             spooled,
             has_spooled: false,
         }
+    }
+
+    /// Has the copy take over the saved head, which is of this `era`. An erasure of any of the `ancestors` deletes it.
+    pub fn import_head(&mut self, era: Era, ancestors: Vec<StreamName>) {
+        let (head, fences) = (&self.saved.head, fences::of_head(&self.saved));
+        self.saved_head = Some(SavedHead {
+            originals: self.originals(era),
+            ancestors,
+            end: head.next,
+            closed: head.closed,
+            has_more_fences: fences.is_none(),
+            fences: fences.unwrap_or_default(),
+        });
+    }
+
+    fn originals(&self, era: Era) -> Vec<Offset> {
+        let mut originals = self.saved.head.originals_of_copy(era);
+        originals.truncate(StreamAncestry::MAX_ORIGINALS);
+        originals
     }
 
     /// Whether the stream has taken one of its appends, from this run or an earlier one.
@@ -248,9 +276,10 @@ impl StreamCopy {
         };
         let era = reader.era_of(&self.saved.name);
         let offsets = matches!(op, Op::Import(_) | Op::Replace(_)).then(|| {
-            let mut originals = self.saved.head.originals_of_copy(era);
-            originals.truncate(StreamAncestry::MAX_ORIGINALS);
-            Box::new(OffsetTerm::CopyOf(originals))
+            Box::new(match &self.saved_head {
+                Some(saved) => OffsetTerm::Restores(saved.clone()),
+                None => OffsetTerm::CopyOf(self.originals(era)),
+            })
         });
         Ok(ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion, offsets })
     }
@@ -357,11 +386,29 @@ impl StreamCopy {
 
     fn is_complete(&self) -> bool {
         let head = &self.saved.head;
-        self.written.next == head.next && self.written.has_closed == head.closed
+        self.written.next == head.next
+            && self.written.has_closed == head.closed
+            && !self.lacks_fences()
+    }
+
+    fn lacks_fences(&self) -> bool {
+        self.saved_head.as_ref().is_some_and(|it| it.has_more_fences)
+            && !self.written.has_last_fences
+    }
+
+    async fn next_fences(&mut self, reader: &BackupReader) -> Result<Op, ReadError> {
+        let after = self.written.last_fenced.as_ref();
+        let (fences, is_last) = fences::page(reader, &self.saved, after).await?;
+        self.written.last_fenced = fences.last().map(|it| it.producer.clone());
+        self.written.has_last_fences = is_last;
+        Ok(Op::FenceProducers(FencePage { restore: self.producer.clone(), fences, is_last }))
     }
 
     /// The next write that is not known to be stored, or else the last.
     async fn next_write(&mut self, reader: &BackupReader) -> Result<Op, ReadError> {
+        if self.written.counter > 0 && self.lacks_fences() {
+            return self.next_fences(reader).await;
+        }
         loop {
             // Only an append can create the stream.
             let is_lost = |part: &mut SavedPart| matches!(part, SavedPart::Lost(_));
@@ -442,7 +489,7 @@ impl StreamCopy {
     /// the size of a record or for the token's rights.
     async fn rehearse(&mut self, reader: &BackupReader) -> Result<Vec<Op>, CopyError> {
         self.written = CopyPosition::at(self.first);
-        let mut skip = None;
+        let (mut skip, mut fence) = (None, None);
         let mut largest = Bodies::default();
         let mut import = None;
         let mut index = 0;
@@ -457,6 +504,13 @@ impl StreamCopy {
                 Op::Skip(_) => skip = Some(Op::Skip(Seq(0)..Seq(0))),
                 // The first append needs no probe, since it goes with the deletion.
                 Op::Import(append) => import = Some(append),
+                Op::FenceProducers(page) => {
+                    fence = Some(Op::FenceProducers(FencePage {
+                        fences: Vec::new(),
+                        is_last: false,
+                        ..page
+                    }));
+                }
                 Op::Append(Append { bodies, .. }) => {
                     let size = |one: &Bodies| one.records().map(|record| record.size()).max();
                     largest = bodies.split().chain([largest]).max_by_key(size).unwrap_or_default();
@@ -472,7 +526,7 @@ impl StreamCopy {
         let append = (!largest.is_empty()).then(|| {
             Op::Append(Append { bodies: largest, if_next: never_next, ..Append::default() })
         });
-        Ok(skip.into_iter().chain(append).collect())
+        Ok(skip.into_iter().chain(fence).chain(append).collect())
     }
 
     async fn spool(&mut self, index: u64, op: impl FnOnce() -> Op) -> Result<(), SpoolError> {

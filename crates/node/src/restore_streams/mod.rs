@@ -17,6 +17,7 @@
 
 mod copy;
 mod erasures;
+mod fences;
 mod own_copies;
 mod redo;
 mod survey;
@@ -24,11 +25,13 @@ mod survey;
 use std::collections::{BTreeSet, VecDeque};
 
 use freshet_core::batch::{ConditionalItem, Item, MAX_ITEMS};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::erasure::RestoredFork;
 use freshet_core::listing::NameRange;
+use freshet_core::stream::fork::AncestorNames;
 use freshet_core::stream::{
-    Answer, Change, ClockSteps, Context, Op, ProducerId, StreamUsage, due_expiry_change,
-    due_retention_trim,
+    Answer, Change, ClockSteps, Context, OffsetTerm, Op, ProducerId, SavedHead, StreamUsage,
+    due_expiry_change, due_retention_trim,
 };
 use freshet_core::{HashSeed, Record, StreamId, StreamName, Timestamp, erasure_log};
 use freshet_storage::backup::{
@@ -161,6 +164,8 @@ pub struct StreamRestore<'a, Send, Link> {
     pub now: Timestamp,
     /// The cluster's, which need not be that of the backup.
     pub seed: HashSeed,
+    /// The cluster's. Before version 3 a stream cannot take over its saved head, and gets only its records and settings.
+    pub version: ClusterVersion,
     pub backups: &'a BackupStore,
     pub backup: &'a Backup,
     pub reader: BackupReader,
@@ -325,7 +330,7 @@ where
         let StreamSelection { prefix, new_prefix, restore_id, .. } = &self.selection;
         let is_fork = prefix != new_prefix && restore_id.is_some()
             || ancestors.as_ref().is_ok_and(|it| !it.is_empty());
-        let copy = self.begin(saved, taken, is_fork)?;
+        let mut copy = self.begin(saved, taken, is_fork)?;
         let ancestors = ancestors.map_err(|error| StreamOutcome::Failed(error.to_string()))?;
         let renamed = |name: &StreamName| {
             let selected = Some(name).filter(|it| it.as_str().starts_with(&self.selection.prefix));
@@ -334,7 +339,16 @@ where
         let mut new_names = Vec::from_iter(ancestors.iter().map(|(name, id)| (renamed(name), *id)));
         let linked = new_names.iter().chain(&ancestors).map(|(name, _)| name);
         let linked = linked.chain([&copy.saved.name]).filter(|name| **name != copy.name);
-        let unlinked = linked.cloned().collect();
+        let unlinked = BTreeSet::from_iter(linked.cloned());
+        if self.version >= ClusterVersion::V3 {
+            let bytes: usize = unlinked.iter().map(AncestorNames::bytes_of).sum();
+            if bytes > SavedHead::MAX_ANCESTOR_BYTES {
+                let why = "its ancestors have had too many names; restore a new cluster instead";
+                return Err(StreamOutcome::Failed(why.to_owned()));
+            }
+            let era = self.reader.era_of(&copy.saved.name);
+            copy.import_head(era, unlinked.iter().cloned().collect());
+        }
         new_names.push((copy.name.clone(), copy.saved.head.id));
         Ok(RestoringStream {
             copy,
@@ -392,6 +406,9 @@ where
                     _ if stream.is_erased(erasures) => group.push((stream, None)),
                     Ok(item) => {
                         bytes += item.item.op.bytes();
+                        if let Some(OffsetTerm::Restores(saved)) = item.offsets.as_deref() {
+                            bytes += saved.bytes();
+                        }
                         items.push(item);
                         sent.push(stream);
                     }

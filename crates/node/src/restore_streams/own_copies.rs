@@ -12,7 +12,7 @@ pub(super) async fn send_to<Error>(
     op: Op,
     send: &impl AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, Error>,
 ) -> Result<Vec<Result<Option<Answer>, String>>, Error> {
-    use Refusal::{Closed, DeletedSince, Gone, NotFound, NotNext, WrongContentType};
+    use Refusal::{Closed, DeletedSince, Gone, NotFound, NotNext, StaleProducer, WrongContentType};
     let mut answers = vec![Ok(None); copies.len()];
     // The copies that go on, each with the condition that holds its calls to the stream that was looked up.
     let mut remaining = Vec::from_iter((0..copies.len()).map(|index| (index, None)));
@@ -40,7 +40,9 @@ pub(super) async fn send_to<Error>(
                 }
                 Ok(Err(NotFound | Gone | DeletedSince { .. })) => Ok(None),
                 // Another stream has refused the proof.
-                Ok(Err(NotNext { .. } | Closed { .. } | WrongContentType { .. })) => Ok(None),
+                Ok(Err(
+                    NotNext { .. } | Closed { .. } | WrongContentType { .. } | StaleProducer { .. },
+                )) => Ok(None),
                 Ok(Err(refusal)) => Err(refusal.to_string()),
                 Err(Rejection(why)) => Err(why),
             };

@@ -66,6 +66,7 @@ mod random_throttling;
 mod rebuild;
 mod recovery;
 mod repeats;
+mod restore_model;
 mod restored_streams;
 mod retention;
 mod revocation;

@@ -64,6 +64,7 @@ pub async fn restore_through(
     let restore = StreamRestore {
         now: node.host().wall(),
         seed: node.seed(),
+        version: node.map().version(),
         backups: &vault.backups,
         backup,
         reader: BackupReader::new(&vault.backups, backup),
@@ -77,7 +78,7 @@ pub async fn restore_through(
 }
 
 /// Restores the streams. It fails after `calls` batch calls, without the answers to the last.
-async fn restore_until(
+pub async fn restore_until(
     node: &Node,
     from: (&Vault, &Backup),
     selection: StreamSelection,
@@ -485,6 +486,7 @@ async fn a_run_finishes_the_copy_that_a_late_replacement_of_a_killed_run_has_beg
         let surveyor = StreamRestore {
             now: node.host().wall(),
             seed: node.seed(),
+            version: node.map().version(),
             backups: &vault.backups,
             backup: &backup,
             reader: BackupReader::new(&vault.backups, &backup),
@@ -656,7 +658,9 @@ async fn a_restored_stream_accepts_its_originals_offsets_up_to_the_backups_end()
         restore(node, (&vault, &backup), only_the_fork).await[&name(1)],
         StreamOutcome::Restored
     );
-    grow(name(1), 0..3).await;
+    for epoch in 1..4 {
+        node.call(name(1), first_append_of("p", epoch)).await.unwrap();
+    }
     node.fork(name(2), Fork { offset: Some(Seq(3)), ..Fork::of(name(1)) }).await.unwrap();
     grow(name(2), 0..3).await;
     // The second backup has only what was stored, so its copies show that the originals are.
@@ -836,7 +840,6 @@ async fn a_fork_that_a_killed_overwrite_has_left_empty_is_unavailable_until_the_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 516")]
 async fn a_producers_first_append_is_not_stored_again_in_a_restored_stream() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
@@ -844,6 +847,86 @@ async fn a_producers_first_append_is_not_stored_again_in_a_restored_stream() {
     append(&node, &name(0), 0, "once").await;
     let vault = Vault::of(&rig);
     restore(&node, (&vault, &vault.take().await), select("streams/", true)).await;
-    append(&node, &name(0), 0, "once").await;
-    assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["once"], "bug 516");
+    let retry = node.call(name(0), stamped(0, "once")).await;
+    assert_eq!(retry, Err(Refusal::StaleProducer { epoch: 1 }));
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["once"]);
+}
+
+fn first_append_of(producer: &str, epoch: u64) -> Op {
+    let stamp = Some(Stamp { producer: ProducerId::new(producer).unwrap(), epoch, counter: 0 });
+    Op::Append(Append { bodies: Bodies::one(b"x").unwrap(), stamp, ..Append::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_producers_stay_fenced_through_killed_runs_and_a_second_restore() {
+    let mut rig = Rig::new();
+    rig.config.tuning.sizes.object_bytes = 16 << 10;
+    let node = &rig.start(1).await[0];
+    let producers = Vec::from_iter((0..2500).map(|number| format!("producer-{number}")));
+    let call_all = async |name: StreamName, producers: &[String], epoch| {
+        join_all(producers.iter().map(|it| node.call(name.clone(), first_append_of(it, epoch)))).await
+    };
+    create(node, &name(0)).await;
+    for some in producers.chunks(500) {
+        assert!(call_all(name(0), some, 3).await.iter().all(Result::is_ok));
+        rig.until_trimmed().await;
+    }
+    let vault = Vault::of(&rig);
+    for _ in 0..2 {
+        let backup = vault.take().await;
+        node.call(name(0), Op::Delete).await.unwrap();
+        let mut calls = 1;
+        while restore_until(node, (&vault, &backup), select("streams/", false), calls).await.is_err() {
+            calls += 1;
+            let last = node.call(name(0), first_append_of("producer-999", 3)).await;
+            assert!(last.is_err(), "{last:?}");
+        }
+        for some in producers.chunks(500) {
+            for retry in call_all(name(0), some, 3).await {
+                assert_eq!(retry, Err(Refusal::StaleProducer { epoch: 4 }));
+            }
+        }
+    }
+    assert!(call_all(name(0), &producers[..500], 4).await.iter().all(Result::is_ok));
+    assert_eq!(read_all(node, &name(0)).await.unwrap().len(), 3000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_takes_no_append_between_its_skips_and_accepts_the_offset_after_the_last() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    for counter in 0..2 {
+        let next = append(node, &name(0), counter, "record").await.records.unwrap().end;
+        node.call(name(0), Op::Skip(next..next + 3)).await.unwrap();
+    }
+    let (vault, end) = (Vault::of(&rig), end_of(node, name(0)).await);
+    let backup = vault.take().await;
+    let mut calls = 1;
+    while restore_until(node, (&vault, &backup), select("again/", false), calls).await.is_err() {
+        calls += 1;
+        if let Ok(Answer::Found(copy)) = node.call(renamed(0), Op::Inspect).await
+            && copy.next < end.seq
+        {
+            let other = node.call(renamed(0), first_append_of("other", 0)).await;
+            assert_eq!(other, Err(Refusal::Unavailable), "at {}", copy.next);
+        }
+    }
+    assert_eq!(node.call(renamed(0), Op::read(end.into())).await.err(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_stream_takes_a_new_claim_and_no_append_under_its_originals() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let claim = async |name: StreamName| match node.call(name, Op::Claim { if_epoch: Some(0) }).await {
+        Ok(Answer::Claimed { epoch, info }) => first_append_of(ProducerId::of_claims(info.id).as_str(), epoch),
+        other => panic!("{other:?}"),
+    };
+    create(node, &name(0)).await;
+    let by_old_holder = claim(name(0)).await;
+    let vault = Vault::of(&rig);
+    restore(node, (&vault, &vault.take().await), select("streams/", true)).await;
+    assert_eq!(node.call(name(0), by_old_holder).await, Err(Refusal::NotFound));
+    node.call(name(0), claim(name(0)).await).await.unwrap();
 }

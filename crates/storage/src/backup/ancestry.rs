@@ -66,6 +66,12 @@ impl Ancestry {
                 }
             }
         }
+        // The backup may be from between a loss of links and their repair.
+        for name in saved.head.ancestor_names().iter().flat_map(|it| &it.names) {
+            if ancestors.iter().all(|(linked, _)| linked != name) {
+                ancestors.insert((name.clone(), StreamId::default()));
+            }
+        }
         Ok(ancestors)
     }
 }

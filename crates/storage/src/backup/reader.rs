@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::listing::{MAX_LIMIT, NameRange};
-use freshet_core::stream::{Origin, StreamHead};
+use freshet_core::stream::{Origin, ProducerId, ProducerState, StreamHead};
 use freshet_core::{Era, HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -14,7 +14,9 @@ use tokio::sync::OnceCell;
 
 use super::error::BackupError;
 use super::store::{Backup, BackupStore};
-use crate::lsm::{CacheSizes, ListQuery, ListScan, Manifest, RecordReader, RunOrder, RunReader};
+use crate::lsm::{
+    CacheSizes, ListQuery, ListScan, Manifest, RecordReader, RunOrder, RunReader, StreamRef,
+};
 use crate::markers::MarkedShard;
 use crate::{ReadError, keys};
 
@@ -246,6 +248,18 @@ impl BackupReader {
         };
         let spans = reader.read(&self.run_reader).await?;
         Ok(spans.into_iter().filter_map(|span| span.ending_at(end)).collect())
+    }
+
+    /// The stream's first `limit` producers that have rows of their own, and whose IDs come `after` this one.
+    pub async fn producer_rows(
+        &self,
+        SavedStream { name, head }: &SavedStream,
+        after: Option<&ProducerId>,
+        limit: usize,
+    ) -> Result<BTreeMap<ProducerId, ProducerState>, ReadError> {
+        let stream = StreamRef { name, hash: self.seed.hash(name), id: head.id };
+        let manifest = self.manifest_of(stream.hash).await.map_err(as_read_error)?;
+        self.run_reader.producers(Tenant::DEFAULT, manifest, stream, after, limit).await
     }
 
     /// Fails if the runs of any shard [need a repair](RunOrder::NeedsRepair).

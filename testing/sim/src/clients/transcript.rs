@@ -209,6 +209,7 @@ impl Transcript {
             }
             Op::Import(_)
             | Op::Skip(_)
+            | Op::FenceProducers(_)
             | Op::DeleteUnlessForked
             | Op::Replace(_)
             | Op::ConfigureOnly(..) => {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::copy_state::CopyState;
 use super::lineage::Lineage;
 use crate::{Era, Offset, Seq, StreamTag};
 
@@ -14,6 +15,8 @@ pub struct StreamAncestry {
     /// with this one: a restored stream's original, and whatever that or a fork's source began with.
     /// After a whole restore, they are the stream itself and all of its ancestry in the earlier [eras](Era).
     pub originals: Vec<Offset>,
+    /// Only a cluster of version 3 or later has this.
+    pub copy: Option<Box<CopyState>>,
 }
 
 impl StreamAncestry {
@@ -33,7 +36,9 @@ impl StreamAncestry {
 
     /// About the memory that it points to, beyond the source's name.
     pub fn bytes(&self) -> usize {
-        self.lineage.as_ref().map_or(0, Lineage::distant_bytes) + size_of_val(&self.originals[..])
+        self.lineage.as_ref().map_or(0, Lineage::distant_bytes)
+            + size_of_val(&self.originals[..])
+            + self.copy.as_deref().map_or(0, CopyState::bytes)
     }
 }
 
@@ -43,11 +48,14 @@ enum EncodedAncestry {
     None,
     Fork(Lineage),
     WithOriginals(Option<Lineage>, Vec<Offset>),
+    WithCopy(Option<Lineage>, Vec<Offset>, Box<CopyState>),
 }
 
 impl From<StreamAncestry> for EncodedAncestry {
-    fn from(StreamAncestry { lineage, originals }: StreamAncestry) -> Self {
-        if originals.is_empty() {
+    fn from(StreamAncestry { lineage, originals, copy }: StreamAncestry) -> Self {
+        if let Some(copy) = copy {
+            Self::WithCopy(lineage, originals, copy)
+        } else if originals.is_empty() {
             lineage.map_or(Self::None, Self::Fork)
         } else {
             Self::WithOriginals(lineage, originals)
@@ -57,11 +65,12 @@ impl From<StreamAncestry> for EncodedAncestry {
 
 impl From<EncodedAncestry> for StreamAncestry {
     fn from(encoded: EncodedAncestry) -> Self {
-        let (lineage, originals) = match encoded {
-            EncodedAncestry::None => (None, Vec::new()),
-            EncodedAncestry::Fork(lineage) => (Some(lineage), Vec::new()),
-            EncodedAncestry::WithOriginals(lineage, originals) => (lineage, originals),
+        let (lineage, originals, copy) = match encoded {
+            EncodedAncestry::None => (None, Vec::new(), None),
+            EncodedAncestry::Fork(lineage) => (Some(lineage), Vec::new(), None),
+            EncodedAncestry::WithOriginals(lineage, originals) => (lineage, originals, None),
+            EncodedAncestry::WithCopy(lineage, originals, copy) => (lineage, originals, Some(copy)),
         };
-        Self { lineage, originals }
+        Self { lineage, originals, copy }
     }
 }

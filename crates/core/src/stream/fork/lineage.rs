@@ -12,7 +12,7 @@ use crate::{Seq, StreamId, StreamName, Timestamp};
 
 /// The most memory that a fork's distant ancestors take in its head. It has room for all of them unless
 /// their names average over 90 bytes, and always for 14.
-const MAX_ANCESTRY_BYTES: usize = 8 << 10;
+pub(super) const MAX_ANCESTRY_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedLineage", into = "EncodedLineage")]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ForkRef, Lineage, StreamAncestry};
+use super::{CopyState, ForkRef, Lineage, StreamAncestry};
 use crate::{LogicalTime, StreamId};
 
 /// The part of a stream head that only forks, their sources and restored streams have.
@@ -30,6 +30,10 @@ impl ForkLinks {
         }
     }
 
+    pub(in crate::stream) fn note_copy(&mut self, newer: CopyState) {
+        self.ancestry.copy.get_or_insert_default().absorb(newer);
+    }
+
     pub(in crate::stream) fn add_fork_ref(&mut self, fork: StreamId, fork_ref: ForkRef) {
         self.fork_refs.insert(fork, fork_ref);
     }
@@ -45,6 +49,7 @@ impl ForkLinks {
             self.ancestry.originals = newer.ancestry.originals;
         }
         newer.ancestry.lineage.into_iter().for_each(|lineage| self.note_lineage(lineage));
+        newer.ancestry.copy.into_iter().for_each(|copy| self.note_copy(*copy));
         self.soft_deleted = self.soft_deleted.or(newer.soft_deleted);
         newer.dropped.into_iter().for_each(|fork| self.drop_fork_ref(fork));
         self.fork_refs.extend(newer.fork_refs);

@@ -19,6 +19,7 @@
 
 mod ancestry;
 mod copy_id;
+mod copy_state;
 mod fork_ref;
 mod kept;
 mod lineage;
@@ -29,6 +30,7 @@ mod step;
 
 pub use ancestry::StreamAncestry;
 pub use copy_id::{copy_id, original_of};
+pub use copy_state::{AncestorNames, CopyState, RestoreGoal};
 pub use fork_ref::{ForkRef, ForkRefCheck};
 pub use kept::KeptRecords;
 pub use lineage::{Ancestor, Lineage, SourceRange};

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::fork::{ForkRefCheck, Lineage};
+use freshet_core::stream::fork::{AncestorNames, ForkRefCheck, Lineage};
 use freshet_core::stream::{Refusal, StreamHead};
 use freshet_core::{StreamId, StreamName};
 use freshet_storage::ReadError;
@@ -25,6 +25,8 @@ pub(crate) enum ForkRefTask {
     Settle(ForkRefCheck),
     /// Makes the ancestors of the fork with this ID keep the records of the lineage's reference again.
     Restore(StreamId, Lineage),
+    /// Makes the stand-ins for these names refer to the stream with this name and ID again.
+    Link(StreamName, StreamId, AncestorNames),
 }
 
 /// Carries out a task. That is the relay's work, since it takes other owners.
@@ -45,6 +47,9 @@ impl ForkRefTask {
             Self::Settle(check) => size_of::<Self>() + check.fork.as_str().len(),
             Self::Restore(_, lineage) => {
                 size_of::<Self>() + lineage.fork_ref.bytes() + lineage.distant_bytes()
+            }
+            Self::Link(name, _, ancestors) => {
+                size_of::<Self>() + name.as_str().len() + ancestors.bytes()
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use freshet_core::cluster::{ClusterMap, Command, RefRepair};
 use freshet_core::stream::StreamHead;
-use freshet_core::stream::fork::{Ancestor, Lineage};
+use freshet_core::stream::fork::{Ancestor, AncestorNames, Lineage};
 use freshet_core::{NodeEpoch, StreamName, stand_in};
 use freshet_host::Backoff;
 
@@ -57,7 +57,7 @@ impl RefRepairer {
         }
     }
 
-    /// The task for a stream, if it is a fork, and it, an ancestor or a stand-in for one may have lost changes.
+    /// The task for a stream, if it is a fork or a restored copy, and it, an ancestor or a stand-in for one may have lost changes.
     fn find_task(
         &self,
         repair: &RefRepair,
@@ -73,6 +73,19 @@ impl RefRepairer {
             head.lineage().filter(|it| is_affected(name) || it.ancestors().any(may_lack_ref));
         let needed = lineage
             .and_then(|it| Some(Lineage { fork_ref: head.needed_fork_ref()?, ..it.clone() }));
-        Vec::from_iter(needed.map(|lineage| ForkRefTask::Restore(head.id, lineage)))
+        let may_lack_link =
+            |ancestor: &StreamName| is_affected(&stand_in::name_for(ancestor, seed));
+        let may_lack_links = |it: &&AncestorNames| {
+            is_affected(name)
+                || it.names.iter().any(may_lack_link)
+                || it.has_unnamed && may_lack_link(&stand_in::unknown_ancestor())
+        };
+        let names = head.ancestor_names().filter(may_lack_links).cloned();
+        let link = names.map(|names| ForkRefTask::Link(name.clone(), head.id, names));
+        needed
+            .map(|lineage| ForkRefTask::Restore(head.id, lineage))
+            .into_iter()
+            .chain(link)
+            .collect()
     }
 }

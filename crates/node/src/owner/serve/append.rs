@@ -138,7 +138,7 @@ impl Sequencer {
         }
         let (entry_bytes, answer) = match decision {
             Decision::Log(_, Change::Write(_), _)
-            | Decision::LogWithTrim(..)
+            | Decision::LogBoth(..)
             | Decision::Replace(..)
                 if self.lacks_space_for(stream) =>
             {
@@ -149,9 +149,9 @@ impl Sequencer {
             Decision::Log(id, change, answer) => {
                 (self.add_to_wal(stream, batch, id, change), answer)
             }
-            Decision::LogWithTrim(id, write, trim, appended) => {
+            Decision::LogBoth(id, write, other, appended) => {
                 let bytes = self.add_to_wal(stream, batch, id, write);
-                (bytes + self.add_to_wal(stream, batch, id, *trim), appended)
+                (bytes + self.add_to_wal(stream, batch, id, *other), appended)
             }
             Decision::Replace(id, deletion, append) => {
                 self.replace(stream, batch, id, deletion, append, &context)
@@ -262,7 +262,7 @@ impl Sequencer {
         self.context.bucket.space().is_low && stream.name.as_str() != erasure_log::NAME
     }
 
-    /// Logs a deletion and then an import, and returns their bytes and the answer. The two entries are in one
+    /// Logs a deletion and then an import, and returns their bytes and the answer. The entries are in one
     /// WAL batch, so no crash comes between them either.
     fn replace(
         &self,
@@ -274,11 +274,15 @@ impl Sequencer {
         context: &Context,
     ) -> (usize, Answer) {
         let bytes = self.add_to_wal(stream, batch, id, deletion);
-        let Decision::Log(id, creation, imported) = stream::import(&stream.head, append, context)
-        else {
-            unreachable!("the rules have tried this import under a free name")
+        let (id, creation, copy, imported) = match stream::import(&stream.head, append, context) {
+            Decision::Log(id, creation, imported) => (id, creation, None, imported),
+            Decision::LogBoth(id, creation, copy, imported) => {
+                (id, creation, Some(*copy), imported)
+            }
+            _ => unreachable!("the rules have tried this import under a free name"),
         };
-        (bytes + self.add_to_wal(stream, batch, id, creation), imported)
+        let changes = [creation].into_iter().chain(copy);
+        (bytes + changes.map(|it| self.add_to_wal(stream, batch, id, it)).sum::<usize>(), imported)
     }
 
     /// Sends the outcome of a call that has changed nothing, and reads no records.
@@ -407,7 +411,7 @@ impl Sequencer {
                 responder.reserve_for(answer, &self.waiting_memory)
             }
             Decision::Answer(Err(_))
-            | Decision::LogWithTrim(..)
+            | Decision::LogBoth(..)
             | Decision::Replace(..)
             | Decision::Read(..)
             | Decision::OutOfOrder(..) => true,
@@ -431,13 +435,12 @@ impl Sequencer {
         let cleared =
             stream.head.cleared().filter(|_| !change.is_fresh_start()).unwrap_or_default();
         let entry = Entry { name: stream.name.clone(), stream: id, change, cleared };
-        // A run begins with a batch, so this puts the source in each of a fork's rows. An erasure of the
-        // source then finds the fork, whichever rows are lost.
-        if let Some(lineage) = stream.head.lineage()
-            && stream.entries_end <= batch.number()
+        // A run begins with a batch, so this puts the ancestors in each row of a fork or a restored copy. An erasure of
+        // any of them then finds the stream, whichever rows are lost.
+        if stream.entries_end <= batch.number()
             && !entry.change.is_fresh_start()
+            && let Some(change) = stream.head.repeat_of_ancestors()
         {
-            let change = Change::ExtendLineage(Box::new(lineage.abridged()));
             bytes +=
                 batch.add_entry(stream.key, Entry { name: stream.name.clone(), change, ..entry });
         }

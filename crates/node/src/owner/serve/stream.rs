@@ -196,7 +196,7 @@ impl ResidentStream {
             self.recent.clear();
             self.producers = None;
         }
-        if let Some((id, newer)) = entry.change.producer_row() {
+        for (id, newer) in entry.change.producer_rows() {
             let cache = self.producers.get_or_insert_with(|| ProducerCache::new(hasher));
             cache.update(id, newer, batch);
         }
@@ -263,6 +263,7 @@ impl ResidentStream {
             | Change::AddRef { .. }
             | Change::NarrowRef { .. }
             | Change::ExtendLineage(_)
+            | Change::Copy(_)
             | Change::DropRef { .. } => {}
         }
     }

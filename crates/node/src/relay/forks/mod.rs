@@ -18,4 +18,4 @@ pub(super) use prefix_fence::PrefixFencer;
 pub(super) use ref_checks::{ForkRefChecker, settle_ref};
 pub(crate) use requests::relatives;
 pub(crate) use restore::link_restored_fork;
-pub(super) use restore::restore_refs;
+pub(super) use restore::{restore_links, restore_refs};

@@ -1,7 +1,7 @@
 //! Restoring the references that one fork needs, as a [repair](freshet_core::cluster::RefRepair) does for all.
 
 use freshet_core::erasure::RestoredFork;
-use freshet_core::stream::fork::{Ancestor, ForkRef, ForkReply, ForkStep, Lineage};
+use freshet_core::stream::fork::{Ancestor, AncestorNames, ForkRef, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Op, Refusal};
 use freshet_core::{LogPosition, LogicalTime, Seq, StreamId, StreamName, stand_in};
 
@@ -108,6 +108,23 @@ async fn note_untraced(
     let empty = ForkRef::new(name, Seq(0)..Seq(0), LogicalTime::default());
     let ancestor = (&stand_in::unknown_ancestor(), calls.next_id());
     add_to_stand_in(calls, requester, ancestor, id, empty, calls.context.map().last_loss()).await
+}
+
+/// Has the stand-ins for the `ancestors` refer to the stream with this `name` and `id`.
+pub(crate) async fn restore_links(
+    calls: &CallTable,
+    requester: Requester,
+    name: StreamName,
+    id: StreamId,
+    AncestorNames { names, has_unnamed }: AncestorNames,
+) -> Result<(), Refusal> {
+    let loss = calls.context.map().last_loss();
+    let empty = ForkRef::new(name, Seq(0)..Seq(0), LogicalTime::default());
+    for ancestor in names.into_iter().chain(has_unnamed.then(stand_in::unknown_ancestor)) {
+        let ancestor = (&ancestor, calls.next_id());
+        add_to_stand_in(calls, requester, ancestor, id, empty.clone(), loss).await?;
+    }
+    Ok(())
 }
 
 /// Makes an erasure of the ancestor's name delete the restored fork too.

@@ -98,7 +98,7 @@ impl CheckpointTable {
         let mut producers = Vec::new();
         for LoggedEntry { entry, .. } in entries {
             head.apply(entry);
-            producers.extend(entry.change.producer_row());
+            producers.extend(entry.change.producer_rows());
         }
         let LoggedEntry { hash, entry: first, .. } = entries[0];
         let stream = StreamRef { name: &first.name, hash, id: head.id };

@@ -1,5 +1,6 @@
 //! Finding a row in a shard's runs: first in each table's index, and then in its directory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
@@ -235,6 +236,61 @@ impl RunReader {
             sum.absorb(newer);
             sum
         }))
+    }
+
+    /// The sums of the rows of the stream's first `limit` producers whose IDs come `after` this one.
+    pub async fn producers(
+        &self,
+        tenant: Tenant,
+        manifest: &Manifest,
+        stream: StreamRef<'_>,
+        after: Option<&ProducerId>,
+        limit: usize,
+    ) -> Result<BTreeMap<ProducerId, ProducerState>, ReadError> {
+        let after = after.map_or("", ProducerId::as_str);
+        let start = RowKey { name: stream.name.as_str(), part: Part::Producer(after) }.to_string();
+        let runs = self.runs_since_creation(tenant, manifest, stream).await?;
+        let rows = runs.iter().map(|run| self.producers_in(tenant, run, stream, &start, limit));
+        let mut sums = BTreeMap::<_, ProducerState>::new();
+        for (id, newer) in try_join_all(rows).await?.into_iter().flatten() {
+            sums.entry(id).and_modify(|sum| sum.absorb(newer.clone())).or_insert(newer);
+        }
+        Ok(sums.into_iter().take(limit).collect())
+    }
+
+    /// The run's first `limit` rows of the stream whose keys come after `start`, which is a producer's key.
+    async fn producers_in(
+        &self,
+        tenant: Tenant,
+        run: &Run,
+        stream: StreamRef<'_>,
+        start: &str,
+        limit: usize,
+    ) -> Result<Vec<(ProducerId, ProducerState)>, ReadError> {
+        let mut found = Vec::new();
+        let begun = run.tables().partition_point(|table| *table.first_name <= *start);
+        for table in &run.tables()[begun.saturating_sub(1)..] {
+            let index = self.index(tenant, table).await?;
+            let begun = index.blocks.partition_point(|(first, _)| **first <= *start);
+            for (_, block) in &index.blocks[begun.saturating_sub(1)..] {
+                let address = [BlockAddress::in_directory(table, *block)];
+                let block = self.blocks(tenant, &address, StorePriority::Load).remove(0).await?;
+                for row in DirectoryBlock::new(&block)?.rows_from(start) {
+                    let row = row?;
+                    match RowKey::parse(row.key)? {
+                        RowKey { name, .. } if name != stream.name.as_str() => return Ok(found),
+                        _ if found.len() == limit => return Ok(found),
+                        RowKey { part: Part::Producer(id), .. }
+                            if row.key != start && row.stream == stream.id =>
+                        {
+                            found.push((ProducerId::intern(id), row.value.producer()?));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// The runs from the newest that creates or deletes the stream's name, or else all.
