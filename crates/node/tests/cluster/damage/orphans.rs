@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::Command;
-use freshet_core::erasure::{ErasedPage, RestoredFork};
+use freshet_core::erasure::ErasedPage;
 use freshet_core::stream::{Append, Change, Entry, Op, Refusal, Write};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_meta::{Database, Pairing};
+use freshet_node::StreamSelection;
 use freshet_storage::Put;
 use freshet_storage::lsm::Table;
 use freshet_storage::wal::{Contents, CutSlot, SlotObject, WalHeader, decode_batch, encode_batch};
@@ -16,6 +17,7 @@ use futures::future::join_all;
 use super::{Block, Scene};
 use crate::backups::Vault;
 use crate::rebuild::lose_and_rebuild;
+use crate::restored_streams::restore;
 use crate::rig::{Rig, create, name, soon};
 use crate::wal::{WalObject, wal_objects};
 
@@ -154,23 +156,30 @@ async fn an_erasure_that_is_repeated_through_a_salvage_deletes_the_fork() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 498")]
-async fn an_erasure_names_a_restored_copy_whose_stand_in_is_lost() {
-    let scene = Scene::before_a_fork().await;
-    let shard = scene.shard();
-    let stand_in = |name: &StreamName| freshet_core::stand_in::name_for(name, scene.node.seed());
-    let is_in_shard = |name: &StreamName| shard.range.contains(scene.node.seed().hash(name));
-    let mut others = (0..).map(|number| StreamName::new(&format!("gone/{number}")).unwrap());
-    let ancestor = others.find(|it| is_in_shard(&stand_in(it))).unwrap();
-    let (streams, copy) = (scene.node.streams(Tenant::DEFAULT), scene.names[0].clone());
-    let id = streams.relatives(&copy, None).await.unwrap().id;
-    let link = RestoredFork { name: copy.clone(), id, ancestor: ancestor.clone() };
-    streams.link_restored_forks(vec![link]).await.unwrap();
-    let link = scene.newest_table().await;
-    let scene = scene.damage(&link, Block::FirstRow).await;
-    scene.accept_loss().await;
-    let erased = scene.node.streams(Tenant::DEFAULT).erase(ancestor, &|_| true).await.unwrap();
-    assert!(scene.is_erased(0).await || erased.untraced == [copy], "bug 498");
+async fn an_erasure_deletes_a_restored_copy_whose_stand_in_is_lost_even_with_its_creation() {
+    for block in [Block::FirstRow, Block::Index] {
+        let scene = Scene::before_a_fork().await;
+        let (shard, seed) = (scene.shard(), scene.node.seed());
+        let stand_in = |name: &StreamName| freshet_core::stand_in::name_for(name, seed);
+        let mut others = (0..).map(|number| StreamName::new(&format!("gone/{number}")).unwrap());
+        let original = others.find(|it| shard.range.contains(seed.hash(&stand_in(it)))).unwrap();
+        create(&scene.node, &original).await;
+        let vault = Vault::of(&scene.rig);
+        let backup = vault.take().await;
+        scene.rig.until_trimmed().await;
+        let (prefix, new_prefix) = (original.to_string(), scene.names[1].to_string());
+        let selection = StreamSelection { prefix, new_prefix, ..StreamSelection::default() };
+        restore(&scene.node, (&vault, &backup), selection).await;
+        let link = scene.newest_table().await;
+        assert_eq!(*link.first_name, *stand_in(&original).as_str());
+        scene.add_run(&[1], "own").await;
+        let scene = scene.damage(&link, block).await;
+        scene.accept_loss().await;
+        assert!(!scene.is_erased(1).await);
+        let erased = scene.node.streams(Tenant::DEFAULT).erase(original, &|_| true).await.unwrap();
+        assert_eq!(erased.untraced, []);
+        assert!(scene.is_erased(1).await && !scene.is_erased(0).await);
+    }
 }
 
 #[tokio::test(start_paused = true)]
