@@ -189,6 +189,11 @@ impl Era {
         UPGRADE_ERAS.contains(&self.0)
     }
 
+    /// Whether this stream, of a cluster that is in this era, was created before an [upgrade](Self::of_upgrade).
+    pub fn has_upgraded(self, stream: StreamId) -> bool {
+        self.0 >= UPGRADE_ERAS.start && stream.node.era() == Self(0)
+    }
+
     pub fn start(self) -> LogPosition {
         LogPosition(self.0 << POSITION_BITS)
     }

@@ -70,6 +70,10 @@ impl ObjectIdAllocator {
 }
 
 impl ObjectIdLease {
+    pub(crate) fn node(&self) -> NodeEpoch {
+        self.object_ids.node
+    }
+
     /// Notes that a checkpoint is being made of the batches before `end` in the node's own WAL.
     pub fn note_checkpoint(&self, end: BatchNo) {
         let mut state = self.object_ids.state.lock();

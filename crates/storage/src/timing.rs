@@ -206,3 +206,7 @@ pub const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 pub const BACKUP_CLOCK_ERROR: Duration = Duration::from_secs(10);
 /// How long a restore waits for the first answers of the original cluster's store, which may be in a lost region.
 pub const ORIGINAL_ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// How long a salvage's tombstone keeps the names of its fork's ancestors. A repair that comes later cannot trace that
+/// fork's own forks, so erasures name them instead of deleting them.
+pub(crate) const LOST_FORK_MEMORY: Duration = Duration::from_secs(24 * 3600);

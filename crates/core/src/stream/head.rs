@@ -559,10 +559,30 @@ impl StreamHead {
         self.copy_state()?.ancestors.as_ref()
     }
 
+    /// Gives a tombstone the names of its fork's ancestors, which a loss may have hidden from that fork's own forks.
+    pub fn name_ancestors(&mut self, lineage: &Lineage) {
+        let names = lineage.ancestors().map(|it| it.name).collect();
+        let ancestors = Some(AncestorNames { names, has_unnamed: false });
+        self.fork_links.get_or_insert_default().note_copy(CopyState { goal: None, ancestors });
+    }
+
+    /// Notes that the stream may be a fork whose lineage is lost. The note is an original that nothing identifies,
+    /// which every version of the formats can hold.
+    pub fn mark_as_untraced(&mut self) {
+        let originals = &mut self.fork_links.get_or_insert_default().ancestry.originals;
+        originals.insert(0, StreamTag::unknown().at(Seq(0)));
+    }
+
+    /// Whether the stream has that [mark](Self::mark_as_untraced), or is a copy of one that has.
+    pub fn is_untraced(&self) -> bool {
+        let ancestry = self.ancestry().filter(|it| it.lineage.is_none());
+        ancestry.is_some_and(|it| it.originals.iter().any(|end| end.tag == StreamTag::unknown()))
+    }
+
     /// The change that tells once more whose erasure deletes the stream, if anyone's does.
     pub fn repeat_of_ancestors(&self) -> Option<Change> {
         if let Some(lineage) = self.lineage() {
-            return Some(Change::ExtendLineage(Box::new(lineage.abridged())));
+            return Some(Change::ExtendLineage(Box::new(lineage.clone())));
         }
         let state = CopyState { goal: None, ancestors: Some(self.ancestor_names()?.abridged()) };
         Some(Change::Copy(Box::new(CopyChange { state, ..CopyChange::default() })))

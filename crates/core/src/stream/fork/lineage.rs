@@ -85,16 +85,9 @@ impl Lineage {
         self.distant.iter().map(Ancestor::bytes).sum()
     }
 
-    /// A small copy, with only the nearest of the distant ancestors: one at least. A repair would complete it.
-    pub fn abridged(&self) -> Self {
-        let (source, fork_ref) = (self.source.clone(), self.fork_ref.clone());
-        let distant = as_many_as_fit(self.distant.iter().cloned(), Ancestor::MAX_BYTES);
-        Self { source, fork_ref, distant, ..*self }
-    }
-
     /// The distant ancestors of a fork of this fork.
     pub(in crate::stream) fn ancestors_to_pass_on(&self) -> Vec<Ancestor> {
-        as_many_as_fit(self.ancestors(), MAX_ANCESTRY_BYTES)
+        as_many_as_fit(self.ancestors())
     }
 
     /// Whether the fork has ancestors beyond those that this names.
@@ -111,8 +104,7 @@ impl Lineage {
 
     /// Adds the ancestors in the lineage of the last one that it names.
     pub fn extend(&mut self, of_last: &Self) {
-        self.distant =
-            as_many_as_fit(self.distant.drain(..).chain(of_last.ancestors()), MAX_ANCESTRY_BYTES);
+        self.distant = as_many_as_fit(self.distant.drain(..).chain(of_last.ancestors()));
     }
 
     /// A lineage for the `ancestor` of this fork, which has lost its own. Its reference keeps the `needed`
@@ -150,11 +142,11 @@ impl Lineage {
     }
 }
 
-fn as_many_as_fit(ancestors: impl Iterator<Item = Ancestor>, max_bytes: usize) -> Vec<Ancestor> {
+fn as_many_as_fit(ancestors: impl Iterator<Item = Ancestor>) -> Vec<Ancestor> {
     let mut bytes = 0;
     let fits = |ancestor: &Ancestor| {
         bytes += ancestor.bytes();
-        bytes <= max_bytes
+        bytes <= MAX_ANCESTRY_BYTES
     };
     ancestors.take_while(fits).collect()
 }

@@ -75,12 +75,16 @@ impl RefRepairer {
             .and_then(|it| Some(Lineage { fork_ref: head.needed_fork_ref()?, ..it.clone() }));
         let may_lack_link =
             |ancestor: &StreamName| is_affected(&stand_in::name_for(ancestor, seed));
-        let may_lack_links = |it: &&AncestorNames| {
+        let may_lack_links = |it: &AncestorNames| {
             is_affected(name)
                 || it.names.iter().any(may_lack_link)
                 || it.has_unnamed && may_lack_link(&stand_in::unknown_ancestor())
         };
-        let names = head.ancestor_names().filter(may_lack_links).cloned();
+        let mut names = head.ancestor_names().cloned();
+        if head.is_untraced() {
+            names.get_or_insert_default().has_unnamed = true;
+        }
+        let names = names.filter(may_lack_links);
         let link = names.map(|names| ForkRefTask::Link(name.clone(), head.id, names));
         needed
             .map(|lineage| ForkRefTask::Restore(head.id, lineage))

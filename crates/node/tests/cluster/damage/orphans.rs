@@ -383,13 +383,23 @@ async fn an_erasure_deletes_a_fork_whose_source_was_lost_before_the_upgrade_and_
     assert!(scene.is_erased(2).await, "bug 107");
 }
 
-/// Nothing that is stored links the two streams any more.
 #[tokio::test(start_paused = true)]
-async fn an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref() {
+async fn an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref() {
     let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
     let first_fork_ref = scene.manifest().await.tables().nth(1).unwrap().clone();
     let at = first_fork_ref.offset + u64::from(first_fork_ref.directory);
     scene.flip_bit(&first_fork_ref.object_key(), at).await;
+    let scene = scene.lose_middle_fork(&fork_ref).await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(2).await, "bug 107");
+}
+
+/// Nothing that is stored links the two streams any more.
+#[tokio::test(start_paused = true)]
+async fn an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_its_creation() {
+    let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
+    let creation = scene.manifest().await.tables().nth(1).unwrap().clone();
+    scene.flip_bit(&creation.object_key(), creation.offset + u64::from(creation.index.offset)).await;
     let scene = scene.lose_middle_fork(&fork_ref).await;
     scene.assert_named_until_erased(2).await;
 }
@@ -569,24 +579,41 @@ async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_all_
     assert!(scene.is_erased(2).await);
 }
 
-/// With names this long, the last fork's later rows name only its two nearest ancestors.
-#[tokio::test(start_paused = true)]
-async fn an_erasure_names_a_fork_that_has_lost_its_creation_together_with_two_ancestors() {
+/// A chain of forks with names of 500 bytes loses all of their creations. Only the last has a later row.
+async fn lose_creations_of_chain(forks: usize) -> Scene {
     let mut scene = Scene::new(|config| config.tuning.compaction_fan_in = 100).await;
     let shard = scene.shard();
     let long = (0..).map(|number| StreamName::new(&format!("{number:g>500}")).unwrap());
     let in_shard = long.filter(|it| shard.range.contains(scene.node.seed().hash(it)));
-    scene.names = in_shard.take(4).collect();
+    scene.names = in_shard.take(forks + 1).collect();
     create(&scene.node, &scene.names[0]).await;
     scene.add_run(&[0], "old").await;
-    for fork in 1..4 {
+    for fork in 1..=forks {
         scene.fork(fork, fork - 1).await;
     }
     let creations = scene.newest_table().await;
-    scene.add_run(&[3], "own").await;
+    let earlier = Vec::from_iter(scene.manifest().await.tables().skip(1).cloned());
+    for table in earlier.iter().filter(|it| it.object != creations.object) {
+        scene.flip_bit(&table.object_key(), table.offset + u64::from(table.index.offset)).await;
+    }
+    scene.add_run(&[forks], "own").await;
     let scene = scene.damage(&creations, Block::Index).await;
     scene.accept_loss().await;
-    scene.assert_named_until_erased(3).await;
+    scene
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_ancestors() {
+    let scene = lose_creations_of_chain(3).await;
+    assert_eq!(scene.erase(0).await.unwrap().kept, []);
+    assert!(scene.is_erased(0).await);
+    assert!(scene.is_erased(3).await, "bug 107");
+}
+
+/// With names this long, a head has room for 16 ancestors.
+#[tokio::test(start_paused = true)]
+async fn an_erasure_names_a_fork_that_has_lost_more_ancestors_than_its_head_names() {
+    lose_creations_of_chain(18).await.assert_named_until_erased(18).await;
 }
 
 #[tokio::test(start_paused = true)]

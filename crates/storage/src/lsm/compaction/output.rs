@@ -170,7 +170,9 @@ impl<'a> Output<'a> {
         let Origin::Deleted { cleared } = head.origin else { return false };
         let deleted_at = head.changed;
         let kept_until = self.compaction.tombstone_retention.map(|it| deleted_at + it);
-        if let Some(kept_until) = kept_until.filter(|&until| until > self.now) {
+        let for_repair =
+            head.ancestor_names().map(|_| head.touched + crate::timing::LOST_FORK_MEMORY);
+        if let Some(kept_until) = kept_until.max(for_repair).filter(|&until| until > self.now) {
             self.writer.note_expiry(kept_until);
             return false;
         }

@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::KeptRecords;
 use freshet_core::stream::{Origin, StreamHead};
-use freshet_core::{LogicalTime, Seq, Timestamp};
+use freshet_core::{Era, Seq, Timestamp};
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -78,19 +79,38 @@ impl Compaction {
         let now = self.run_reader.bucket().host().wall();
         while let Some(mut stream) = scan.next().await? {
             let mut losses = scan.take_losses();
-            complete_unreferenced_deletion(&mut stream, self.inputs[self.inputs.len() - 1].rank());
+            self.complete_unreferenced_deletion(&mut stream.head, now);
             if matches!(stream.head.origin, Origin::Deleted { .. }) {
                 output.add_from(&mut scan, stream).await?;
                 continue;
             }
             let name = stream.name.clone();
-            losses.extend(repair_head(&mut stream, scan.doubt(), now));
+            losses.extend(repair_head(&mut stream, scan.doubt(), self.lease.node().era(), now));
             let holes = self.add_readable(output, &mut scan, stream, unreadable).await?.into_iter();
             losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));
             losses.iter().for_each(|loss| report(format!("{name} {loss}")));
         }
         scan.skipped().for_each(|rows| report(format!("lost {rows}")));
         Ok(())
+    }
+
+    /// Turns a soft-deleted stream into a tombstone if its fork references are all lost. Only the drop of
+    /// the last reference would do that otherwise, and a fork without a reference can read nothing of it.
+    ///
+    /// A fork of release 0.1.0 names only its source. So the tombstone keeps the names of the further ancestors, for
+    /// the repair that follows.
+    fn complete_unreferenced_deletion(&self, head: &mut StreamHead, now: Timestamp) {
+        if !head.is_soft_deleted() || head.fork_refs().next().is_some() {
+            return;
+        }
+        let StreamHead { id, touched, changed, .. } = *head;
+        let origin = Origin::Deleted { cleared: self.inputs[self.inputs.len() - 1].rank() };
+        let mut tombstone = StreamHead { id, origin, touched, changed, ..StreamHead::default() };
+        if let Some(lineage) = head.lineage().filter(|_| self.sizes.version >= ClusterVersion::V3) {
+            tombstone.name_ancestors(lineage);
+            tombstone.touched = touched.max(now);
+        }
+        *head = tombstone;
     }
 
     /// Returns once the store has failed one of the shard's objects for as long as a client's read
@@ -154,18 +174,13 @@ impl Compaction {
     }
 }
 
-/// Turns a soft-deleted stream into a tombstone if its fork references are all lost. Only the drop of
-/// the last reference would do that otherwise, and a fork without a reference can read nothing of it.
-fn complete_unreferenced_deletion(stream: &mut ScannedStream, end: LogicalTime) {
-    if stream.head.is_soft_deleted() && stream.head.fork_refs().next().is_none() {
-        let StreamHead { id, touched, changed, .. } = *stream.head;
-        let origin = Origin::Deleted { cleared: end };
-        *stream.head = StreamHead { id, origin, touched, changed, ..StreamHead::default() };
-    }
-}
-
 /// Makes up for what lost rows did to the head, and says what could not be known.
-fn repair_head(stream: &mut ScannedStream, doubt: LostRowEffects, now: Timestamp) -> Vec<String> {
+fn repair_head(
+    stream: &mut ScannedStream,
+    doubt: LostRowEffects,
+    era: Era,
+    now: Timestamp,
+) -> Vec<String> {
     let (head, mut losses) = (&mut stream.head, Vec::new());
     if !head.is_fresh_start() {
         // A time later than the true one would tell the stream's producers that it has been deleted.
@@ -177,6 +192,10 @@ fn repair_head(stream: &mut ScannedStream, doubt: LostRowEffects, now: Timestamp
         if let Some(inherited) = head.lineage().map(|it| it.fork_ref.records.clone()) {
             head.first = head.first.max(inherited.start);
             head.next = head.next.max(inherited.end);
+        } else if era.has_upgraded(head.id) {
+            // Release 0.1.0 wrote a fork's lineage only with its creation.
+            head.mark_as_untraced();
+            losses.push("may be a fork, so erasures will name it".to_owned());
         }
     }
     // A fork shows how long its source was, even if the source's last writes are lost.
