@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::Command;
+use freshet_core::codec::Versioned;
 use freshet_core::erasure::ErasedPage;
 use freshet_core::stream::{Append, Change, Entry, Op, Refusal, Write};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, Era, Seq, StreamName};
 use freshet_meta::{Database, Pairing};
 use freshet_node::StreamSelection;
 use freshet_storage::Put;
@@ -59,6 +60,20 @@ impl Scene {
         this.rig.until("the recovery", async || !this.is_erased(1).await).await;
         this.await_checkpoint().await;
         this
+    }
+
+    /// Begins the era that an upgrade from release 0.1.0 does, but not that upgrade's repair.
+    async fn in_era_of_upgrade(self) -> Self {
+        let Self { rig, node, names } = self;
+        let (epoch, mut map) = (node.epoch().unwrap(), (*node.map()).clone());
+        drop(node);
+        rig.seal(epoch).await;
+        map.apply(Command::Seal(epoch));
+        let end = std::mem::replace(&mut map.position, Era::of_upgrade(0).start());
+        rig.database.skip_log(end, map.position, map.to_bytes()).await.unwrap();
+        let node = rig.start(1).await.remove(0);
+        assert!(node.map().position.era().is_of_upgrade());
+        Self { rig, node, names }
     }
 
     /// The fences in a dead node's WAL outlast the test, so it cannot wait for an empty log.
@@ -405,17 +420,25 @@ async fn an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_its
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 107")]
 async fn an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_before_the_upgrade() {
-    let scene = Scene::before_a_fork().await;
+    let mut scene = Scene::before_a_fork().await;
+    // The run to be damaged must not come due for a compaction during the restarts.
+    scene.rig.config.reclaim_within *= 3;
     scene.fork(1, 0).await;
     let creation = scene.newest_table().await;
     scene.append(1, "own").await;
-    let scene = scene.without_newer_links(0).await.damage(&creation, Block::Index).await;
+    let scene = scene.without_newer_links(0).await.in_era_of_upgrade().await;
+    // A stream from after the upgrade loses its creation too, and is known to be no fork.
+    create(&scene.node, &scene.names[2]).await;
+    scene.await_checkpoint().await;
+    let later = scene.manifest().await.tables().last().unwrap().clone();
+    scene.append(2, "own").await;
+    scene.await_checkpoint().await;
+    scene.flip_bit(&later.object_key(), later.offset + u64::from(later.index.offset)).await;
+    let scene = scene.damage(&creation, Block::Index).await;
     scene.accept_loss().await;
-    assert!(!scene.is_erased(1).await);
-    let untraced = scene.erase(0).await.unwrap().untraced;
-    assert!(scene.is_erased(1).await || untraced == [scene.names[1].clone()], "bug 107");
+    assert!(!scene.is_erased(1).await && !scene.is_erased(2).await);
+    scene.assert_named_until_erased(1).await;
 }
 
 #[tokio::test(start_paused = true)]
