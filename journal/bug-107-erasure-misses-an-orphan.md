@@ -82,18 +82,33 @@ Nothing then tells whose fork it is. But its lineage still has its depth, so a r
 To delete such an *untraced* fork could destroy a stranger's records, and to confirm an erasure beside it could be wrong. To name it is right in both cases.
 The repair gives it a reference in the stand-in of `_freshet/untraced`. Every erasure does its work, and then lists those forks in `untraced`, and `freshet erase` exits with 5. That ends when the forks are gone.
 
-The tests are `an_erasure_names_a_fork_that_has_lost_its_creation_together_with_two_ancestors` and `an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref`.
-They replace two expected failures that demanded the fork's deletion. It costs each request of an erasure one more read, for which that stand-in's shard must be up. No stored format changes.
+It costs each request of an erasure one more read, for which that stand-in's shard must be up. No stored format changes.
+
+At first this also replaced two expected failures that demanded a fork's deletion. That gave up too early: in both, the stored rows could have told whose fork it was. Both tests are back, and pass.
+
+| Test | What had been thrown away | Now |
+|---|---|---|
+| `an_erasure_deletes_a_fork_that_has_lost_its_creation_together_with_two_ancestors` | A fork's later rows had only 550 bytes of its lineage. | They have all of it. |
+| `an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_its_fork_ref` | The salvage turned the deleted source into a tombstone, and dropped its lineage. | From the cluster's version 3, the tombstone keeps the ancestors' names for a day, and the repair links it as it does [a restored copy](bug-498-loss-hides-a-restored-copy.md). |
+
+The whole lineage puts up to 8 KiB into each batch that changes a fork, which is charged to its tenant. With names of 40 bytes, nothing changes up to a depth of seven. It was not measured.
+If the repair takes more than that day, the fork is named and not deleted.
+
+The forks that really have no trace are in `an_erasure_names_a_fork_that_has_lost_more_ancestors_than_its_head_names` and `an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_all_of_its_rows`.
+
+## A fork of 0.1.0 that has lost its creation
+
+Release 0.1.0 wrote a lineage only with the creation. If a loss took that, the source's reference and any rows since the upgrade, the fork looked like any other stream.
+
+A salvage now marks a stream that has lost its creation as untraced, if its ID is from before the [era](../crates/core/src/numbers.rs) that the upgrade from 0.1.0 began. To mark every such stream would make
+each erasure exit with 5 for thousands that are known to be no forks. The mark is an original with the unknown tag, so it needs no new format. That matters, since the damage may have to be accepted before the upgrade is finalised.
+The test is `an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_before_the_upgrade`.
 
 ## What is left
 
-Two kinds of stream can lose every sign of having an ancestor, and then look like any other stream:
-
-- A fork of release 0.1.0, if a loss takes its source's reference, its creation, and any rows since the upgrade: `an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_before_the_upgrade`.
-  A salvage could note every stream that has lost its creation as untraced. But a lost table has thousands of those, and each erasure would exit with 5 until all had been copied and deleted.
-- A stream that was restored by prefix, if a loss takes its stand-in's row. That is [bug 498](bug-498-loss-hides-a-restored-copy.md).
+- A loss that an earlier release has accepted has left no mark.
+- A cluster whose upgrade from 0.1.0 began no such era cannot tell that release's streams. Its forks are missed if one loss takes the reference, the creation, and the row that the upgrade's repair wrote.
 
 | Not kept | Why |
 |---|---|
-| Copies with all the ancestors in the head | Tried, and the test passes. But it puts up to 8 KiB into each batch for each fork, charged to nobody. And a head has room for only 14 distant ancestors with such names, so a deeper chain would still be missed. |
 | Copies that also name the first ancestor | Not tried. A read divides its records among consecutive ancestors, so a gap needs a new format. An erasure of an ancestor in the gap would still miss the fork. |

@@ -8,7 +8,9 @@
 
 **The cost.** An append looks whether the head has originals. A stream whose restore is abandoned takes no appends until it is deleted, and the 503 does not say why.
 
-**What is left.** Between a skip of lost numbers and the restore's next append, other appends are still taken. The head cannot tell that skip from one after a loss, which no restore could follow.
+**The second fix.** Between a skip of lost numbers and the restore's next append, other appends were still taken. So were those before a last append that only closed the stream.
+The head now has [the restore's goal](bug-516-retry-after-a-restore-by-prefix.md). A copy is unfinished until it has reached that, or an accepted loss has taken it past the goal's end.
+The test is `a_copy_takes_no_append_between_its_skips_and_accepts_the_offset_after_the_last`. The guess remains for copies from before the cluster's version 3.
 
 **The test** is `a_fork_that_a_killed_overwrite_has_left_empty_is_unavailable_until_the_next_run`. The review's script demands that those appends succeed. A copy that lets them be refused finds no harm.
 

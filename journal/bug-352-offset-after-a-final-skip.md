@@ -8,7 +8,8 @@
 
 **The cost.** None.
 
-**What is left.** If a salvage has lost the original's very last records, the copy still refuses the offsets among and after those.
+**The second fix.** If a salvage had lost the original's very last records, the copy still refused the offsets among and after those. Now that its head has [the restore's goal](bug-516-retry-after-a-restore-by-prefix.md),
+nobody else appends before the original's end, so the copy accepts offsets as far as it has got. The test is `a_copy_takes_no_append_between_its_skips_and_accepts_the_offset_after_the_last`.
 
 **The test** is `a_restored_stream_accepts_the_offset_after_its_last_skip`. The review's script finds no harm.
 

@@ -2,10 +2,15 @@
 
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** Forty streams were restored with `--as`, and one node's WAL then lost a batch. After `resume`, an erasure of the originals succeeded, and twelve copies still served their records.
+**How it showed.** Forty streams were restored with `--as`, and one node's WAL then lost a batch. After `resume`, an erasure of the originals succeeded, and twelve copies still served their records.
 
-**The cause.** A copy's only link is a reference in its original's stand-in, in another shard. Unlike a fork, it has no lineage from which [a repair](bug-107-erasure-misses-an-orphan.md) could add that again.
+**The cause.** A copy's only link was a reference in its original's stand-in, in another shard. Unlike a fork, it had no lineage from which [a repair](bug-107-erasure-misses-an-orphan.md) could add that again.
 
-**It is open, and no fix has been tried.** The copy's head should name its ancestors, which changes imports, the WAL and tables. Without that, a repair could only note every restored stream as untraced, though most have no link to lose.
+**The fix.** [The import brings the saved head](bug-516-retry-after-a-restore-by-prefix.md), and with it the names of the copy's original and ancestors. The repair gives each of their stand-ins a reference again.
+One run can hold both the reference and the copy's creation, so each later row of the copy repeats up to 8 KiB of those names. If that is not all of them, and the creation is lost, the copy is also noted as untraced.
 
-**The test** `an_erasure_names_a_restored_copy_whose_stand_in_is_lost` is expected to fail.
+The repair cannot tell which references are missing, since a restore makes them under made-up IDs. So it adds one under the copy's own ID, once.
+
+**What is left.** A copy that was made before the cluster's version 3 has no such names.
+
+**The test** is `an_erasure_deletes_a_restored_copy_whose_stand_in_is_lost_even_with_its_creation`. It replaces an expected failure that had linked a plain stream by hand.

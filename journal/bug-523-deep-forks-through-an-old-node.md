@@ -6,4 +6,5 @@
 
 **Cause.** A node of 0.2.0 refuses the request that the newer command sends.
 
-**Open.** A fix passed its own test, but was left out because the full suite had not run on it. No test shows the bug yet.
+**Closed without a fix.** Nodes of 0.2.0 no longer run beside this release, and the code that cut an import down for them is gone.
+`the_deepest_fork_keeps_those_offsets_when_it_is_restored_by_prefix` restores a fork with 64 ancestors after three moves.

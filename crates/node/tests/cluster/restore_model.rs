@@ -15,7 +15,7 @@ use freshet_node::{Node, StreamOutcome};
 
 use crate::backups::Vault;
 use crate::restored_streams::{end_of, restore_until, select};
-use crate::rig::{Rig, create, history, name};
+use crate::rig::{self, Rig, create, name};
 
 const STREAMS: usize = 5;
 
@@ -40,6 +40,16 @@ struct RestoreScene {
 fn append_of(stamp: Option<Stamp>, body: &str) -> Op {
     let bodies = Bodies::one(body.as_bytes()).unwrap();
     Op::Append(Append { bodies, stamp, ..Append::default() })
+}
+
+/// Each number's record, in short. A restore joins skips that follow each other, so each lost number counts by itself.
+async fn history(node: &Node, name: &StreamName) -> Vec<String> {
+    let numbers = |it: String| match it.strip_suffix(" lost") {
+        Some(count) => vec!["lost".to_owned(); count.parse().unwrap()],
+        None if it.len() > 20 => vec![format!("{}, {} bytes", &it[..20], it.len())],
+        None => vec![it],
+    };
+    rig::history(node, name).await.into_iter().flat_map(numbers).collect()
 }
 
 impl RestoreScene {
@@ -112,7 +122,10 @@ impl RestoreScene {
         let copy = self.copy_of(number);
         for stamp in &self.streams[number].stamps {
             let retry = self.node.call(copy.clone(), append_of(Some(stamp.clone()), "again")).await;
-            assert!(matches!(retry, Err(NotFound | Unavailable | StaleProducer { .. })), "{retry:?}");
+            assert!(
+                matches!(retry, Err(NotFound | Unavailable | StaleProducer { .. })),
+                "{retry:?}"
+            );
         }
         if self.below(2) == 0 {
             return;
@@ -121,7 +134,7 @@ impl RestoreScene {
             Ok(_) => {
                 assert!(!self.streams[number].is_closed, "{copy} takes a record before its close");
                 self.streams[number].history.push("new".to_owned());
-                assert!(history(&self.node, &copy).await == self.streams[number].history, "{copy}");
+                assert_eq!(history(&self.node, &copy).await, self.streams[number].history);
             }
             Err(refusal) => assert!(matches!(refusal, NotFound | Unavailable | Closed { .. })),
         }
@@ -129,7 +142,7 @@ impl RestoreScene {
 
     async fn assert_restored(&self, number: usize, end: Offset) {
         let (copy, stream) = (self.copy_of(number), &self.streams[number]);
-        assert!(history(&self.node, &copy).await == stream.history, "{copy}");
+        assert_eq!(history(&self.node, &copy).await, stream.history);
         assert_eq!(self.node.call(copy.clone(), Op::read(end.into())).await.err(), None);
         let mut new_epochs = BTreeMap::new();
         for stamp in &stream.stamps {
@@ -171,7 +184,8 @@ async fn check_history(inline_producers: usize, new_prefix: &'static str) {
     let outcomes = loop {
         calls += 1 + scene.below(4);
         let selection = select(new_prefix, false);
-        if let Ok(outcomes) = restore_until(&scene.node, (&vault, &backup), selection, calls).await {
+        if let Ok(outcomes) = restore_until(&scene.node, (&vault, &backup), selection, calls).await
+        {
             break outcomes;
         }
         match scene.below(24) {

@@ -864,7 +864,8 @@ async fn thousands_of_producers_stay_fenced_through_killed_runs_and_a_second_res
     let node = &rig.start(1).await[0];
     let producers = Vec::from_iter((0..2500).map(|number| format!("producer-{number}")));
     let call_all = async |name: StreamName, producers: &[String], epoch| {
-        join_all(producers.iter().map(|it| node.call(name.clone(), first_append_of(it, epoch)))).await
+        join_all(producers.iter().map(|it| node.call(name.clone(), first_append_of(it, epoch))))
+            .await
     };
     create(node, &name(0)).await;
     for some in producers.chunks(500) {
@@ -876,7 +877,10 @@ async fn thousands_of_producers_stay_fenced_through_killed_runs_and_a_second_res
         let backup = vault.take().await;
         node.call(name(0), Op::Delete).await.unwrap();
         let mut calls = 1;
-        while restore_until(node, (&vault, &backup), select("streams/", false), calls).await.is_err() {
+        while restore_until(node, (&vault, &backup), select("streams/", false), calls)
+            .await
+            .is_err()
+        {
             calls += 1;
             let last = node.call(name(0), first_append_of("producer-999", 3)).await;
             assert!(last.is_err(), "{last:?}");
@@ -919,10 +923,13 @@ async fn a_copy_takes_no_append_between_its_skips_and_accepts_the_offset_after_t
 async fn a_restored_stream_takes_a_new_claim_and_no_append_under_its_originals() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    let claim = async |name: StreamName| match node.call(name, Op::Claim { if_epoch: Some(0) }).await {
-        Ok(Answer::Claimed { epoch, info }) => first_append_of(ProducerId::of_claims(info.id).as_str(), epoch),
-        other => panic!("{other:?}"),
-    };
+    let claim =
+        async |name: StreamName| match node.call(name, Op::Claim { if_epoch: Some(0) }).await {
+            Ok(Answer::Claimed { epoch, info }) => {
+                first_append_of(ProducerId::of_claims(info.id).as_str(), epoch)
+            }
+            other => panic!("{other:?}"),
+        };
     create(node, &name(0)).await;
     let by_old_holder = claim(name(0)).await;
     let vault = Vault::of(&rig);

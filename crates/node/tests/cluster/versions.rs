@@ -178,7 +178,8 @@ async fn a_restore_by_prefix_sends_no_saved_head_until_the_upgrade_is_final() {
     append(&node, &name(0), 1, "later").await;
     restore(&node, (&vault, &backup), select("streams/", true)).await;
     assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["saved"]);
-    let page = FencePage { restore: ProducerId::new("r").unwrap(), fences: Vec::new(), is_last: true };
+    let page =
+        FencePage { restore: ProducerId::new("r").unwrap(), fences: Vec::new(), is_last: true };
     assert_eq!(node.call(name(0), Op::FenceProducers(page)).await, Err(Refusal::Unavailable));
 
     node.propose(Command::RaiseVersion(ClusterVersion::V3)).await.unwrap();

@@ -411,11 +411,17 @@ async fn an_erasure_deletes_an_earlier_releases_fork_whose_source_is_lost_with_i
 
 /// Nothing that is stored links the two streams any more.
 #[tokio::test(start_paused = true)]
-async fn an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_its_creation() {
+async fn an_erasure_names_an_earlier_releases_fork_whose_source_is_lost_with_all_of_its_rows() {
     let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
     let creation = scene.manifest().await.tables().nth(1).unwrap().clone();
-    scene.flip_bit(&creation.object_key(), creation.offset + u64::from(creation.index.offset)).await;
-    let scene = scene.lose_middle_fork(&fork_ref).await;
+    scene.delete(1).await;
+    scene.await_checkpoint().await;
+    let deletion = scene.manifest().await.tables().last().unwrap().clone();
+    for table in [creation, deletion] {
+        scene.flip_bit(&table.object_key(), table.offset + u64::from(table.index.offset)).await;
+    }
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
+    scene.accept_loss().await;
     scene.assert_named_until_erased(2).await;
 }
 
