@@ -10,8 +10,8 @@ use freshet_core::batch::{ConditionalItem, Item, check_op};
 use freshet_core::erasure::RestoredFork;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Expiry, Info, Op, Paging, ProducerId, Refusal, Retention,
-    Settings, Stamp, Start,
+    Ack, Answer, Append, ContentType, Create, Expiry, Info, Op, Paging, ProducerId, Refusal,
+    Retention, Settings, Stamp, Start,
 };
 use freshet_core::{Bodies, Headers, Offset, Record, Seq, StreamName};
 use freshet_host::{Host, RealMachine};
@@ -107,6 +107,16 @@ async fn state(node: &Node, name: &StreamName) -> (Settings, Seq, Seq, bool, Vec
     (settings, first, next, closed, read_all(node, name).await.unwrap())
 }
 
+/// The first append of the rig's producer after a restore, which has fenced its epoch 0.
+pub async fn append_in_new_epoch(node: &Node, name: &StreamName, body: &str) -> Ack {
+    let Op::Append(mut append) = stamped(0, body) else { unreachable!() };
+    append.stamp.as_mut().unwrap().epoch = 1;
+    match node.call(name.clone(), Op::Append(append)).await {
+        Ok(Answer::Appended(ack)) => ack,
+        other => panic!("{other:?}"),
+    }
+}
+
 fn renamed(stream: usize) -> StreamName {
     StreamName::new(&format!("again/{stream}")).unwrap()
 }
@@ -155,7 +165,7 @@ async fn numbers_settings_closings_and_inherited_records_are_kept() {
         assert_eq!(join_all(live.map(async |it| state(node, &renamed(it)).await)).await, expected);
         rig.host.sleep(Duration::from_secs(10)).await;
     }
-    assert_eq!(append(node, &renamed(2), 0, "next").await.records, Some(Seq(5)..Seq(6)));
+    assert_eq!(append_in_new_epoch(node, &renamed(2), "next").await.records, Some(Seq(5)..Seq(6)));
     assert_eq!(rig.verify().await.problems, [""; 0]);
 }
 
@@ -220,7 +230,7 @@ async fn a_live_stream_is_replaced_only_on_request_even_if_it_is_empty() {
 
     // What has changed since it was restored is replaced by a later restore, but by no run of this one.
     node.call(name(1), Op::Trim { before: Seq(1) }).await.unwrap();
-    append(node, &name(2), 0, "after the restore").await;
+    append_in_new_epoch(node, &name(2), "after the restore").await;
     for overwrite in [false, true] {
         restore(node, (&vault, &backup), select("streams/", overwrite)).await;
         assert_eq!(read_all(node, &name(2)).await.unwrap(), ["old", "after the restore"]);
@@ -464,7 +474,7 @@ async fn a_run_that_is_held_up_at_any_call_deletes_nothing_that_a_later_run_has_
         let send_late = async |items: Vec<_>| {
             if !items.is_empty() && calls_made.replace(calls_made.get() + 1) == held_call {
                 restore(&node, from, select("streams/", true)).await;
-                append(&node, &name(0), 0, "new").await;
+                append_in_new_epoch(&node, &name(0), "new").await;
             }
             Ok(send(&node, items).await)
         };
@@ -678,7 +688,7 @@ async fn an_unfinished_copy_accepts_no_other_clients_record_and_no_offset_beyond
     let node = &rig.start(1).await[0];
     restore_half(&rig, node).await;
     assert_eq!(
-        node.call(renamed(0), stamped(0, "another client's")).await,
+        node.call(renamed(0), first_append_of("another client", 0)).await,
         Err(Refusal::Unavailable)
     );
     assert_eq!(node.fork(name(1), Fork::of(renamed(0))).await, Err(Refusal::Unavailable));

@@ -10,7 +10,7 @@ use freshet_core::{Seq, StreamName, Timestamp};
 use freshet_node::Node;
 
 use crate::backups::Vault;
-use crate::restored_streams::{end_of, restore, select};
+use crate::restored_streams::{append_in_new_epoch, end_of, restore, select};
 use crate::rig::{Rig, SKIPPED, append, create, history, history_from, name, soon};
 
 /// A node that makes no checkpoint by itself, and a stream whose one record is in the runs.
@@ -152,7 +152,7 @@ async fn a_restored_stream_accepts_the_offset_after_its_last_skip() {
     let backup = vault.take().await;
     restore(&node, (&vault, &backup), select("streams/", true)).await;
     assert_ne!(end_of(&node, name(0)).await, saved);
-    append(&node, &name(0), 0, "after").await;
+    append_in_new_epoch(&node, &name(0), "after").await;
     assert_eq!(history_from(&node, &name(0), saved.into()).await, ["after"]);
 }
 
