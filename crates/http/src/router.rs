@@ -278,11 +278,8 @@ impl RequestHandler for ClientRouter {
                 // Boxed, so that a request without an account carries no room for it. The wait may
                 // outlast the token.
                 over_limit = Box::pin(paying).await.err().map(Box::new);
-                if let Err(error) = access.check_unexpired() {
-                    route = Err(error);
-                }
             }
-            if let Err(error) = access.check_after_pause(node).await {
+            if let Err(error) = access.check_current().await {
                 route = Err(error);
             }
             // A proxy need not pass on that its client has hung up, and a late deletion could hit a later stream.
@@ -319,13 +316,19 @@ impl RequestHandler for ClientRouter {
                 Err(error) => Err(upload.refuse(error).await),
             };
             // A read may have waited for an owner, and found records that are newer than its token's end.
-            let response = if is_read { access.check_unexpired().and(response) } else { response };
+            let response = match response {
+                Ok(_) if is_read => access.check_current().await.and(response),
+                Err(_) if is_read => access.check_unexpired().and(response),
+                _ => response,
+            };
             let response = response.unwrap_or_else(ResponseBuilder::from);
             // Over HTTP/2, hyper would send an error's body even for a HEAD, which clients take for
             // a protocol error.
             let response =
                 if is_head { response.content(ResponseBody::default()) } else { response };
-            let mut response = access.restrict_caching(response.into(), is_read);
+            let mut response = response.into();
+            access.guard_frames(&mut response);
+            let mut response = access.restrict_caching(response, is_read);
             forbid_buffering(&mut response);
             cors.write_headers(response.headers_mut());
             observer.explain(&mut response);

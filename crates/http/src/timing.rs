@@ -23,6 +23,33 @@ pub const SYSTEM_STREAM_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A tail is promised its records within that time.
 pub const APPLY_SETTINGS_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// For how long a node takes tokens after it has asked how far the revocations go. Each revocation takes as long.
+pub const SETTINGS_LEASE: Duration = Duration::from_secs(2);
+
+/// How long a revocation waits for the leases to end. The margin is for clocks that run at different rates.
+pub const SETTINGS_LEASES_END_WITHIN: Duration =
+    SETTINGS_LEASE.saturating_add(Duration::from_millis(100));
+
+/// The age at which a request has that lease renewed, without waiting for the renewal.
+pub const RENEW_SETTINGS_LEASE_AFTER: Duration = Duration::from_millis(500);
+
+/// How long a renewal waits for the settings' own shard, before it also asks the beacons.
+pub const ASK_BEACONS_AFTER: Duration = Duration::from_millis(500);
+
+/// How long a request waits for a lease that has run out. It outlasts a failover, and a client is promised an
+/// answer within 10 s.
+pub const SETTINGS_LEASE_TIMEOUT: Duration = Duration::from_secs(9);
+
+/// How long a revocation waits for the beacons. With the wait for the leases, it is within the 5 s that the
+/// command line gives a node.
+pub const RAISE_BEACONS_TIMEOUT: Duration = Duration::from_secs(2);
+
+// A busy node keeps its lease without a break while the settings' shard is silent.
+const _: () = assert!(
+    RENEW_SETTINGS_LEASE_AFTER.as_millis() + 2 * ASK_BEACONS_AFTER.as_millis()
+        < SETTINGS_LEASE.as_millis()
+);
+
 /// How often a node reports its use of the subjects' limits. A subject that begins on many nodes at
 /// once can pass its limit for about two of these intervals.
 pub const REPORT_LIMITS_EVERY: Duration = Duration::from_secs(1);

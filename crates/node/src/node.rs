@@ -258,11 +258,6 @@ impl Node {
             && !self.supervisor.relay.isolation.is_isolated()
     }
 
-    /// When this node last woke from a pause. What it had learnt from tails before then may be out of date.
-    pub fn last_wake(&self) -> Option<freshet_host::Instant> {
-        self.supervisor.context.pause_detector.last_wake()
-    }
-
     /// Whether a request that was received at this time may have waited out a long pause of this node. Its client may
     /// since have made it again elsewhere, and gone on to use the stream's name.
     pub fn may_have_held(&self, received_at: freshet_host::Instant) -> bool {

@@ -54,7 +54,7 @@ impl PauseDetector {
     }
 
     /// When the process last woke from a pause, or a little later.
-    pub fn last_wake(&self) -> Option<Instant> {
+    fn last_wake(&self) -> Option<Instant> {
         if self.was_just_paused() { Some(self.host.now()) } else { *self.control.woke_at.lock() }
     }
 

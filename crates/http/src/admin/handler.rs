@@ -92,10 +92,10 @@ impl AdminHandler {
             Err(error) => return Err(upload.refuse(error).await),
         };
         let body = Body::from(upload.read(MAX_REQUEST_BYTES, context).await?.bytes);
-        access.check_unexpired()?;
-        // A node that has woken and cannot reach the others must still be able to show that in its metrics.
-        if let Some(node) = self.state.node.get().filter(|_| head.uri.path() != "/metrics") {
-            access.check_after_pause(node).await?;
+        let is_needed_in_outages = self.state.is_needed_in_outages(head.uri.path());
+        match is_needed_in_outages {
+            true => self.state.check_as_far_as_known(&access, head.uri.path()).await?,
+            false => access.check_current().await?,
         }
         let is_read = head.method.is_safe();
         head.extensions.insert(access.clone());
@@ -106,6 +106,9 @@ impl AdminHandler {
             error = access.invalidated(), if is_read => return Err(error),
             response = answering => response,
         };
+        if is_read && !is_needed_in_outages {
+            access.check_current().await?;
+        }
         let (mut head, body) = response.into_parts();
         sandbox(&mut head.headers);
         head.headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));

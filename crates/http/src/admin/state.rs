@@ -5,10 +5,13 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_core::{NameHash, StreamName};
 use freshet_node::Node;
+use tokio::time::timeout;
 
 use super::handoffs::HandoffHistory;
+use crate::auth::Access;
 use crate::error::ApiError;
 use crate::tenancy::{SETTINGS_STREAM, Tenants};
+use crate::timing::APPLY_SETTINGS_TIMEOUT;
 
 #[derive(Clone, Default)]
 pub struct AdminState {
@@ -47,9 +50,33 @@ impl AdminState {
             return Ok(());
         }
         match self.tenants() {
-            Err(_) if self.node.get().is_some_and(|node| repairs_settings(node, path)) => Ok(()),
+            Err(_) if self.repairs_settings(path) => Ok(()),
             tenants => tenants.map(drop),
         }
+    }
+
+    /// Whether an operator needs the route to see or to end an outage in which no shard answers. None of these
+    /// shows a record.
+    pub fn is_needed_in_outages(&self, path: &str) -> bool {
+        matches!(path, "/metrics" | "/cluster") || self.repairs_settings(path)
+    }
+
+    /// Checks the token of such a route. If no shard says how far the revocations go, the last settings decide.
+    pub async fn check_as_far_as_known(&self, access: &Access, path: &str) -> Result<(), ApiError> {
+        // A scrape must not wait. The metrics are also what shows that a node is behind.
+        if let Ok(tenants) = self.tenants()
+            && path != "/metrics"
+            && !matches!(timeout(APPLY_SETTINGS_TIMEOUT, tenants.catch_up()).await, Ok(Ok(())))
+            && tenants.is_behind()
+            && !self.repairs_settings(path)
+        {
+            return Err(ApiError::unavailable("the node lacks a change in _freshet/tenants"));
+        }
+        access.check_unexpired()
+    }
+
+    fn repairs_settings(&self, path: &str) -> bool {
+        self.node.get().is_some_and(|node| repairs_settings(node, path))
     }
 }
 

@@ -16,7 +16,6 @@ use tokio::time::timeout;
 use super::purge;
 use super::state::AdminState;
 use crate::error::ApiError;
-use crate::tenancy::catch_up_after_pause;
 use crate::timing::APPLY_SETTINGS_TIMEOUT;
 
 /// `GET /ready`: whether load balancers should send requests to this node.
@@ -25,9 +24,8 @@ pub async fn ready(State(admin): State<AdminState>) -> Result<String, ApiError> 
         Err(ApiError::unavailable("the node is leaving"))
     } else if admin.node()?.is_ready() {
         if admin.tenants.is_some() {
-            let catch_up = catch_up_after_pause(admin.tenants()?, admin.node()?);
-            let reason =
-                "the node has woken from a pause, and cannot read the stream _freshet/tenants";
+            let catch_up = admin.tenants()?.catch_up();
+            let reason = "the node cannot tell whether tokens have been revoked";
             timeout(APPLY_SETTINGS_TIMEOUT, catch_up)
                 .await
                 .map_err(|_| ApiError::unavailable(reason))??;

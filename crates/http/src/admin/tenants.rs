@@ -14,7 +14,9 @@ use tokio::time::sleep;
 
 use super::state::AdminState;
 use crate::error::ApiError;
-use crate::tenancy::{DEFAULT_SUBJECT, SettingsChange, change_settings, settings_position};
+use crate::tenancy::{
+    DEFAULT_SUBJECT, SettingsChange, change_settings, enforce_everywhere, settings_position,
+};
 
 /// The query of a change.
 #[derive(Deserialize)]
@@ -135,6 +137,10 @@ async fn change(
     position: Option<Seq>,
     change: SettingsChange,
 ) -> Result<StatusCode, ApiError> {
-    change_settings(admin.tenants()?, admin.node()?, change, position).await?;
+    let ends_tokens = change.ends_tokens();
+    let end = change_settings(admin.tenants()?, admin.node()?, change, position).await?;
+    if ends_tokens {
+        enforce_everywhere(admin.node()?, end).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -10,8 +10,8 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
 use freshet_core::stream::{Append, Expiry, Op, ProducerId, Retention, Settings};
-use freshet_core::{StreamName, erasure_log};
-use freshet_node::Node;
+use freshet_core::{StreamName, batch, erasure_log};
+use futures::{StreamExt, stream};
 use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
@@ -22,7 +22,7 @@ use super::grant::{Permissions, Right};
 use super::keys::VerifyingKey;
 use crate::error::ApiError;
 use crate::response::ResponseBody;
-use crate::tenancy::{Account, Principal, RevocationWatch, Tenants, catch_up_after_pause};
+use crate::tenancy::{Account, Principal, RevocationWatch, Tenants};
 
 pub const SUBSCRIPTION_PREFIX: &str = StreamName::SUBSCRIPTION_PREFIX;
 
@@ -62,9 +62,13 @@ impl VerifiedToken {
         })
     }
 
+    fn check_unrevoked(&self) -> Result<(), &'static str> {
+        self.revocations.check(|| self.tenants.check_token(&self.subject, self.issued_unix_s))
+    }
+
     /// The time until the token expires, or a message for the client if it is no longer valid.
     pub fn time_left_at(&self, now: Duration) -> Result<Duration, &'static str> {
-        self.revocations.check(|| self.tenants.check_token(&self.subject, self.issued_unix_s))?;
+        self.check_unrevoked()?;
         match Duration::from_secs(self.expires_unix_s).checked_sub(now) {
             _ if self.key.is_retired() => Err("the token's key was retired; get a new token"),
             left => left.ok_or("the token has expired; get a new one"),
@@ -114,6 +118,11 @@ impl PresentedToken {
             }
         }
     }
+}
+
+/// Whether the frame is an empty comment of SSE, an empty line, or the binary form of that.
+fn is_keep_alive(frame: &[u8]) -> bool {
+    [&b":\n\n"[..], b"\n", &batch::KEEP_ALIVE].contains(&frame)
 }
 
 /// No token may do more to the erasure log than read it or trim it. A restore notices a trim, but would take a
@@ -324,13 +333,33 @@ impl Access {
         self.0.as_ref().map_or(Ok(()), |presented| presented.time_left().map(drop))
     }
 
-    /// Like [`Self::check_unexpired`], once the node knows of the revocations that were made while it was paused.
-    pub async fn check_after_pause(&self, node: &Node) -> Result<(), ApiError> {
-        let Some(presented) = self.0.as_ref().filter(|_| node.last_wake().is_some()) else {
-            return Ok(());
-        };
-        catch_up_after_pause(&presented.verified.tenants, node).await?;
+    /// Like [`Self::check_unexpired`], once the node knows every revocation that has succeeded. Call it before a request
+    /// does anything, after its client's last bytes, and before records are given out.
+    pub async fn check_current(&self) -> Result<(), ApiError> {
+        let Some(presented) = &self.0 else { return Ok(()) };
+        presented.verified.tenants.catch_up().await?;
         self.check_unexpired()
+    }
+
+    /// Holds each frame of a live response back until the node knows that the token is not revoked, and ends the
+    /// response if it cannot know. Keep-alives tell nothing and pass, so that a quiet reader outlasts an outage.
+    pub fn guard_frames(&self, response: &mut Response<ResponseBody>) {
+        let Some(presented) = &self.0 else { return };
+        *response.body_mut() = match std::mem::take(response.body_mut()) {
+            ResponseBody::Streaming(frames) => {
+                let state = (frames, presented.clone());
+                let guarded = stream::unfold(state, async |(mut frames, presented)| {
+                    let frame = frames.next().await?;
+                    if !is_keep_alive(&frame) {
+                        presented.verified.tenants.catch_up().await.ok()?;
+                        presented.verified.check_unrevoked().ok()?;
+                    }
+                    Some((frame, (frames, presented)))
+                });
+                ResponseBody::Streaming(guarded.fuse().boxed())
+            }
+            whole @ (ResponseBody::Full(_) | ResponseBody::Vectored(_)) => whole,
+        };
     }
 
     /// Resolves when the token expires, is revoked or its key is retired, and never if there is no

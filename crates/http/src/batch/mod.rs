@@ -138,7 +138,7 @@ impl BatchCall {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        access.check_unexpired()?;
+        access.check_current().await?;
         let response = |media_type| {
             let response =
                 ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-store");
@@ -171,7 +171,7 @@ impl BatchCall {
                 let calls = submit(items, terms, access, node, context).await?;
                 drop(memory);
                 let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
-                if access.check_unexpired().is_err() {
+                if has_reads && access.check_current().await.is_err() {
                     withhold_records(&mut outcomes);
                 }
                 // The token ended before the last items were submitted.

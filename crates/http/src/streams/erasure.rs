@@ -125,7 +125,7 @@ impl ErasureRequest {
         } else {
             upload.ignore(cost::LISTING, context).await;
         }
-        access.check_unexpired()?;
+        access.check_current().await?;
         let streams = node.streams(context.requester());
         let may_delete = |fork: &StreamName| access.may(Right::Delete, fork).is_ok();
         match self {

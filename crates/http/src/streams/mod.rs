@@ -144,7 +144,7 @@ impl StreamRequest {
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
         // A body of undeclared length may say what to trim, and then the stream must not be deleted.
         upload.read(0, context).await?;
-        access.check_unexpired()?;
+        access.check_current().await?;
         let streams = node.streams(context.requester());
         let (outcome, tag) = streams.call_conditional(self.name, op, terms).tagged().await;
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {

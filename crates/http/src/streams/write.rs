@@ -165,6 +165,6 @@ pub async fn receive(
     context: &RequestContext,
 ) -> Result<ReceivedBody, ApiError> {
     let body = upload.read(Bodies::MAX_APPEND_BYTES, context).await?;
-    access.check_unexpired()?;
+    access.check_current().await?;
     Ok(body)
 }

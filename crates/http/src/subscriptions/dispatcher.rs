@@ -432,6 +432,7 @@ impl WakeDispatcher {
     ) -> Result<(), Refusal> {
         let host = self.service.node.host();
         let wake_id = loaded.state.wake_id();
+        self.service.catch_up().await?;
         if self.service.check(loaded.state.creator.as_ref()).is_err() {
             return Ok(());
         }

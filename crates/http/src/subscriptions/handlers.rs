@@ -365,6 +365,7 @@ impl SubscriptionHandler<'_> {
             {
                 return Ok(None);
             }
+            self.service.catch_up().await?;
             self.service.check(state.wake_principal()).map_err(ApiError::unauthorized)?;
             for AckedOffset { stream, offset } in &report.acks {
                 state.acknowledge(

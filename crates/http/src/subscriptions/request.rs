@@ -118,7 +118,7 @@ impl SubscriptionRequest {
         };
         let body = upload.read(MAX_BODY_BYTES, context).await?;
         let _memory = context.reserve_response(WORKING_BYTES).await?;
-        access.check_unexpired()?;
+        access.check_current().await?;
         let store = StateStream { streams: service.node.streams(context.requester()), name: &name };
         let handler = SubscriptionHandler { service, store, access, context };
         match operation {

@@ -59,6 +59,12 @@ impl SubscriptionService {
         self.keyring.as_ref().zip(principal).map_or(Ok(()), |(keyring, it)| keyring.check(it))
     }
 
+    /// Returns once [`Self::check`] knows every revocation that has succeeded.
+    pub(super) async fn catch_up(&self) -> Result<(), Refusal> {
+        let Some(keyring) = &self.keyring else { return Ok(()) };
+        keyring.tenants().catch_up().await.or(Err(Refusal::Unavailable))
+    }
+
     /// Whether the subscription is this node's, or has no dispatcher on a node that can do the work.
     /// No node may dispatch a restored one.
     pub(super) fn may_dispatch(&self, loaded: &LoadedState) -> bool {

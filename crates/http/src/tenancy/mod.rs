@@ -1,15 +1,18 @@
 //! Accounts of tenants: each subject's revocations, and with `--tenants` its limits and usage.
 //!
-//! All that the nodes share of these is in three of the cluster's own streams, as Kafka keeps its
+//! All that the nodes share of these is in the cluster's own streams, as Kafka keeps its
 //! consumers' offsets in a topic. So it survives whatever records survive, and adds nothing to SQL.
 //!
 //! | Stream | Holds | Module |
 //! |---|---|---|
 //! | `_freshet/tenants` | Each change of a subject's settings. Every node tails it. | [`settings_log`] |
+//! | `_freshet/revocations/*` | How far the settings had got at the last revocation | [`beacons`] |
 //! | `_freshet/limits` | How much of the limits each node is using. Every node tails it. | [`limit_sharing`] |
 //! | `_freshet/usage` | What each subject has used, for billing | [`usage_log`] |
 
 mod account;
+mod beacons;
+mod lease;
 mod limit_sharing;
 mod refused_uses;
 mod registry;
@@ -27,13 +30,14 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::account::{Account, AccountConnection, Resource};
+pub(crate) use self::beacons::enforce_everywhere;
 pub(crate) use self::registry::Principal;
 pub use self::registry::Tenants;
 pub(crate) use self::revocation::RevocationWatch;
 pub use self::settings::SubjectLimits;
 pub(crate) use self::settings::{DEFAULT_SUBJECT, SettingsChange};
 pub(crate) use self::settings_log::{
-    MAX_SUBJECT_BYTES, SETTINGS_STREAM, catch_up_after_pause, change_settings, settings_position,
+    MAX_SUBJECT_BYTES, SETTINGS_STREAM, change_settings, settings_position,
 };
 pub use self::usage_log::{USAGE_STREAM, UsageRecord, record_usage_now};
 use crate::timing::LAST_USAGE_TIMEOUT;
@@ -49,6 +53,8 @@ pub(crate) async fn keep_accounts(
     let has_served = CancellationToken::new();
     let following = settings_log::follow_forever(tenants.clone(), node.clone());
     let _following = AbortOnDropHandle::new(tokio::spawn(following));
+    let renewing = beacons::renew_lease_forever(tenants.clone(), node.clone());
+    let _renewing = AbortOnDropHandle::new(tokio::spawn(renewing));
     let _sharing = tenants.is_metered().then(|| {
         let sharing = limit_sharing::share_forever(tenants.clone(), node.clone());
         AbortOnDropHandle::new(tokio::spawn(sharing))

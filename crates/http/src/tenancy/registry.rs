@@ -4,14 +4,16 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use freshet_core::Seq;
-use freshet_host::{Host, Instant, RealMachine};
+use freshet_host::{Host, RealMachine};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::account::{Account, LimitUse};
+use super::lease::SettingsLease;
 use super::revocation::{RevocationSignals, RevocationWatch};
 use super::settings::{SettingsChange, SettingsTable};
+use crate::error::ApiError;
 
 /// What is kept of a token by work that outlasts it, so that a revocation can end that work too.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -35,8 +37,7 @@ pub struct Tenants {
     other_nodes: RwLock<HashMap<String, LimitUse>>,
     /// The end of the changes that `settings` has. `None` until they have been loaded.
     applied: watch::Sender<Option<Seq>>,
-    /// A time by which every change that had been stored is known to be in force.
-    pub(super) confirmed_at: RwLock<Option<Instant>>,
+    pub(super) lease: SettingsLease,
 }
 
 impl Tenants {
@@ -49,7 +50,7 @@ impl Tenants {
             revocations: RevocationSignals::new(),
             other_nodes: RwLock::default(),
             applied: watch::Sender::new(None),
-            confirmed_at: RwLock::default(),
+            lease: SettingsLease::default(),
         }
     }
 
@@ -67,6 +68,24 @@ impl Tenants {
         self.configure(&account);
         accounts.insert(account.subject.clone(), account.clone());
         Some(account)
+    }
+
+    /// Returns once every revocation that had succeeded before this call is in force. That is usually at once.
+    pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
+        if self.lease.holds() {
+            return Ok(());
+        }
+        // Boxed, so that the usual request carries no room for it.
+        Box::pin(self.lease.renewed()).await.map_err(|_| {
+            ApiError::unavailable(
+                "the node cannot tell whether tokens have been revoked; try another",
+            )
+        })
+    }
+
+    /// Whether the node has been told of changes that it lacks.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.applied() < Some(self.lease.required())
     }
 
     /// Fails, with a message for the client, unless the principal's token is known not to be revoked.

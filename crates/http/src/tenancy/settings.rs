@@ -45,6 +45,12 @@ pub struct SettingsChange {
 }
 
 impl SettingsChange {
+    /// Whether the change may refuse a token that was valid.
+    pub fn ends_tokens(&self) -> bool {
+        let Self { subject: _, limits: _, revoked_before, suspended } = self;
+        revoked_before.is_some_and(|time| time > 0) || *suspended == Some(true)
+    }
+
     /// The change that gives the subject just these settings.
     pub fn to(subject: &str, settings: SubjectSettings) -> Self {
         Self {

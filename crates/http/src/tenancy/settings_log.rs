@@ -25,7 +25,8 @@ const COMPACTION_SLACK: usize = 100;
 /// The most bytes of a record besides its subject, of which JSON may make six bytes for each.
 const MAX_SETTINGS_BYTES: usize = 512;
 
-/// Keeps the settings up to date. While that fails, the last ones stay in force.
+/// Keeps the settings up to date. While that fails, the last ones stay in force, for as long as
+/// the [lease](super::lease) can be renewed.
 pub(super) async fn follow_forever(tenants: Arc<Tenants>, node: Node) -> Infallible {
     loop {
         let Err(refusal) = follow(&tenants, &node).await;
@@ -60,39 +61,14 @@ pub async fn settings_position(node: &Node) -> Result<Seq, ApiError> {
     }
 }
 
-/// Returns once the changes that were stored during the node's last pause are in force. That is usually at once.
-pub async fn catch_up_after_pause(tenants: &Tenants, node: &Node) -> Result<(), ApiError> {
-    if node.last_wake().is_some_and(|woke| *tenants.confirmed_at.read() < Some(woke)) {
-        // Boxed, so that the usual request carries no room for it.
-        Box::pin(confirm_settings(tenants, node)).await?;
-    }
-    Ok(())
-}
-
-async fn confirm_settings(tenants: &Tenants, node: &Node) -> Result<(), Refusal> {
-    let began = node.host().now();
-    match SETTINGS_LOG.call(node, Op::Inspect).await {
-        Ok(Answer::Found(log)) => {
-            let applied = timeout(APPLY_SETTINGS_TIMEOUT, tenants.has_applied(log.next));
-            applied.await.or(Err(Refusal::Unavailable))?
-        }
-        // No node can follow such a log, so all of them keep their last settings.
-        Err(Refusal::Damaged(_) | Refusal::NotFound) => {}
-        _ => return Err(Refusal::Unavailable),
-    }
-    let mut confirmed_at = tenants.confirmed_at.write();
-    *confirmed_at = Some(began).max(*confirmed_at);
-    Ok(())
-}
-
-/// Stores a change, and returns once it is in force on this node. With a [position](settings_position),
+/// Stores a change, and returns the log's end once it is in force on this node. With a [position](settings_position),
 /// the change is stored only if no other has been since, so a copy that arrives late undoes nothing.
 pub async fn change_settings(
     tenants: &Tenants,
     node: &Node,
     change: SettingsChange,
     position: Option<Seq>,
-) -> Result<(), ApiError> {
+) -> Result<Seq, ApiError> {
     if change.subject.len() > MAX_SUBJECT_BYTES {
         let advice = format!("name a subject of at most {MAX_SUBJECT_BYTES} bytes");
         return Err(ApiError::bad_request(advice));
@@ -110,7 +86,7 @@ pub async fn change_settings(
     if let Err(refusal) = compact_if_due(tenants, node).await {
         tracing::debug!(%refusal, "the tenants' settings are left to be compacted later");
     }
-    Ok(())
+    Ok(end)
 }
 
 /// Appends every subject's settings anew, and trims all that came before. Each append depends on the

@@ -9,12 +9,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 #[derive(Clone, Copy)]
-pub(super) struct SystemStream {
-    pub name: &'static str,
+pub(super) struct SystemStream<'a> {
+    pub name: &'a str,
     pub retention_s: Option<u64>,
 }
 
-impl SystemStream {
+impl<'a> SystemStream<'a> {
     /// An append of these values, which creates the stream if need be.
     pub fn append_of(self, values: &[impl Serialize]) -> Append {
         let encode = |value| serde_json::to_vec(value).expect("it is plain data");
@@ -39,7 +39,7 @@ impl SystemStream {
     }
 
     /// Creates the stream if need be, and begins a tail of it.
-    pub async fn tail(self, node: &Node, from: Start) -> Result<SystemTail, Refusal> {
+    pub async fn tail(self, node: &Node, from: Start) -> Result<SystemTail<'a>, Refusal> {
         let retention = self.retention();
         let settings =
             Settings { content_type: ContentType::JSON, expiry: Expiry::Never, retention };
@@ -58,7 +58,7 @@ impl SystemStream {
     }
 
     fn stream_name(self) -> StreamName {
-        StreamName::new(self.name).expect("it is a constant")
+        StreamName::new(self.name).expect("the cluster has chosen it")
     }
 
     fn retention(self) -> Option<Retention> {
@@ -67,13 +67,13 @@ impl SystemStream {
 }
 
 /// A tail that steps over records whose loss an operator has accepted.
-pub(super) struct SystemTail {
-    stream: SystemStream,
+pub(super) struct SystemTail<'a> {
+    stream: SystemStream<'a>,
     node: Node,
     tail: Tail,
 }
 
-impl SystemTail {
+impl SystemTail<'_> {
     pub async fn next(&mut self) -> Result<Chunk, Refusal> {
         loop {
             match self.tail.next().await {

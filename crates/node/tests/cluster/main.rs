@@ -70,6 +70,7 @@ mod restore_model;
 mod restored_streams;
 mod retention;
 mod revocation;
+mod revocation_model;
 mod rig;
 mod rings;
 mod rollbacks;

@@ -57,7 +57,10 @@ async fn open_port(keyring: &Arc<Keyring>) -> Port {
 }
 
 /// Returns the addresses of the clients' port and the admin port, and the tasks that serve them.
-async fn serve_both_ports(node: &Node, keyring: &Arc<Keyring>) -> ([SocketAddr; 2], [Task<()>; 2]) {
+pub async fn serve_both_ports(
+    node: &Node,
+    keyring: &Arc<Keyring>,
+) -> ([SocketAddr; 2], [Task<()>; 2]) {
     let (port, admin_port) = (open_port(keyring).await, open_port(keyring).await);
     let addresses = [&port, &admin_port].map(|it| it.listener.local_addr().unwrap());
     let closing = CancellationToken::new();
@@ -68,7 +71,7 @@ async fn serve_both_ports(node: &Node, keyring: &Arc<Keyring>) -> ([SocketAddr; 
     (addresses, servers.map(|it| node.host().spawn(ThreadPool::Requests, it)))
 }
 
-async fn ask(address: SocketAddr, token: &str, method: &str, path: &str) -> Response<Incoming> {
+pub async fn ask(address: SocketAddr, token: &str, method: &str, path: &str) -> Response<Incoming> {
     let request = Request::builder().method(method).uri(path);
     let request = request.header("authorization", format!("Bearer {token}"));
     send_over(TcpStream::connect(address).await.unwrap(), request.body(String::new()).unwrap())
