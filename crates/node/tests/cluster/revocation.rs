@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
+use freshet_core::StreamName;
 use freshet_host::{Task, ThreadPool};
 use freshet_http::{
     AdminServer, AllowedHosts, AllowedOrigins, Keyring, Port, Tenants, WebhookTargets,
@@ -22,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::clocked_store::ClockedStore;
 use crate::clocks::{Skewed, rig_with_database_clock};
 use crate::http::{batch, json_of, send_over};
-use crate::rig::{Rig, name};
+use crate::rig::{Rig, name, owns};
 use crate::ttl::exists;
 
 /// A keyring, and a function that makes an admin's token from its `nbf` and `exp`.
@@ -176,9 +177,11 @@ async fn a_node_that_wakes_takes_no_token_until_it_knows_the_revocations_of_its_
 
 /// The statuses of `/ready` and of a request with a token, if that is answered soon, at a node that has woken from a
 /// pause while the database is down and the owner of the tenants' settings is dead.
-async fn statuses_after_a_pause_without_settings() -> (StatusCode, Option<StatusCode>) {
+async fn statuses_after_a_pause_without_settings(
+    writers: usize,
+) -> (StatusCode, Option<StatusCode>) {
     let mut rig = Rig::new();
-    let owner = rig.start(1).await.remove(0);
+    let mut writers = rig.start(writers).await;
     rig.config.weight = 0;
     let (node, faults) = rig.start_faulty().await;
     let (keyring, issue) = keyring_and_issuer();
@@ -188,7 +191,7 @@ async fn statuses_after_a_pause_without_settings() -> (StatusCode, Option<Status
     assert_eq!(status(address, "/v1/map").await, 200);
 
     let _silence = faults.hold("sql");
-    drop(owner);
+    writers.retain(|it| !owns(it, &StreamName::new(StreamName::TENANTS).unwrap()));
     tokio::time::pause();
     tokio::time::advance(Duration::from_secs(3)).await;
     rig.until("the end of the pause", async || node.is_ready()).await;
@@ -199,13 +202,15 @@ async fn statuses_after_a_pause_without_settings() -> (StatusCode, Option<Status
 
 #[tokio::test]
 async fn a_node_that_has_woken_is_not_ready_while_it_can_take_no_token() {
-    assert_eq!(statuses_after_a_pause_without_settings().await.0, 503);
+    assert_eq!(statuses_after_a_pause_without_settings(1).await.0, 503);
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 466")]
 async fn a_node_that_has_woken_takes_tokens_while_the_tenants_shard_is_away() {
-    assert_eq!(statuses_after_a_pause_without_settings().await.1, Some(StatusCode::OK), "bug 466");
+    assert_eq!(
+        statuses_after_a_pause_without_settings(2).await,
+        (StatusCode::OK, Some(StatusCode::OK))
+    );
 }
 
 #[tokio::test]
