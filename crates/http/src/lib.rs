@@ -20,6 +20,7 @@ mod compression;
 mod error;
 mod explain;
 mod header;
+mod held;
 mod inputs;
 mod json_text;
 mod notation;

@@ -7,13 +7,14 @@ pub mod json;
 mod tail;
 mod tailer;
 
+use std::iter::repeat;
 use std::sync::Arc;
 
 use freshet_admission::cost;
 use freshet_core::StreamName;
 use freshet_core::batch::{self, Item, Routes};
 use freshet_core::cluster::Moment;
-use freshet_core::stream::{Op, Refusal};
+use freshet_core::stream::{Op, Refusal, Terms};
 use freshet_node::{Node, Timeline};
 use futures::StreamExt;
 use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
@@ -29,6 +30,7 @@ use crate::cluster_id;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
 use crate::header::{FRESHET_AS_OF, FRESHET_ERA};
+use crate::held::{is_unsafe_when_late, refuse_if_held};
 use crate::notation;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
@@ -168,6 +170,11 @@ impl BatchCall {
                 let note = |_: &_| note_refused_uses(used_by(&items), access, node, context);
                 access.while_valid(paying).await.inspect_err(note)?;
                 let _for_results = context.reserve_response(count * RESULT_BYTES).await?;
+                let no_terms = Terms::default();
+                let mut with_terms = items.iter().zip(terms.iter().chain(repeat(&no_terms)));
+                if with_terms.any(|(item, terms)| is_unsafe_when_late(&item.op, terms)) {
+                    refuse_if_held(node, context)?;
+                }
                 let calls = submit(items, terms, access, node, context).await?;
                 drop(memory);
                 let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
@@ -222,6 +229,8 @@ impl BatchCall {
                 access.may(Right::Write, &request.group)?;
                 context.acquire_cpu(cost::LISTING).await;
                 access.check_unexpired()?;
+                // A commit creates its group's stream.
+                refuse_if_held(node, context)?;
                 let assignment = node.streams(context.requester()).commit_feed(&request).await?;
                 let assignment = serde_json::to_vec(&assignment).expect("it is plain data");
                 response(json::MEDIA_TYPE).body(assignment)

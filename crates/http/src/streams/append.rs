@@ -10,6 +10,7 @@ use super::write::{WriteHeaders, receive};
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::header::*;
+use crate::held::{is_unsafe_when_late, refuse_if_held};
 use crate::records;
 use crate::response::ResponseBuilder;
 use crate::transport::{GapWait, ProducerTurn, RequestContext, Upload};
@@ -96,6 +97,9 @@ impl AppendRequest {
             .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
         let mut op = Op::Append(append);
+        if is_unsafe_when_late(&op, &terms) {
+            refuse_if_held(node, context)?;
+        }
         access.confine_producer(name, &mut op);
         let mut gap_wait = producer_epoch.map(|_| GapWait::new(context));
         let mut requester = gap_wait.as_ref().map_or(context.requester(), GapWait::first_requester);

@@ -14,6 +14,7 @@ use super::write::{WriteHeaders, receive};
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::header::*;
+use crate::held::refuse_if_held;
 use crate::records;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
@@ -63,6 +64,9 @@ impl CreateRequest {
         let is_fork = fork.is_some();
         let streams = node.streams(context.requester());
         let body = receive(upload, access, context).await?;
+        if last_deletion.is_none() {
+            refuse_if_held(node, context)?;
+        }
         let (outcome, tag) = match fork {
             // Boxed, so that no other request's future has to make room for it.
             Some(fork) => Box::pin(fork::create(name, fork, body, access, streams, node)).await?,

@@ -13,6 +13,7 @@ use super::service::SubscriptionService;
 use super::store::{StateStream, WORKING_BYTES};
 use crate::auth::{Access, AuthResult, Right, SUBSCRIPTION_PREFIX};
 use crate::error::ApiError;
+use crate::held::refuse_if_held;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
 use crate::{notation, streams};
@@ -119,6 +120,9 @@ impl SubscriptionRequest {
         let body = upload.read(MAX_BODY_BYTES, context).await?;
         let _memory = context.reserve_response(WORKING_BYTES).await?;
         access.check_current().await?;
+        if matches!(operation, SubscriptionOperation::Create { .. }) {
+            refuse_if_held(&service.node, context)?;
+        }
         let store = StateStream { streams: service.node.streams(context.requester()), name: &name };
         let handler = SubscriptionHandler { service, store, access, context };
         match operation {

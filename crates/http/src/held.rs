@@ -1,0 +1,36 @@
+//! Requests that may have lain in a paused node's socket, while their clients gave up and went on elsewhere.
+//!
+//! After a short pause the node refuses only what could undo a later deletion or creation, since a stock producer
+//! drops its records at one 503. A request that names its stream's last deletion can do neither.
+
+use freshet_core::stream::{Op, Refusal, Terms};
+use freshet_node::Node;
+
+use crate::error::ApiError;
+use crate::transport::RequestContext;
+
+/// Whether the op may create or delete a stream, whatever has become of its name since the op was sent.
+pub fn is_unsafe_when_late(op: &Op, terms: &Terms) -> bool {
+    let creates_or_deletes = match op {
+        Op::Append(append) => append.or_create.is_some(),
+        Op::Create(_) | Op::Import(_) | Op::Replace(_) | Op::Delete | Op::DeleteUnlessForked => {
+            true
+        }
+        Op::Trim { .. }
+        | Op::Skip(_)
+        | Op::FenceProducers(_)
+        | Op::Claim { .. }
+        | Op::Configure(_)
+        | Op::ConfigureOnly(..) => false,
+        Op::Read(_) | Op::Inspect | Op::LookUp | Op::LookUpName | Op::LookUpToReplace => false,
+    };
+    creates_or_deletes && terms.last_deletion.is_none()
+}
+
+/// Fails if the request may have waited out any pause that the node has noticed. Call it once the body has arrived.
+pub fn refuse_if_held(node: &Node, context: &RequestContext) -> Result<(), ApiError> {
+    match node.may_have_held_briefly(context.received_at()) {
+        true => Err(Refusal::Unavailable.into()),
+        false => Ok(()),
+    }
+}
