@@ -15,6 +15,7 @@ mod log_store;
 mod logging;
 mod memory_limit;
 mod rebuild;
+mod replace_file;
 mod restore;
 mod runtime;
 mod security;

@@ -1,9 +1,9 @@
 //! `freshet key` and `freshet token`. Nodes get only the public keys, so no node can sign a token.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,6 +12,8 @@ use clap::{ArgGroup, Args, Subcommand};
 use freshet_http::{Grant, Scope, TokenClaims};
 use jsonwebtoken::jwk::{Jwk, JwkSet, ThumbprintHash};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
+
+use crate::replace_file::{follow_links, replace_file};
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -162,7 +164,9 @@ impl SigningKey {
 impl TrustedKeys {
     /// Makes other commands wait, whose changes this one's would undo. The file itself is replaced, so its folder is locked.
     fn lock(&self) -> anyhow::Result<File> {
-        let folder = std::path::absolute(&self.auth_keys)?.with_file_name("");
+        let folder = follow_links(&self.auth_keys)
+            .with_context(|| format!("cannot find {}", self.auth_keys.display()))?
+            .with_file_name("");
         File::open(&folder)
             .and_then(|it| it.lock().map(|()| it))
             .with_context(|| format!("cannot lock {}", folder.display()))
@@ -178,12 +182,8 @@ impl TrustedKeys {
         }
     }
 
-    /// Replaces the file by a rename, so that a node never reads half of it.
     fn write(&self, set: &JwkSet) -> anyhow::Result<()> {
-        let path: &Path = &self.auth_keys;
-        let draft = path.with_added_extension("new");
-        fs::write(&draft, serde_json::to_string_pretty(set)? + "\n")
-            .and_then(|()| fs::rename(draft, path))
-            .with_context(|| format!("cannot write {}", path.display()))
+        replace_file(&self.auth_keys, (serde_json::to_string_pretty(set)? + "\n").as_bytes())
+            .with_context(|| format!("cannot write {}", self.auth_keys.display()))
     }
 }

@@ -257,3 +257,15 @@ fn commands_that_change_the_keys_at_once_undo_none_of_each_others_changes() {
     let keys = vault.read("auth-keys.json");
     assert_eq!((keys.matches("\"kid\"").count(), keys.contains(&vault.key_id)), (16, false));
 }
+
+#[test]
+fn a_key_is_retired_in_the_file_that_a_link_leads_to_whose_permissions_stay() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    let vault = Vault::new();
+    let file = vault.path("auth-keys.json");
+    std::fs::set_permissions(&file, std::fs::Permissions::from_mode(0o606)).unwrap();
+    symlink(&file, vault.path("link.json")).unwrap();
+    vault.freshet(&format!("key retire --auth-keys link.json {}", vault.key_id));
+    assert!(!vault.read("auth-keys.json").contains(&vault.key_id));
+    assert_eq!(std::fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o606);
+}

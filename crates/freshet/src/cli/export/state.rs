@@ -5,7 +5,7 @@
 //! bounds how far back a feed may repeat records, so no stream's end is ever forgotten.
 
 use std::fs;
-use std::io::{self, ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +13,8 @@ use freshet_client::{FeedStart, Seq, StreamChange, StreamId, StreamName, Timesta
 use freshet_core::NodeEpoch;
 use rusqlite::{Connection, OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
+
+use crate::replace_file::replace_file;
 
 /// Readers of a directory of Parquet files skip the names that begin with an underscore.
 pub const FILE_NAME: &str = "_export.db";
@@ -74,15 +76,6 @@ struct JsonExportState {
     overlap: Vec<(StreamId, LastRecord)>,
 }
 
-/// Writes [`JSON_NOTICE`] whole or not at all, so that no torn notice is taken for a damaged state.
-fn leave_notice(json: &Path) -> io::Result<()> {
-    let unfinished = json.with_added_extension("tmp");
-    let mut file = fs::File::create(&unfinished)?;
-    file.write_all(JSON_NOTICE)?;
-    file.sync_all()?;
-    fs::rename(unfinished, json)
-}
-
 impl ExportState {
     /// Loads the directory's state, or begins one for `prefix`.
     pub fn load(directory: &Path, prefix: &str) -> Result<Self> {
@@ -96,7 +89,8 @@ impl ExportState {
         if is_new {
             state.migrate(&json).with_context(|| cannot_read(&json))?;
         }
-        leave_notice(&json).with_context(|| format!("cannot write {}", json.display()))?;
+        replace_file(&json, JSON_NOTICE)
+            .with_context(|| format!("cannot write {}", json.display()))?;
         Ok(state)
     }
 
