@@ -109,11 +109,23 @@ fn main() -> ExitCode {
 }
 
 fn parse() -> Result<Cli, clap::Error> {
-    let given = Cli::command().try_get_matches()?;
+    let given = ignore_false_variables(Cli::command()).try_get_matches()?;
     if let Some(Err(advice)) = given.subcommand_matches("restore").map(restore::check_destination) {
         return Err(clap::Error::raw(ErrorKind::ArgumentConflict, format!("{advice}\n")));
     }
     Cli::from_arg_matches(&given)
+}
+
+/// Makes a switch whose variable is `false` count as not given. Clap would count it as given, and so refuse the flags
+/// that conflict with it, and ask for those that it requires.
+fn ignore_false_variables(command: clap::Command) -> clap::Command {
+    let is_false = |arg: &clap::Arg| {
+        matches!(arg.get_action(), clap::ArgAction::SetTrue)
+            && arg.get_env().and_then(std::env::var_os).is_some_and(|value| value == "false")
+    };
+    command
+        .mut_args(|arg| if is_false(&arg) { arg.env(None) } else { arg })
+        .mut_subcommands(ignore_false_variables)
 }
 
 /// Replaces the tip for a misplaced flag, as in `freshet --server URL ls`. Otherwise clap would

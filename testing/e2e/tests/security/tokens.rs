@@ -269,3 +269,22 @@ fn a_key_is_retired_in_the_file_that_a_link_leads_to_whose_permissions_stay() {
     assert!(!vault.read("auth-keys.json").contains(&vault.key_id));
     assert_eq!(std::fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o606);
 }
+
+#[test]
+fn a_switch_whose_variable_is_false_conflicts_with_nothing_and_requires_nothing() {
+    let vault = Vault::new();
+    for (variable, flags) in [
+        ("FRESHET_MUST_EXIST", "--create"),
+        ("FRESHET_CREATE", "--must-exist"),
+        ("FRESHET_TENANTS", ""),
+    ] {
+        // A node whose flags have passed the parser stops at the missing --store, with 1 and not with 2.
+        for (value, code) in [("false", 1), ("true", 2)] {
+            for command in ["", "serve"] {
+                let mut node = vault.command(&format!("{command} --sql sqlite:meta.db {flags}"));
+                let status = node.env(variable, value).output().unwrap().status;
+                assert_eq!(status.code(), Some(code), "{variable}={value} {command} {flags}");
+            }
+        }
+    }
+}
