@@ -63,14 +63,15 @@ impl Keyring {
         self.clock.follow(host);
     }
 
-    /// Fails, with a message for the client, if work that a token began must not go on: the token's
-    /// key is retired, the token is revoked, or its subject is suspended.
-    pub(crate) fn check(&self, principal: &Principal) -> Result<(), &'static str> {
+    /// Fails, with a message for the client, unless work that a token began may go on: the token's issuer
+    /// is still trusted, the token is not revoked, and its subject is not suspended.
+    pub(crate) fn check(&self, principal: Option<&Principal>) -> Result<(), &'static str> {
+        let principal = principal.ok_or("it was made without a token")?;
         match &principal.own_key {
-            Some(key) if !self.own_keys.read().has_thumbprint(key) => {
-                Err("the token's key was retired")
-            }
-            _ => self.tenants.check(principal),
+            Some(key) if self.own_keys.read().has_thumbprint(key) => self.tenants.check(principal),
+            Some(_) => Err("the token's key was retired"),
+            None if self.provider.is_some() => self.tenants.check(principal),
+            None => Err("the token's key is not known, and may have been retired"),
         }
     }
 

@@ -135,15 +135,16 @@ impl SubscriptionHandler<'_> {
             let caller = self.access.principal();
             let is_creator =
                 |it: &Principal| caller.as_ref().is_some_and(|by| by.subject == it.subject);
+            if let Some(Principal { own_key: key @ None, .. }) = &mut state.creator {
+                // Anybody's `PUT` ties a subscription that has no key to the caller's. It stays its creator's.
+                *key = caller.as_ref().and_then(|caller| caller.own_key.clone());
+            }
             if is_restored
                 || state.creator.as_ref().is_none_or(is_creator)
                 || self.service.check(state.creator.as_ref()).is_err()
             {
                 state.creator = caller;
                 state.tenant = self.context.requester().tenant;
-            } else if let Some(Principal { own_key: key @ None, .. }) = &mut state.creator {
-                // Anybody's `PUT` ties a subscription that has no key to the caller's. It stays its creator's.
-                *key = caller.and_then(|caller| caller.own_key);
             }
             if is_restored {
                 self.resume_restored(&mut loaded, root_url).await?;

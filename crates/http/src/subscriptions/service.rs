@@ -54,9 +54,9 @@ impl SubscriptionService {
         self.keys.get_or_init(|| SubscriptionKeys::of(&self.node))
     }
 
-    /// Fails if the principal's token is revoked, its key is retired, or its subject is suspended.
+    /// Fails if the node asks for tokens, and the principal's is not one whose work [may go on](Keyring::check).
     pub(super) fn check(&self, principal: Option<&Principal>) -> Result<(), &'static str> {
-        self.keyring.as_ref().zip(principal).map_or(Ok(()), |(keyring, it)| keyring.check(it))
+        self.keyring.as_ref().map_or(Ok(()), |keyring| keyring.check(principal))
     }
 
     /// Returns once [`Self::check`] knows every revocation that has succeeded.

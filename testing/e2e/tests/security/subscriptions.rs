@@ -419,6 +419,12 @@ async fn an_operators_put_ties_a_subscription_without_a_key_to_the_operators_key
         node.ask(&format!("POST {stream}")).bearer_auth(&operator).body(state.to_string());
     replace.header("content-type", &head.headers()["content-type"]).expect(204).await;
 
+    let is_paused = async || {
+        let shown = node.ask(&format!("GET /v1/{SUBSCRIPTION}")).bearer_auth(&operator);
+        shown.expect(200).await.json::<Value>().await.unwrap()["paused"].is_string()
+    };
+    assert!(is_paused().await, "its key may have been retired");
     node.ask(&put).bearer_auth(&operator).expect(200).await;
     assert_eq!(stored().await["creator"], creator);
+    assert!(!is_paused().await);
 }
