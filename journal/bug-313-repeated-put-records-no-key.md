@@ -11,3 +11,8 @@ An identity provider's keys are [still not recorded](bug-234-retired-keys-subscr
 **The test** is `an_operators_put_ties_a_subscription_without_a_key_to_the_operators_key`.
 
 **An independent trial** of the first fix. The script gives 0.
+
+**A subscription without a key** went on after any retirement, until its `PUT` was repeated. The rule now names the good case: the node trusts the recorded key, or none is recorded and the node has an identity provider.
+So one from 0.1.0, one that was made before the cluster asked for tokens, and one of a provider that has been removed, all wait for their `PUT`. The same test covers the first.
+
+**The limit.** A provider's rotation and its answer to a leak look the same, so neither pauses anything. With a provider, a subscription from 0.1.0 also looks like one of the provider's. After a leak, the operator revokes the subjects.

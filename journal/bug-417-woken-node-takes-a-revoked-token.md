@@ -16,3 +16,5 @@ The finder's script gives 0.
 **An independent trial** of the first fix. Read only.
 
 **A later independent check.** After a pause, a retired key was refused. Tokens worked on a lone node without its database, and with the settings' shard stopped or resumed. If that shard is away, a woken node refuses its own healthy streams, and stays ready (466).
+
+**Replaced.** [The lease of bug 535](bug-535-revoked-token-at-a-cut-off-node.md) took the place of this check, and closed what it had left. `a_live_read_gets_no_record_after_a_revocation_during_its_nodes_pause` tests the live read.

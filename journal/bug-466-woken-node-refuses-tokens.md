@@ -6,5 +6,7 @@
 
 **What was done.** `/ready` makes the same check, so a load balancer sends clients to other nodes. The test is `a_node_that_has_woken_is_not_ready_while_it_can_take_no_token`.
 
-**What is left.** The refusal stays, since to take the tokens would bring back bug 417. The node could ask a peer that has not paused for its settings, which takes a new message and has not been tried.
-`a_node_that_has_woken_takes_tokens_while_the_tenants_shard_is_away` is expected to fail.
+**The fix** is [the lease of bug 535](bug-535-revoked-token-at-a-cut-off-node.md). A woken node needs an answer from any one of eight beacons, which are spread over the shards.
+
+**The test was replaced.** `a_node_that_has_woken_takes_tokens_while_the_tenants_shard_is_away` killed the only writer. A node that reaches no owner and no database cannot tell that from being cut off while the others revoke a token.
+It must refuse, and has no stream to serve. The test now kills one writer of two.

@@ -4,8 +4,11 @@
 
 **The cause.** A woken node refuses deletions after any pause that it notices, but other changes only after one of 8 s.
 
-**It is open,** and nothing has been built. The node could treat a request that may create as it does a deletion. That refuses such requests for 2 s after each short pause, which needs a trial under load. What a proxy holds stays out of reach.
+**The fix.** For 2 s after any pause that it notices, a node refuses what may create or delete a stream and names no last deletion. That is a `PUT`, a fork, an append that creates, such an item of a batch, a subscription's `PUT` and a group's commit.
+Freshet's clients name a last deletion. The check comes after the body, which may be what the socket has held. A batch's deletions had the same gap, and are covered too.
 
-**The test,** which is expected to fail, is `an_append_that_may_have_waited_out_a_short_pause_brings_no_erased_stream_back`.
+**Not chosen.** Refusing every append would make a stock producer drop its records. Turning an append that creates into a plain one would spare existing streams the 503, but needs each item's answer rewritten.
 
-**A narrower rule** was read against the code, and neither built nor tried. After a short pause, refuse only what may create a stream and names no last deletion. Freshet's clients always name one. The check belongs in an append, a `PUT` and a batch's decoded items.
+**What is left.** A node notices no pause of under 1.8 s, and nothing that a proxy holds. An unanswered request without a condition may take effect later.
+
+**The tests** are `an_append_that_may_have_waited_out_a_short_pause_brings_no_erased_stream_back`, and `after_a_short_pause_only_what_may_create_or_delete_without_a_last_deletion_is_refused`. The rule has not been tried under load.

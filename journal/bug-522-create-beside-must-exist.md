@@ -6,4 +6,6 @@
 
 **Cause.** The two settings conflict whatever the variable's value.
 
-**Open.** A fix passed its own test, but was left out because the full suite had not run on it. No test shows the bug yet.
+**The fix.** A switch whose variable is `false` loses that variable before the command line is parsed, in every command. Comparing the two values would have mended only this pair: `FRESHET_TENANTS=false` also asked for `--auth-keys`.
+
+**The test** is `a_switch_whose_variable_is_false_conflicts_with_nothing_and_requires_nothing`.
