@@ -10,9 +10,10 @@ The review of `72a49042` showed both cases, with its scripts `slow_log_bucket_is
 
 **The tests** are `a_witness_stops_the_shards_while_only_a_slow_bucket_has_their_records` and `a_ring_that_no_witness_has_told_of_is_found_though_its_first_key_is_lost_too`.
 
-**What is left** is a batch that has no witness, and whose only remaining copy is in a silent bucket: `no_stream_is_served_without_the_records_that_only_a_slow_bucket_still_has` is still expected to fail.
+A writer with peers [now waits for a witness](named-witnesses.md): `no_stream_is_served_without_acknowledged_records_that_only_a_slow_bucket_still_has`.
+
+**What is left** is a batch whose only remaining copy is in a silent bucket, if its writer was alone and without its database, or its witnesses forget too.
 Until that bucket answers, all looks as it does after the plain loss of a zone, which must be served within 10 s. A longer wait would only move the limit.
 [The proof](witness-outside-the-store.md#what-stays-impossible) runs as the test `a_forgotten_write_and_a_silent_bucket_leave_what_the_silent_bucket_alone_would`.
-[Waiting for a witness](witness-outside-the-store.md#waiting-for-a-witness) was tried, and breaks other promises.
 
 **A later independent check.** Both scripts now end in a report, with no short read. Five runs of random faults under load, and a rolling upgrade, lost nothing. With slow listings, a restart of all nodes now takes over 10 s (476).

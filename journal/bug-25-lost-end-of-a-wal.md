@@ -13,10 +13,10 @@ If both are lost, their keys are missing, and that is reported without any witne
 A store that forgets all of a writer's last writes holds what it would if it had never got them. [A witness outside the store](witness-outside-the-store.md) shows that.
 `a_store_that_forgets_all_of_a_writers_last_writes_is_noticed` failed without it, and `crates/node/tests/cluster/wal_witnesses.rs` has the tests of peers and of paused writers.
 
-**What is left** is a batch with no surviving witness, for which that entry shows that no fix is possible while appends must outlast an outage of the database. `a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_forgotten` is expected to fail:
-its writer reaches neither the database, nor a peer, nor the notice of its seal. One more request to the store would not help, since the pause can follow any last answer.
+A writer with peers [now waits for a witness](named-witnesses.md), which `a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_forgotten` shows.
+
+**What is left** is a batch whose witnesses forget it too, or whose writer was alone and without its database. One more request to the store would not help, since a pause can follow any last answer.
 [The proof](witness-outside-the-store.md#what-stays-impossible) runs as the test `two_forgotten_writes_leave_what_no_append_would`.
-[Waiting for a witness](witness-outside-the-store.md#waiting-for-a-witness) was tried, and breaks other promises.
 
 ## Before the rings
 

@@ -10,9 +10,10 @@
 
 **The test** is `either_witness_shows_a_forgotten_write_beside_the_lost_key_of_the_other_copy`.
 
-**What is left** is a writer that reaches neither the database nor a peer: `a_forgotten_write_is_noticed_beside_the_lost_key_of_the_other_copy` is still expected to fail.
+A writer with peers [now waits for one](named-witnesses.md): `a_forgotten_write_beside_the_lost_key_of_the_other_copy_hides_no_acknowledged_record`.
+
+**What is left** is a writer that is alone and without its database, or whose witnesses forget too.
 All that survives is then the same as if the writer had died before the append, and the store had lost one unused key. To report that would break the promise that any one WAL object may be lost.
 [The proof](witness-outside-the-store.md#what-stays-impossible) runs as the test `a_forgotten_write_and_a_lost_key_leave_what_one_lost_unused_key_would`.
-[Waiting for a witness](witness-outside-the-store.md#waiting-for-a-witness) was tried, and breaks other promises.
 
 **A later independent check.** Its script ends in a report, with no short read and no number used again.

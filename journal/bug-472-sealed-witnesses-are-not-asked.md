@@ -17,5 +17,7 @@
 **What is left** belongs to [bug 25](bug-25-lost-end-of-a-wal.md): a witness that cannot be reached in time, or that had left the map before the recovering process started. To keep former members in the map would cover the second, but changes its format.
 A witness that comes back later cannot stop the shards, since the map forgets a WAL after its audit.
 
+[Heartbeats now name the witnesses](named-witnesses.md), which closes the second case, and replaces the memory of who has left.
+
 **The tests** are `a_peer_that_has_been_sealed_too_still_tells_of_forgotten_writes` and `a_peer_whose_epoch_has_been_recovered_still_tells_of_forgotten_writes`.
 The finder's script now ends in a report, and serves every record if nothing is forgotten.

@@ -56,7 +56,7 @@ More writes to the store would not help, since the same pair exists with each of
 ## Waiting for a witness
 
 [An independent check](independent-checks.md) refused those proofs: a writer knows when it has no witness, and could wait, and so could a recovery. That is right. The proofs show a conflict with the promises of availability, and no more.
-Three ways to wait were built on `9f828315`, and each ran once against the tests of whole nodes. None is in use.
+Three ways to wait were built on `9f828315`, and each ran once against the tests of whole nodes. The second [has since been taken up](named-witnesses.md).
 
     cargo test -p freshet-node --test cluster -- --skip slow_partition:: --skip pooled_overload:: --skip lasting_overload::
 

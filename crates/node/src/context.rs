@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use crate::config::NodeConfig;
 use crate::fatal::{Fatal, FatalSignal};
 use crate::fork_ref_checks::ForkRefCheckQueue;
-use crate::former_members::FormerMembers;
 use crate::metadata::{
     BucketCheck, BucketClaims, ClusterClock, ClusterIdentity, IfEmpty, MapWatcher, MetadataClient,
     RollbackCheck,
@@ -52,7 +51,6 @@ pub(crate) struct NodeContext {
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
     pub testimonies: Testimonies,
-    pub former_members: FormerMembers,
     pub rollback_check: Arc<RollbackCheck>,
     pub claims: Arc<BucketClaims>,
     pub bucket_check: BucketCheck,
@@ -124,7 +122,6 @@ impl NodeContext {
             hasher: TableHasher::new(&host),
             pause_detector: PauseDetector::new(host.clone()),
             testimonies: Testimonies::new(&host),
-            former_members: FormerMembers::new(&host),
             ref_checks: ForkRefCheckQueue::default(),
             cut_off_reports: Mutex::default(),
             last_purge_seen: Mutex::default(),

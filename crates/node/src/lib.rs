@@ -16,7 +16,6 @@ mod control;
 mod database_witness;
 mod fatal;
 mod fork_ref_checks;
-mod former_members;
 mod init;
 mod known_log;
 mod listener;

@@ -112,6 +112,9 @@ impl Heartbeater {
         let mut failing = self.context.log_stores.failing_requests();
         failing.extend(self.owner.wal.buckets.losses());
         let Moment { time, last_step } = self.context.clock.moment();
+        // This comes first, so that `durable` covers all that a peer which is left out has vouched for.
+        let witnesses = peer_witnesses::choose(map, &self.context.config.peer_address);
+        self.owner.wal.witnesses.name_peers(&witnesses);
         let durable = self.owner.wal.stored();
         let [earlier_round_trip, round_trip] = *self.round_trips.lock();
         let (busy_percent, waived_parts) = *self.strain.lock();
@@ -140,7 +143,7 @@ impl Heartbeater {
             waived_parts,
             latencies: self.context.latencies.lock().clone(),
             index_percent: *self.index_percent.lock(),
-            witnesses: Vec::new(),
+            witnesses,
         };
         // If this heartbeat is the last, the recovery must still learn when the shards were last served.
         report.time = time - self.owner.shards.unstored_outage().saturating_sub(report.out_for());
@@ -175,7 +178,7 @@ impl Heartbeater {
         let context = &self.context;
         let answer = context.metadata.write_heartbeat(self.owner.epoch, stored, report).await;
         if let Ok((is_unsealed, round_trip)) = answer {
-            self.owner.wal.witnesses.note_heartbeat(report.durable, is_unsealed);
+            self.owner.wal.witnesses.note_heartbeat(report, is_unsealed);
             let mut round_trips = self.round_trips.lock();
             *round_trips = [round_trips[1], round_trip];
             let now = context.host.now();

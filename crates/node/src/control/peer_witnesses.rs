@@ -1,7 +1,6 @@
 //! The peers that are a WAL's witnesses while the database is late: the writer tells them, and a recovery asks them.
 //!
-//! The writer chooses the oldest other live nodes of each zone. Nodes only get older, so a recovery finds that choice
-//! among the oldest that are still live, and the older ones that have been sealed since. It must ask those too:
+//! Each heartbeat names them, by their addresses. A witness is a process, and testifies whatever has become of its epoch:
 //! peers matter when several nodes lose the database, and that is also what gets them sealed.
 
 use std::collections::BTreeMap;
@@ -9,49 +8,58 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Heartbeats};
+use freshet_core::cluster::{ClusterMap, Heartbeats, Member};
 use freshet_core::timing::late_after;
 use freshet_core::{BatchNo, NodeEpoch};
-use freshet_host::{Connection, Task, ThreadPool};
+use freshet_host::{Task, ThreadPool};
 use futures::future::{join, join_all};
 
-use crate::context::NodeContext;
 use crate::owner::Owner;
-use crate::peer::handshake::{Dialer, Purpose};
+use crate::peer::handshake::Dialer;
 use crate::peer::wal_witness;
 use crate::testimony::{Testimony, WalStatement};
 use crate::timing::control::{
-    LATE_PEER_TESTIMONY_PATIENCE, PEER_WITNESS_REDIAL_INTERVAL, PEER_WITNESS_TIMEOUT,
-    WITNESS_CHOICE_LAG,
+    LATE_PEER_TESTIMONY_PATIENCE, PEER_STATEMENT_TIMEOUT, PEER_WITNESS_REDIAL_INTERVAL,
+    PEER_WITNESS_TIMEOUT,
 };
 use crate::wait::while_awake;
 
 const WITNESSES_PER_ZONE: usize = 2;
-/// A restart of all nodes seals every one, and each recovery would otherwise dial them all.
-const MOST_SEALED_WITNESSES_PER_ZONE: usize = 8;
 
-fn witnesses_of(map: &ClusterMap, writer: NodeEpoch) -> Vec<NodeEpoch> {
-    let mut by_zone = BTreeMap::<&str, Vec<NodeEpoch>>::new();
-    for (node, member) in map.live().filter(|&(node, _)| node != writer) {
-        by_zone.entry(&member.zone).or_default().push(node);
+/// The addresses of the witnesses for the writer at `own_address`: the oldest other live nodes of each zone.
+pub(super) fn choose(map: &ClusterMap, own_address: &str) -> Vec<String> {
+    oldest_of_each_zone(map.live().map(|(_, member)| member), own_address)
+}
+
+/// A process that has started again can be among the `members` twice, and counts once.
+fn oldest_of_each_zone<'a>(
+    members: impl Iterator<Item = &'a Member>,
+    own_address: &str,
+) -> Vec<String> {
+    let mut by_zone = BTreeMap::<&str, Vec<String>>::new();
+    for Member { zone, peer_address, .. } in members.filter(|it| it.peer_address != own_address) {
+        let chosen = by_zone.entry(zone).or_default();
+        if chosen.len() < WITNESSES_PER_ZONE && !chosen.contains(peer_address) {
+            chosen.push(peer_address.clone());
+        }
     }
-    by_zone.into_values().flat_map(|nodes| nodes.into_iter().take(WITNESSES_PER_ZONE)).collect()
+    by_zone.into_values().flatten().collect()
 }
 
 /// Tells the witnesses how far the WAL of `owner` goes, whenever the database is late.
 pub(super) async fn tell_forever(dialer: Arc<Dialer>, owner: Arc<Owner>) -> ! {
+    let mut peers = Vec::<String>::new();
     loop {
-        let peers = witnesses_of(&owner.context.map(), owner.epoch);
-        let tellers = join_all(peers.iter().map(|&peer| tell_one_forever(&dialer, &owner, peer)));
-        tokio::select! {
+        let tellers = join_all(peers.iter().map(|peer| tell_one_forever(&dialer, &owner, peer)));
+        peers = tokio::select! {
             biased;
-            _ = owner.context.map_watcher.wait_for(|map| witnesses_of(map, owner.epoch) != peers) => {}
-            _ = join(tellers, std::future::pending::<()>()) => {}
-        }
+            others = owner.wal.witnesses.until_other_peers_than(&peers) => others,
+            (_, never) = join(tellers, std::future::pending()) => never,
+        };
     }
 }
 
-async fn tell_one_forever(dialer: &Dialer, owner: &Owner, peer: NodeEpoch) {
+async fn tell_one_forever(dialer: &Dialer, owner: &Owner, address: &str) {
     let Owner { context, wal, epoch, .. } = owner;
     let (mut open, mut knows) = (None, BatchNo(0));
     loop {
@@ -60,15 +68,15 @@ async fn tell_one_forever(dialer: &Dialer, owner: &Owner, peer: NodeEpoch) {
         let tell = async {
             let mut connection = match open.take() {
                 Some(connection) => connection,
-                None => connect(dialer, peer).await?,
+                None => dialer.connect_to_witness(address).await?,
             };
             let stored = wal.stored();
             let statement = WalStatement { stored, rings: wal.rings.current() };
             let is_kept = wal_witness::tell(&mut connection, *epoch, statement).await?;
-            wal.witnesses.note_peer(stored, is_kept);
+            wal.witnesses.note_peer(address, stored, is_kept);
             io::Result::Ok((Some(connection), stored))
         };
-        match context.host.timeout(PEER_WITNESS_TIMEOUT, tell).await {
+        match context.host.timeout(PEER_STATEMENT_TIMEOUT, tell).await {
             Some(Ok(told)) => (open, knows) = told,
             // The peer closes a connection that has been idle.
             _ if was_open => {}
@@ -77,41 +85,33 @@ async fn tell_one_forever(dialer: &Dialer, owner: &Owner, peer: NodeEpoch) {
     }
 }
 
-/// The addresses of the processes that may have been witnesses of a sealed `writer`, and how long to wait for each.
-fn possible_witnesses(
-    context: &NodeContext,
+/// The addresses at which to ask about a sealed `writer`, and how long to wait at each.
+///
+/// Those that its last heartbeat names are enough, unless a crash has made the database forget a later one. So the nodes
+/// that the writer would choose now are asked too. They are the same ones as a rule.
+fn witnesses_to_ask(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
     writer: NodeEpoch,
 ) -> BTreeMap<String, Duration> {
-    let silence = heartbeats.get(&writer).map_or(Duration::ZERO, |it| it.age);
-    let mut members =
-        BTreeMap::from_iter(context.former_members.within(silence + WITNESS_CHOICE_LAG));
-    members.extend(map.members.clone());
-    members.remove(&writer);
-    let is_heartbeating = |address: &str| {
-        let late_after = late_after(map.members.len());
-        let mut there = map.members.iter().filter(|(_, member)| member.peer_address == address);
-        there.any(|(node, _)| heartbeats.get(node).is_some_and(|it| it.age <= late_after))
-    };
-
-    let mut counts = BTreeMap::<&str, (usize, usize)>::new();
-    let mut chosen = BTreeMap::new();
-    for (&node, member) in &members {
-        let (live, sealed) = counts.entry(&member.zone).or_default();
-        let is_live = map.is_live(node);
-        if *live == WITNESSES_PER_ZONE || !is_live && *sealed == MOST_SEALED_WITNESSES_PER_ZONE {
-            continue;
-        }
-        *(if is_live { live } else { sealed }) += 1;
-        let patience = match is_heartbeating(&member.peer_address) {
-            true => PEER_WITNESS_TIMEOUT,
-            false => LATE_PEER_TESTIMONY_PATIENCE,
-        };
-        chosen.insert(member.peer_address.clone(), patience);
+    let writers_address = &map.members[&writer].peer_address;
+    let mut addresses =
+        heartbeats.get(&writer).map_or(Vec::new(), |it| it.report.witnesses.clone());
+    if addresses.is_empty() {
+        // The heartbeat may be of the cluster's version 2. Its witnesses may have been sealed along with the writer.
+        addresses = oldest_of_each_zone(map.members.values().map(|it| &**it), writers_address);
     }
-    chosen.remove(&context.config.peer_address);
-    chosen
+    addresses.extend(choose(map, writers_address));
+
+    let late_after = late_after(map.members.len());
+    let with_patience = |address: String| {
+        let mut there = map.members.iter().filter(|(_, member)| member.peer_address == address);
+        match there.any(|(node, _)| heartbeats.get(node).is_some_and(|it| it.age <= late_after)) {
+            true => (address, PEER_WITNESS_TIMEOUT),
+            false => (address, LATE_PEER_TESTIMONY_PATIENCE),
+        }
+    };
+    addresses.into_iter().map(with_patience).collect()
 }
 
 /// The testimonies on a sealed `writer` of this process, and of the witnesses that answer in time. A failover
@@ -133,8 +133,9 @@ pub(super) fn ask_all(
         }
     };
     let own = context.testimonies.testify(&context.map(), writer);
-    let answers =
-        join_all(possible_witnesses(context, map, heartbeats, writer).into_iter().map(ask));
+    let mut witnesses = witnesses_to_ask(map, heartbeats, writer);
+    witnesses.remove(&context.config.peer_address);
+    let answers = join_all(witnesses.into_iter().map(ask));
     let testimonies = async { answers.await.into_iter().flatten().chain([own]).collect() };
     context.host.spawn(ThreadPool::Control, testimonies)
 }
@@ -156,9 +157,4 @@ async fn ask_until_answered(
             Err(_) => dialer.context.host.sleep(PEER_WITNESS_REDIAL_INTERVAL).await,
         }
     }
-}
-
-async fn connect(dialer: &Dialer, peer: NodeEpoch) -> io::Result<Connection> {
-    let greeted = dialer.connect(peer, Purpose::WalWitness).await?;
-    Ok(greeted.ok_or(io::ErrorKind::ConnectionRefused)?.connection)
 }

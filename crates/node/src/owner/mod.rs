@@ -190,12 +190,12 @@ impl Owner {
     /// checkpoints and the loads of cold streams do not.
     pub fn store_silence(&self) -> Duration {
         let bucket = &self.context.bucket;
-        let is_writing = self.wal.rings.is_used() || !self.wal.lag().is_zero();
+        let is_writing = self.wal.rings.is_used() || !self.wal.store_lag().is_zero();
         let half = if is_writing { bucket.half_stalled() } else { Duration::ZERO };
         let silence = self.silence_of_all().max(half);
         // On a slow store every request is silent for a while, each probe too. While no append waits,
         // that is no sign of a stall, or the probes would never end.
-        let is_usual = self.wal.lag().is_zero() && silence < bucket.last_latency() * 2;
+        let is_usual = self.wal.store_lag().is_zero() && silence < bucket.last_latency() * 2;
         if is_usual { Duration::ZERO } else { silence }
     }
 

@@ -95,7 +95,7 @@ impl Dialer {
         self.greet(&address, Some(node), purpose).await
     }
 
-    /// Connects to whichever of the cluster's processes is at `address`, to ask it about a WAL.
+    /// Connects to whichever of the cluster's processes is at `address`, to tell or ask it about a WAL.
     pub async fn connect_to_witness(&self, address: &str) -> io::Result<Connection> {
         let greeted = self.greet(address, None, Purpose::WalWitness).await?;
         Ok(greeted.ok_or(io::ErrorKind::ConnectionRefused)?.connection)

@@ -183,13 +183,13 @@ pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
 
 /// How long a backup waits for all that it reads from the database, before it goes on with the bucket alone.
 pub const DATABASE_WITNESS_PATIENCE: Duration = Duration::from_secs(15);
-/// How long a peer has to accept a connection, and to take or give a statement on a WAL.
+/// How long a peer has to accept a recovery's connection, and to testify on a WAL.
 pub const PEER_WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a recovery waits for a peer whose heartbeats are late too. Its first reads take about as long.
 pub const LATE_PEER_TESTIMONY_PATIENCE: Duration = Duration::from_millis(150);
-/// By how much a writer's cluster map may be older than its last heartbeat. A node that has left the map within this
-/// time may still have been its witness.
-pub const WITNESS_CHOICE_LAG: Duration = Duration::from_secs(10);
+/// How long a writer waits for a peer to take a statement, before it dials anew. Appends wait for that answer, so a slow
+/// link must have the time for a whole handshake.
+pub const PEER_STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before a writer or a recovery dials a witness again.
 pub const PEER_WITNESS_REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 

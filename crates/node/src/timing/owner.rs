@@ -22,8 +22,8 @@ pub const WAL_KEYS_AHEAD: Duration = Duration::from_secs(2);
 /// How long a stored batch waits for its heartbeat before peers are told of it too. It is many round trips of
 /// a healthy database.
 pub const ASK_PEER_WITNESSES_AFTER: Duration = Duration::from_millis(50);
-/// How much longer the batch waits for any witness, before it is acknowledged without one.
-pub const PEER_WITNESS_PATIENCE: Duration = Duration::from_millis(150);
+/// How much longer the batch of a node that is alone waits for the database, before it is acknowledged without a witness.
+pub const LONE_WRITER_PATIENCE: Duration = Duration::from_millis(150);
 /// About how long the three round trips take that make a key ready.
 pub const USUAL_KEY_MAKING: Duration = Duration::from_millis(400);
 /// For how long a writer must be idle or stuck before its large trimmed objects are replaced by blanks.

@@ -40,13 +40,13 @@ async fn start(peers: usize) -> Scene {
     Scene { rig, peers, writer, faults, stream, mark }
 }
 
-async fn assert_reported(node: &Node, stream: &StreamName) {
+pub async fn assert_reported(node: &Node, stream: &StreamName) {
     let read = read_all(node, stream).await;
     assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
 }
 
 /// Closes the next `count` connections that want `peer` for a witness, and passes all others on.
-fn refuse_witness_connections(rig: &Rig, peer: &Node, mut count: usize) {
+pub fn refuse_witness_connections(rig: &Rig, peer: &Node, mut count: usize) {
     let (network, host) = (rig.intercept(peer, "hidden"), rig.host.clone());
     rig.host.detach(async move {
         while let Ok(mut caller) = network.accept().await {

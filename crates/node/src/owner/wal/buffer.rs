@@ -127,8 +127,13 @@ impl WalBuffer {
         }
     }
 
-    /// How long the oldest batch in flight has been waiting to become durable.
+    /// How long appends have been waiting to become durable, for the store or for a witness.
     pub fn lag(&self) -> Duration {
+        self.store_lag().max(self.witnesses.lag())
+    }
+
+    /// How long the oldest batch in flight has been waiting for the store.
+    pub fn store_lag(&self) -> Duration {
         self.waiting_since.lock().map_or(Duration::ZERO, |cut| self.host.now() - cut)
     }
 

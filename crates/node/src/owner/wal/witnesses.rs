@@ -7,36 +7,52 @@
 //! | The database | A batch waits for |
 //! |---|---|
 //! | Answers promptly | A heartbeat, which is sent at once |
-//! | Is late | That or a peer, whichever answers first |
-//! | Is silent, as are the peers | Nothing, once one batch has waited in vain. Appends must outlast any outage of the database. |
+//! | Is late | That or a peer, whichever answers first, however long that takes |
+//! | Is silent, and the node is alone | Nothing, once one batch has waited in vain. Appends must outlast any outage of the database. |
+//!
+//! A recovery asks the peers that the stored heartbeat names. That is the last answered one, or any that has been sent since.
+//! So a peer counts only while all of those name it. A heartbeat that leaves a peer out covers all that the peer has vouched for.
 //!
 //! A witness that a recovery may have asked already says that the epoch is sealed. Nothing more is then acknowledged.
 
-use freshet_core::BatchNo;
-use freshet_host::{Host, watch};
+#[cfg(test)]
+mod model;
 
-use crate::timing::owner::{ASK_PEER_WITNESSES_AFTER, PEER_WITNESS_PATIENCE};
+use std::time::Duration;
+
+use freshet_core::BatchNo;
+use freshet_core::cluster::NodeReport;
+use freshet_host::{Host, Instant, watch};
+use parking_lot::Mutex;
+
+use crate::timing::owner::{ASK_PEER_WITNESSES_AFTER, LONE_WRITER_PATIENCE};
 use crate::wait::{until, while_awake};
 
 pub(crate) struct WalWitnesses {
     host: Host,
     state: watch::Sender<WitnessState>,
+    /// Since when a batch has been waiting for a witness, if the database is late for it.
+    waiting_since: Mutex<Option<Instant>>,
 }
 
 /// Each number is that of the first batch to which its comment does not apply.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct WitnessState {
     /// The batches that have had to wait for a witness.
     awaited: BatchNo,
     /// The batches that the database knew of before any seal.
     in_database: BatchNo,
-    /// The batches that some peer knew of before any recovery asked it.
+    /// The batches that one of the `peers` knew of before any recovery asked it.
     at_peer: BatchNo,
+    /// The addresses that the last answered heartbeat names, and all later ones too.
+    peers: Vec<String>,
+    /// Whether the last answered heartbeat, or a later one, names no peer.
+    is_alone: bool,
     is_sealed: bool,
     /// Whether a heartbeat has been overdue since one was last answered.
     is_database_late: bool,
-    /// Whether a batch has waited in vain since any witness last answered.
-    are_all_silent: bool,
+    /// Whether a batch has waited in vain since a heartbeat was last answered.
+    is_database_silent: bool,
 }
 
 impl WitnessState {
@@ -47,21 +63,39 @@ impl WitnessState {
         } else if self.is_sealed {
             Some(false)
         } else {
-            (batch < self.at_peer || self.are_all_silent).then_some(true)
+            (batch < self.at_peer || self.is_alone && self.is_database_silent).then_some(true)
         }
     }
 
-    /// Notes the answer of a witness that was told of the batches before `stored`, and returns what it vouches for.
-    fn note_answer(&mut self, stored: BatchNo, is_unsealed: bool) -> BatchNo {
-        self.are_all_silent = false;
+    fn name_peers(&mut self, named: &[String]) {
+        self.peers.retain(|peer| named.contains(peer));
+        self.is_alone |= named.is_empty();
+    }
+
+    fn note_heartbeat(&mut self, stored: BatchNo, named: &[String], is_unsealed: bool) {
+        (self.is_database_late, self.is_database_silent) = (false, false);
         self.is_sealed |= !is_unsealed;
-        if is_unsealed { stored } else { BatchNo(0) }
+        if is_unsealed {
+            self.in_database = self.in_database.max(stored);
+            (self.peers, self.is_alone) = (named.to_vec(), named.is_empty());
+        }
+    }
+
+    fn note_peer(&mut self, address: &str, stored: BatchNo, is_unsealed: bool) {
+        self.is_sealed |= !is_unsealed;
+        if is_unsealed && self.peers.iter().any(|peer| peer == address) {
+            self.at_peer = self.at_peer.max(stored);
+        }
     }
 }
 
 impl WalWitnesses {
     pub(super) fn new(host: &Host) -> Self {
-        Self { host: host.clone(), state: watch::Sender::default() }
+        Self {
+            host: host.clone(),
+            state: watch::Sender::default(),
+            waiting_since: Mutex::default(),
+        }
     }
 
     /// Waits until a stored batch may be shown and acknowledged. Returns `false` if the epoch is sealed.
@@ -69,15 +103,28 @@ impl WalWitnesses {
         if let Some(clearance) = self.state.borrow().clearance(batch) {
             return clearance;
         }
+        let began = self.host.now();
         self.state.send_modify(|state| state.awaited = batch + 1);
         let clearance = || until(&self.state, |state| state.clearance(batch));
-        if self.host.timeout(ASK_PEER_WITNESSES_AFTER, clearance()).await.is_none() {
-            self.note_late_database();
-            if while_awake(&self.host, PEER_WITNESS_PATIENCE, clearance()).await.is_none() {
-                self.state.send_modify(|state| state.are_all_silent = true);
-            }
+        if let Some(is_allowed) = self.host.timeout(ASK_PEER_WITNESSES_AFTER, clearance()).await {
+            return is_allowed;
         }
-        clearance().await
+        *self.waiting_since.lock() = Some(began);
+        let is_allowed = loop {
+            // The answer to an earlier heartbeat takes both notes back, and the next may never be answered.
+            self.note_late_database();
+            match while_awake(&self.host, LONE_WRITER_PATIENCE, clearance()).await {
+                Some(is_allowed) => break is_allowed,
+                None => self.state.send_modify(|state| state.is_database_silent = true),
+            }
+        };
+        *self.waiting_since.lock() = None;
+        is_allowed
+    }
+
+    /// How long a batch has been waiting for a witness. It is zero while the database is prompt.
+    pub(super) fn lag(&self) -> Duration {
+        self.waiting_since.lock().map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
     /// Whether the epoch was still unsealed when the database heard of `batch`.
@@ -96,19 +143,24 @@ impl WalWitnesses {
         until(&self.state, |it| (it.is_database_late && it.awaited > knows).then_some(())).await
     }
 
-    /// Notes the answer to a heartbeat that told of the batches before `stored`.
-    pub fn note_heartbeat(&self, stored: BatchNo, is_unsealed: bool) {
-        self.state.send_modify(|state| {
-            state.is_database_late = false;
-            state.in_database = state.note_answer(stored, is_unsealed).max(state.in_database);
-        });
+    /// Returns the addresses of the peers whose word counts, once they differ from the `known` ones.
+    pub async fn until_other_peers_than(&self, known: &[String]) -> Vec<String> {
+        until(&self.state, |it| (it.peers != known).then(|| it.peers.clone())).await
+    }
+
+    /// Notes the peers that the next heartbeat names. Its durable prefix must be read afterwards.
+    pub fn name_peers(&self, named: &[String]) {
+        self.state.send_modify(|state| state.name_peers(named));
+    }
+
+    /// Notes the answer to the latest heartbeat.
+    pub fn note_heartbeat(&self, sent: &NodeReport, is_unsealed: bool) {
+        self.state.send_modify(|it| it.note_heartbeat(sent.durable, &sent.witnesses, is_unsealed));
     }
 
     /// Notes the answer of a peer that was told of the batches before `stored`.
-    pub fn note_peer(&self, stored: BatchNo, is_unsealed: bool) {
-        self.state.send_modify(|state| {
-            state.at_peer = state.note_answer(stored, is_unsealed).max(state.at_peer);
-        });
+    pub fn note_peer(&self, address: &str, stored: BatchNo, is_unsealed: bool) {
+        self.state.send_modify(|state| state.note_peer(address, stored, is_unsealed));
     }
 
     /// Has peers told of the WAL until a heartbeat is answered again.

@@ -161,7 +161,7 @@ impl WalWriter<'_> {
                     }
                 }
                 Some(()) = timer => {
-                    if self.wal.lag() > WAL_STUCK_TIMEOUT / 2 {
+                    if self.wal.store_lag() > WAL_STUCK_TIMEOUT / 2 {
                         self.wal.turns_in_vain.fetch_add(1, Relaxed);
                     }
                 }
