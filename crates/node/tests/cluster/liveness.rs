@@ -374,8 +374,8 @@ async fn a_writer_that_reaches_only_the_store_learns_of_its_seal_and_ends_its_ta
         _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link broke"),
     };
     let _black_hole = rig.intercept(&writer, "writer");
-    let _database = faults.hold("sql");
     create(&writer, &name).await;
+    let _database = faults.hold("sql");
     let mut tail = writer.tail(name, Start::Oldest);
     tail.next().await.unwrap();
 

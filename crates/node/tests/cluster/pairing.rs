@@ -433,18 +433,16 @@ async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_alon
 async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_for_its_reads_and_fences_alone() {
     for first_astray in ["get", "put"] {
         let rig = without_checkpoints();
-        let (sealer, faults) = rig.start_faulty().await;
+        // Only a node that is alone acknowledges without a witness.
         let (owner, owner_faults) = rig.start_faulty().await;
-        let _no_witness = (
-            owner_faults.hold("sql heartbeat"),
-            owner_faults.hold("put progress/"),
-            rig.intercept(&sealer, "hidden"),
-        );
+        let _no_witness = (owner_faults.hold("sql"), owner_faults.hold("put progress/"));
         let name = write_a_record(&owner).await;
 
         let wal: &str = format!("log/{}-", owner.epoch().unwrap()).leak();
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
         let requests = faults.hold(format!("{first_astray} {wal}").leak());
         drop(owner);
+        let sealer = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
         requests.caught(1).await;
         faults.divert(wal, empty_store());
         drop(requests);

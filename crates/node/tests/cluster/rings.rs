@@ -383,13 +383,19 @@ async fn a_backup_waits_for_a_slow_key_that_has_the_last_batch() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 309")]
-async fn a_forgotten_write_is_noticed_beside_the_lost_key_of_the_other_copy() {
-    let (rig, node, faults) = start().await;
-    let [own, carrier] = append_once_and_die(&rig, node, &faults).await;
+async fn a_forgotten_write_beside_the_lost_key_of_the_other_copy_hides_no_acknowledged_record() {
+    let (mut rig, node, faults) = start().await;
+    let _peer = crate::wal_witnesses::start_deaf_witness(&mut rig).await;
+    let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
+    let _cut_off = (faults.hold("sql"), faults.hold("put progress/"));
+    let call = node.call(name(0), crate::rig::stamped(0, "paid"));
+    let answer = rig.host.timeout(Duration::from_millis(240), call).await;
+    drop(node);
+    let [own, carrier] = &before.later_objects(&*rig.store).await[..] else { panic!("not two") };
     own.harm(&*rig.store, Harm::Forgotten).await;
     carrier.harm(&*rig.store, Harm::Lost).await;
-    assert_ne!(read_after_failover(&rig).await, Ok(Vec::new()), "bug 309");
+    let read = read_after_failover(&rig).await;
+    assert!(answer.is_none() || read != Ok(Vec::new()), "bug 309: {answer:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -784,15 +784,24 @@ async fn a_witness_stops_the_shards_while_only_a_slow_bucket_has_their_records()
     rig.until("the replay", is_served).await;
 }
 
-/// The writer has had no witness.
+/// The writer reaches no witness.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 7")]
-async fn no_stream_is_served_without_the_records_that_only_a_slow_bucket_still_has() {
-    let rig = rig_with(&ZONES);
-    let name = leave_one_copy(&rig, Harm::Forgotten).await;
+async fn no_stream_is_served_without_acknowledged_records_that_only_a_slow_bucket_still_has() {
+    let mut rig = rig_with(&ZONES);
+    let (node, faults) = rig.start_faulty().await;
+    let name = stream_at(&node).await;
+    let _peer = crate::wal_witnesses::start_deaf_witness(&mut rig).await;
+    let _silence = faults.hold("sql heartbeat");
+    rig.log_stores.take_down("c");
+    let call = node.call(name.clone(), stamped(1, "second"));
+    let answer = rig.host.timeout(Duration::from_millis(240), call).await;
+    drop(node);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    rig.log_stores.harm_last("a", 1, Harm::Forgotten).await;
+    rig.log_stores.bring_up("c", FAST);
     rig.log_stores.bring_up("b", Duration::from_secs(2));
     let read = read_all(&rig.try_start().await.unwrap(), &name).await;
-    assert_ne!(read, Ok(vec!["first".to_owned()]), "bug 7");
+    assert!(answer.is_none() || read != Ok(vec!["first".to_owned()]), "bug 7: {answer:?}");
 }
 
 #[tokio::test(start_paused = true)]

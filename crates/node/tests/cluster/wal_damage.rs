@@ -1177,13 +1177,12 @@ async fn a_fork_whose_source_is_gone_is_restored_with_what_it_inherits_from_furt
 /// The writer is paused with both of its objects stored. The store forgets them, and the recovery fences their keys.
 /// The writer has the same answers on their way as one whose objects were kept, and recovered.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 25")]
 async fn a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_forgotten() {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);
     let (node, faults) = rig.start_faulty().await;
     create(&node, &name(0)).await;
-    rig.host.sleep(Duration::from_secs(1)).await;
+    let _peer = crate::wal_witnesses::start_deaf_witness(&mut rig).await;
     let before = WalMark::now(&*rig.store, node.epoch().unwrap()).await;
     let _cut_off = (faults.hold("sql"), faults.hold("get seals/"), rig.intercept(&node, "hidden"));
     let pause = faults.hold_answers("put log/");

@@ -62,6 +62,16 @@ pub fn refuse_witness_connections(rig: &Rig, peer: &Node, mut count: usize) {
     });
 }
 
+/// Starts a standby that every writer chooses for a witness, and that none can tell. It is cut from the database.
+pub async fn start_deaf_witness(rig: &mut Rig) -> impl Sized + use<> {
+    let weight = std::mem::take(&mut rig.config.weight);
+    let (peer, faults) = rig.start_faulty().await;
+    rig.config.weight = weight;
+    refuse_witness_connections(rig, &peer, usize::MAX);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    (peer, faults.hold("sql"))
+}
+
 #[tokio::test(start_paused = true)]
 async fn either_witness_shows_a_forgotten_write_beside_the_lost_key_of_the_other_copy() {
     for has_database in [true, false] {
@@ -328,11 +338,11 @@ async fn a_restart_waits_for_only_one_page_of_a_slow_listing() {
     assert_eq!(read_all(&node, &stream).await.unwrap().len(), 601);
 }
 
-/// The clock's leap stands for a pause of the writer, just after it has turned to its peer.
+/// The clock's leap stands for a pause of the writer, just after it has found the database late.
 #[tokio::test(start_paused = true)]
 async fn a_pause_does_not_use_up_a_writers_patience_with_its_witnesses() {
-    let Scene { rig, peers, writer, faults, stream, .. } = start(1).await;
-    let _silence = (faults.hold("sql heartbeat"), rig.intercept(&peers[0], "hidden"));
+    let Scene { rig, writer, faults, stream, .. } = start(0).await;
+    let _silence = faults.hold("sql heartbeat");
     let mut call = writer.call(stream, stamped(0, "paid"));
     assert!(rig.host.timeout(Duration::from_millis(100), &mut call).await.is_none());
     tokio::time::advance(Duration::from_millis(500)).await;
