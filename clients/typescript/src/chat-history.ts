@@ -11,7 +11,9 @@ import { callsOf, isBehind, pendingApprovals, withCallsOf } from "./chat-calls.j
 import {
   type ChatRecord,
   continuedBy,
+  isChatRecord,
   isOvertaken,
+  isPostedMessage,
   type MessageRecord,
   type PostedMessage,
   requestsOf,
@@ -214,6 +216,7 @@ export function groupTurns<Message extends UIMessage>(
   /** The messages whose pieces are still to come, by turn. */
   const begun = new Map<number, { head: MessageRecord; pieces: string[] }>();
   for (const { seq, nextOffset: offset, value } of records) {
+    if (!isChatRecord(value)) continue;
     if ("message" in value || "piece" in value) {
       const number = "message" in value ? seq : value.turn;
       if ("message" in value) begun.set(number, { head: value, pieces: [] });
@@ -222,8 +225,10 @@ export function groupTurns<Message extends UIMessage>(
       if (!head || pieces.length < (head.pieces ?? 0) || isOvertaken(head, seq)) continue;
       const { message, follows, requests, drops, afterTurn, tokens } = head;
       const beside = { follows, requests, drops, afterTurn };
-      const posted = head.pieces ? JSON.parse(pieces.join("")) : { ...beside, ...message };
-      turns.set(number, { number, offset, posted, tokens, chunks: [], isDone: false });
+      const posted = head.pieces ? joined(pieces) : { ...beside, ...message };
+      if (!posted) continue;
+      const turn = { number, offset, tokens, chunks: [], isDone: false };
+      turns.set(number, { ...turn, posted: posted as PostedMessage<Message> });
       continue;
     }
     const turn = turns.get(value.turn);
@@ -234,6 +239,15 @@ export function groupTurns<Message extends UIMessage>(
     } else if (turn && "done" in value) Object.assign(turn, { isDone: true, answer: value.answer });
   }
   return [...turns.values()];
+}
+
+function joined(pieces: string[]): PostedMessage<UIMessage> | undefined {
+  try {
+    const posted: unknown = JSON.parse(pieces.join(""));
+    return isPostedMessage(posted) ? posted : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
 /** Moves each turn that a slow route has stored late before the first turn that names it, and leaves late copies out. */

@@ -7,6 +7,7 @@ import { groupTurns, type Turn } from "./chat-history.js";
 import {
   type ChatRecord,
   continuedBy,
+  isChatRecord,
   type TokenRecord,
   tokenStream,
   type TurnAddress,
@@ -100,7 +101,7 @@ export class AnswerReader {
         );
         for await (const { value, nextOffset } of records) {
           this.#from = nextOffset;
-          if (!tokens && value.turn !== turn) continue;
+          if (!tokens && !(isChatRecord(value) && value.turn === turn)) continue;
           if (value.done) return "done";
           if (!value.chunk) continue;
           hasNews = true;
@@ -133,7 +134,7 @@ export class AnswerReader {
         })) {
           const value = withoutBigInts(record.value);
           records.push(record);
-          if ("done" in value && value.turn === number) return;
+          if (isChatRecord(value) && "done" in value && value.turn === number) return;
         }
       } catch (error) {
         if (!hasCode(error, "lost")) throw error;

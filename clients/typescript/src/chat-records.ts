@@ -43,6 +43,46 @@ export function isOvertaken({ ifNext, pieces = 0 }: MessageRecord, last: number)
   return ifNext !== undefined && last !== ifNext + pieces;
 }
 
+/** Whether `value` has the shape of a chat's record. Other programs may write to the stream too, and readers skip theirs. */
+export function isChatRecord(value: unknown): value is ChatRecord {
+  if (!isObject(value)) return false;
+  if ("message" in value) {
+    const { message, follows, requests, drops, tokens, pieces = 0 } = value;
+    return (
+      isObject(message) &&
+      isPostedMessage({ follows, requests, drops, ...message }) &&
+      (tokens === undefined || isText(tokens)) &&
+      typeof pieces === "number"
+    );
+  }
+  if ("piece" in value) return isText(value.piece);
+  if ("chunk" in value) return hasType(value.chunk);
+  if ("rescue" in value) return isRescue(value.rescue);
+  return value.done === true && (value.answer === undefined || hasParts(value.answer));
+}
+
+export function isPostedMessage(value: unknown): value is PostedMessage<UIMessage> {
+  if (!hasParts(value)) return false;
+  const { amends = [], continues, rescues = [], follows = [], requests = [], drops = [] } = value;
+  return (
+    [amends].flat().every(hasParts) &&
+    (continues === undefined || hasParts(continues)) &&
+    isListOf(rescues, isRescue) &&
+    isListOf(follows, isPostedMessage) &&
+    isListOf(requests, isText) &&
+    isListOf(drops, isText)
+  );
+}
+
+type Fields = Record<string, unknown>;
+const isObject = (it: unknown): it is Fields => typeof it === "object" && it !== null;
+const isText = (it: unknown) => typeof it === "string";
+const isListOf = (it: unknown, isItem: (item: unknown) => boolean) =>
+  Array.isArray(it) && it.every(isItem);
+const hasType = (it: unknown) => isObject(it) && isText(it.type);
+const hasParts = (it: unknown): it is Fields => isObject(it) && isListOf(it.parts, hasType);
+const isRescue = (it: unknown) => isObject(it) && hasParts(it.answer);
+
 /** A record of a token stream. An empty one only creates the stream, closes it, or finds out whether it is closed. */
 export interface TokenRecord {
   chunk?: UIMessageChunk;

@@ -11,13 +11,13 @@ import {
   type ChatRecord,
   continuedBy,
   isOvertaken,
+  isPostedMessage,
   MAX_STOPPED_TURNS,
   type MessageRecord,
   type PostedMessage,
   type TokenRecord,
   tokenStream,
   type TurnAddress,
-  withoutMarks,
 } from "./chat-records.js";
 import type { Freshet } from "./client.js";
 import { FreshetError, hasCode, streamDeleted } from "./error.js";
@@ -57,6 +57,10 @@ export async function storeAnswer(
   options: StoreAnswerOptions,
 ): Promise<{ response: Response; stored: Promise<void> }> {
   checkOptions("storeAnswer", options);
+  if (!isPostedMessage(options.message)) {
+    const message = "give storeAnswer the last message that the page has posted, with its parts";
+    throw new FreshetError({ code: "invalid", message });
+  }
   const writer = new TurnWriter(options);
   const stored = writer.write();
   // If the turn cannot begin, the caller gets that failure in place of `stored`.
@@ -269,8 +273,8 @@ class TurnWriter {
     } catch (error) {
       if (!hasCode(error, "invalid")) throw error;
     }
-    // A user's message must fit in a record. An answer need not, nor what the marks bring along.
-    const alone = withoutMarks(posted.role === "assistant" ? { ...posted, parts: [] } : posted);
+    // The message is too large for one record, by itself or with what its marks bring along.
+    const alone = { id: posted.id, role: posted.role, parts: [] };
     const pieces = JSON.stringify({ ...message, ...beside }).match(PIECE)!;
     return store({ message: alone, pieces: pieces.length, ...head }, pieces);
   }

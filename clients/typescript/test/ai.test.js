@@ -501,7 +501,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     answers.push(say("never"), say("A"));
     assert.match(
       await route("", {
-        body: JSON.stringify({ id: "large", messages: [{ id: "x".repeat(9 << 20) }] }),
+        body: JSON.stringify({ id: "large", messages: [{ id: "x".repeat(9 << 20), parts: [] }] }),
       }).catch(String),
       /8 MiB/,
     );

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { generateId } from "ai";
 import { FreshetError } from "freshet-client";
+import { storeAnswer } from "freshet-client/ai";
 
 import { expectFailure } from "../../../testing/clients/expected-failure.js";
 import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
@@ -222,6 +223,50 @@ const CASES = {
     return expectFailure("bug 374", "a_resumed_page_keeps_its_unposted_result", async () => {
       assert.equal(callsIn(chat.messages)[0].output, "Oslo", "bug 374");
     });
+  },
+
+  async "a question that is larger than a record is stored by its own post"(app) {
+    const chat = await app.open();
+    const text = "x".repeat(9 << 20);
+    await chat.sendMessage({ text, metadata: text });
+    const [question, answer] = await app.history();
+    assert.deepEqual([chat.error, gist([answer])], [undefined, ["ok"]]);
+    assert.ok(question.parts[0].text === text && question.metadata === text);
+  },
+
+  async "a chat loads and goes on among the records of other programs"(app) {
+    const goOn = sayInTwoParts(app, words("before "));
+    const chat = await app.open();
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1]);
+    const message = { id: "m", role: "user", parts: [] };
+    await app.client.append(app.stream, [
+      { message, pieces: 1 },
+      { turn: 1, piece: "no JSON" },
+      ...[null, 5, "text", [], { message: null }, { message: "handed over" }],
+      { message: { role: "assistant", content: "handed over" } },
+      { message: { ...message, parts: [null] } },
+      ...["follows", "drops", "requests"].map((mark) => ({ message, [mark]: 5 })),
+      ...["amends", "rescues", "continues"].map((mark) => ({ message: { ...message, [mark]: 5 } })),
+      ...["chunk", "rescue", "done"].map((key) => ({ turn: 0, [key]: null })),
+      { turn: 0, done: true, answer: "42" },
+    ]);
+    const reloaded = await app.open();
+    goOn();
+    await Promise.all([sent, reloaded.resumeStream()]);
+    await reloaded.sendMessage({ text: "B" });
+    await assertAgree(app, [reloaded], ["Q", "before after", "B", "ok"]);
+  },
+
+  async "a route is refused a message that no page could load"(app) {
+    const turn = {
+      producer: app.client.producer({ create: true }),
+      stream: app.stream,
+      answer: [],
+    };
+    const message = { role: "user", content: "Q" };
+    await assert.rejects(storeAnswer({ ...turn, message }), { code: "invalid" });
+    await assert.rejects(app.client.page(app.stream), { code: "not_found" });
   },
 
   async "a page that a server has rendered gets an answer that has finished since"(app) {
