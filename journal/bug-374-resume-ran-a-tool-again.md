@@ -19,3 +19,5 @@ The only other choice is to run the tool again, which was this bug.
 **An independent trial** of the first fix. A resume during a send still ran the tool twice (436), and a resume ended a waiting call (437). Both are mended, on SDK 6.0.357 and 7.1.30. The mend depends on how often the SDK reads one property.
 
 **[An independent check](independent-checks.md) refused the claim that no transport can mend what is left.** A transport could refuse that resumption, though it would then also refuse pages that have no result to lose. Or it could take a function that gives it the page's messages. Neither has been built.
+
+**Since fixed:** [the transport sees its page](chat-transport-sees-its-page.md).

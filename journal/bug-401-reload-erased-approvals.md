@@ -19,3 +19,5 @@ Version 7 has such a chunk, and a replay uses it wherever the SDK shows that it 
 **An independent trial** of the first fix. The script shows no harm.
 
 **Not tried:** refusing such a resumption with an error. A second reading of version 6.0.357 found no chunk that sets a decision.
+
+**Since fixed:** [the transport sees its page](chat-transport-sees-its-page.md).

@@ -11,3 +11,5 @@
 **Test.** `a_rendered_page_gets_a_finished_answer` is expected to fail. The case behind it is the one that the attempt broke.
 
 **Not tried:** giving the transport a function that returns the page's messages. That would serve [bug 374](bug-374-resume-ran-a-tool-again.md) too.
+
+**Since fixed:** [the transport sees its page](chat-transport-sees-its-page.md).

@@ -18,6 +18,7 @@ const PAGE = `
   globalThis.load = async ({ url, token, id }) => {
     const transport = new FreshetChatTransport({ client: new Freshet({ url, token }) });
     globalThis.chat = new PlainChat({ id, transport, messages: await transport.loadMessages(id), onChange() {} });
+    transport.attach(chat);
   };`;
 
 test("two real tabs agree with their chat", { timeout: 180_000 }, async (t) => {

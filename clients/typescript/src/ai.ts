@@ -13,12 +13,20 @@ import {
   type UIMessageChunk,
 } from "ai";
 
+import { CallLedger } from "./chat-call-ledger.js";
+import {
+  type PageChat,
+  wholeAnswer,
+  withDecisionsMade,
+  withEachCallOnce,
+} from "./chat-delivery.js";
 import { ChatHistory } from "./chat-history.js";
 import { AnswerReader } from "./chat-reader.js";
 import {
   continuedBy,
   MAX_STOPPED_TURNS,
   type PostedMessage,
+  requestsOf,
   type TokenRecord,
   tokenStream,
   type TurnAddress,
@@ -26,7 +34,6 @@ import {
 import { ChatState, type FollowedTurn, type SendOptions } from "./chat-state.js";
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
-import { asRebuilt, messageChunks, withEachCallOnce } from "./message-chunks.js";
 import { checkOptions } from "./options.js";
 import { DEFAULT_STALL_MS } from "./timing.js";
 
@@ -55,7 +62,7 @@ export interface ChatPage<Message> {
 }
 
 const DEFAULT_PAGE_MESSAGES = 20;
-/** How often a continuation is posted, if other records keep overtaking it. */
+/** How often a continuation, an edit or a regeneration is posted, if other records keep overtaking it. */
 const MAX_POSTS = 8;
 
 /** A transport for `useChat`. It posts messages as the default one does, and reads from Freshet. */
@@ -68,6 +75,7 @@ export class FreshetChatTransport<
   readonly #stallMs: number;
   readonly #stopApi: string;
   readonly #chats = new Map<string, ChatState<Message>>();
+  readonly #ledger = new CallLedger();
 
   constructor({
     client,
@@ -81,6 +89,17 @@ export class FreshetChatTransport<
     this.#streamOf = streamOf ?? ((chatId) => `chats/${chatId}`);
     this.#stallMs = stallMs ?? DEFAULT_STALL_MS;
     this.#stopApi = stopApi ?? this.api.replace(/\/?(\?|$)/, "/stop$1");
+  }
+
+  /**
+   * Shows the transport the SDK's chat that uses it, in place of any earlier chat with that ID. A resumption
+   * needs this, since the SDK tells a transport nothing of the page then. Call it again after giving the chat
+   * messages that this transport has not loaded.
+   */
+  attach(chat: PageChat<Message>): void {
+    const state = this.#stateOf(chat.id);
+    state.page = chat;
+    state.seen.noteMessages(chat.messages);
   }
 
   /** All of a chat's messages so far. If the last answer is unfinished, `resumeStream` brings it. */
@@ -147,14 +166,20 @@ export class FreshetChatTransport<
     // An abort leaves the request alone: the route may begin the answer anyway, and a stop must find that.
     const posted = Promise.resolve(chat.stopping).then(async () => {
       await this.#dropNeedlessRescues(options.chatId, messages.at(-1));
+      for (const request of messages.slice(-1).flatMap(requestsOf))
+        await this.#ledger.open(request);
       const { stream, turn: number, tokens } = await this.#post({ ...options, messages });
       confirm(number);
       chat.unread = { number, tokens, posted: messages.at(-1)! };
       return { stream, turn: chat.unread };
     });
     chat.posting = Promise.allSettled([chat.posting, posted]).then(() => {});
-    const { stream, turn } = await unlessAborted(posted, abortSignal);
-    return this.#answerStream(chat, stream, turn, { isReplay: false });
+    const answer = unlessAborted(posted, abortSignal).then(({ stream, turn }) =>
+      this.#answerStream(chat, stream, turn),
+    );
+    const ended = answer.then(({ ended }) => unlessAborted(ended, abortSignal));
+    chat.reading = Promise.allSettled([chat.posting, ended]).then(() => {});
+    return (await answer).chunks;
   }
 
   override async reconnectToStream({
@@ -162,14 +187,19 @@ export class FreshetChatTransport<
   }: Parameters<ChatTransport<Message>["reconnectToStream"]>[0]) {
     const chat = this.#stateOf(chatId);
     const stream = this.#streamOf(chatId);
-    await chat.posting;
-    let turn = chat.unread;
-    if (!turn) {
-      const newest = (await new ChatHistory<Message>(this.#client, stream).newestTurns()).at(-1);
-      if (!newest || !chat.adopt(newest)) return null;
-      turn = newest;
+    const { page } = chat;
+    if (!page) throw new Error("Call transport.attach(chat) before the chat resumes.");
+    // Two readers of an answer would overwrite each other's copies, and both would post its continuation.
+    // So a resumption waits for the page's own requests, also for any that begins meanwhile.
+    for (;;) {
+      const { reading } = chat;
+      await reading;
+      const history = new ChatHistory<Message>(this.#client, stream);
+      const newest = chat.unread ? undefined : await history.newestTurn();
+      if (chat.reading !== reading) continue;
+      if (newest && !chat.unread) chat.adopt(newest, page.messages);
+      return chat.unread ? this.#answerStream(chat, stream, chat.unread, page).chunks : null;
     }
-    return this.#answerStream(chat, stream, turn, { isReplay: true });
   }
 
   /** The response has no chunks, but the address that `sendMessages` reads them from. */
@@ -177,24 +207,39 @@ export class FreshetChatTransport<
     return body as ReadableStream as ReadableStream<UIMessageChunk>;
   }
 
-  /** Posts the messages. It refuses to continue an answer of which the page's copy is out of date. */
+  /** Posts the messages. The turn counts only if the chat still ends where it did when the post was checked. */
   async #post(options: Omit<SendOptions<Message>, "abortSignal">): Promise<TurnAddress> {
-    const last: PostedMessage<Message> | undefined = options.messages.at(-1);
-    const continued = last && continuedBy(last);
-    const history = () => new ChatHistory<Message>(this.#client, this.#streamOf(options.chatId));
-    // The page may have messages from elsewhere, and the chat those of other pages.
-    if (last?.drops)
-      last.drops = [...new Set([...last.drops, ...(await history().idsBehind(last.id))])];
     for (let posts = 0; posts < MAX_POSTS; posts++) {
-      if (continued) {
-        const followed = this.#stateOf(options.chatId).unfinished.get(continued.id);
-        last.ifNext = await history().checkContinuation(continued, followed);
-      }
-      const response = await super.sendMessages({ ...options, abortSignal: undefined });
+      const last = options.messages.at(-1);
+      const messages = last
+        ? [...options.messages.slice(0, -1), await this.#checked(options.chatId, last)]
+        : [];
+      const response = await super.sendMessages({ ...options, messages, abortSignal: undefined });
       const address: TurnAddress = await new Response(response as ReadableStream).json();
       if (!address.isOvertaken) return address;
     }
-    throw new Error("The chat keeps changing, so the answer has not been continued. Try again.");
+    throw new Error("The chat keeps changing, so nothing has been stored. Try again.");
+  }
+
+  /** `posted` as the chat may store it now. It throws if that would continue or drop what the page has not seen. */
+  async #checked(chatId: string, posted: PostedMessage<Message>): Promise<PostedMessage<Message>> {
+    const { seen, unfinished } = this.#stateOf(chatId);
+    const history = new ChatHistory<Message>(this.#client, this.#streamOf(chatId));
+    const checked = { ...posted };
+    const continued = continuedBy(posted);
+    if (continued) await history.checkContinuation(continued, unfinished.get(continued.id));
+    if (posted.drops) {
+      const dropped = await history.droppedBy(posted, seen);
+      if (!dropped)
+        throw new Error("This chat has gone on since the page read it. Load the chat again.");
+      checked.drops = [...new Set([...posted.drops, ...dropped])];
+    }
+    // An edit or a regeneration that has failed comes along only if it could be posted now.
+    for (const earlier of posted.follows ?? []) {
+      if (earlier.drops && !(await history.droppedBy(earlier, seen)))
+        checked.follows = checked.follows!.filter((it) => it !== earlier);
+    }
+    return { ...checked, ifNext: history.next };
   }
 
   /** The token streams on which pages may be waiting. */
@@ -230,53 +275,70 @@ export class FreshetChatTransport<
     return this.#chats.get(chatId)!;
   }
 
-  /** The SDK builds a replayed answer afresh, so a replay begins with what the answer continues. */
+  /** A turn's chunks, and when the page has stopped reading them. If the page is `resuming`, they make the whole answer. */
   #answerStream(
     chat: ChatState<Message>,
     stream: string,
     turn: FollowedTurn<Message>,
-    { isReplay }: { isReplay: boolean },
-  ): ReadableStream<UIMessageChunk> {
+    resuming?: PageChat<Message>,
+  ): { chunks: ReadableStream<UIMessageChunk>; ended: Promise<void> } {
     const { number, tokens, offset, posted } = turn;
     const cancelled = new AbortController();
     const options = { offset, stallMs: this.#stallMs, signal: cancelled.signal };
     const reader = new AnswerReader(this.#client, { stream, turn: number, tokens }, options);
     const continued = continuedBy(posted);
+    const [request] = requestsOf(posted);
+    const take = (call: string) =>
+      request !== undefined && !cancelled.signal.aborted && this.#ledger.take(request, call);
+    chat.seen.noteTurn(turn);
     const noteEnd = async () => {
       const shown = await reader.shown(continued);
       if (shown) chat.noteStored(shown);
-      if (chat.unread === turn && !cancelled.signal.aborted) chat.unread = undefined;
+      if (cancelled.signal.aborted) return;
+      if (chat.unread === turn) chat.unread = undefined;
+      if (request !== undefined) this.#ledger.close(request);
     };
     async function* answer(): AsyncGenerator<UIMessageChunk> {
-      if (isReplay && continued) {
-        chat.noteStored(continued);
-        yield* messageChunks(continued);
-      }
       let id: string | undefined;
-      for await (const chunk of reader.chunks()) {
+      for await (const chunk of withEachCallOnce(reader.chunks(), take)) {
         if (chunk.type === "start") id = chunk.messageId;
         if (id && tokens) chat.unfinished.set(id, tokens);
         // The SDK reads no further than these.
         if (chunk.type === "abort" || chunk.type === "error") await noteEnd();
-        yield isReplay ? await asRebuilt(chunk) : chunk;
+        yield chunk;
       }
       if (id) chat.unfinished.delete(id);
       await noteEnd();
     }
-    const chunks = withEachCallOnce(answer(), chat.givenCalls(turn));
+    let chunks = answer();
+    if (resuming) {
+      if (continued) chat.noteStored(continued);
+      const callsShown = (id: string) => {
+        chat.seen.noteMessages(resuming.messages);
+        return chat.seen.callsOf(id);
+      };
+      chunks = withDecisionsMade(wholeAnswer(continued, chunks, callsShown), resuming);
+    }
+    let end: () => void;
+    const ended = new Promise<void>((resolve) => (end = resolve));
     const source: UnderlyingDefaultSource<UIMessageChunk> = {
       async pull(output) {
-        const { done, value } = await chunks.next();
-        if (done) output.close();
-        else output.enqueue(value);
+        const { done, value } = await chunks.next().catch((error) => {
+          end();
+          throw error;
+        });
+        if (!done) return output.enqueue(value);
+        end();
+        output.close();
       },
       cancel() {
+        end();
         cancelled.abort();
         chunks.return(undefined).catch(() => {});
       },
     };
     // Nothing is read ahead, since an error would drop the chunks that are queued.
-    return new ReadableStream(source, { highWaterMark: 0 });
+    return { chunks: new ReadableStream(source, { highWaterMark: 0 }), ended };
   }
 }
 

@@ -48,7 +48,7 @@ export function callsAhead(calls: readonly Call[], others: readonly Call[]): Cal
   });
 }
 
-/** Takes from `others` the calls that have got further, or that have an approval which a resumption has dropped. */
+/** Takes from `others` the calls that have got further, or that have an approval which `message` lacks. */
 export function withCallsOf<Message extends UIMessage>(
   message: Message,
   others: readonly Call[],

@@ -23,6 +23,7 @@ import {
   withoutBigInts,
   withoutMarks,
 } from "./chat-records.js";
+import type { SeenHistory } from "./chat-seen.js";
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
 import { offsetAt, type Position, type StreamRecord } from "./records.js";
@@ -72,6 +73,18 @@ export class ChatHistory<Message extends UIMessage> {
     }
   }
 
+  /** The chat's newest turn, with its answer so far. */
+  async newestTurn(): Promise<Turn<Message> | undefined> {
+    const newest = (await this.newestTurns()).slice(-1);
+    await this.#findAnswers(newest, { leavesOutLast: false });
+    return newest[0];
+  }
+
+  /** Where the chat ended when it was first read, if it had records. A verdict on the chat holds only up to there. */
+  get next(): number | undefined {
+    return this.#next;
+  }
+
   /** The turns whose messages have been read, with their answers if `messagesBefore` has assembled them. */
   turns(): Turn<Message>[] {
     return inPostedOrder(groupTurns([...this.#pages].reverse().flat()));
@@ -96,21 +109,40 @@ export class ChatHistory<Message extends UIMessage> {
     }
   }
 
-  /** The IDs of the messages behind the one with `id`, if the chat has that. */
-  async idsBehind(id: string): Promise<string[]> {
+  /** The IDs of the messages that an edit or a regeneration drops, if its page has `seen` all that it replaces. */
+  async droppedBy(
+    { id, drops = [] }: PostedMessage<Message>,
+    seen: SeenHistory,
+  ): Promise<string[] | undefined> {
     for (let count = FIRST_SEARCH_RECORDS; ; count *= 8) {
-      const { messages, hasOlder } = await this.messagesBefore(new Set(), count);
-      const ids = messages.map((it) => it.id);
-      if (ids.includes(id)) return ids.slice(ids.indexOf(id) + 1);
-      if (!hasOlder) return [];
+      await this.#readBack(count);
+      const turns = this.turns();
+      await this.#findAnswers(turns, { leavesOutLast: false });
+      const stored = replay(this.#isWhole ? turns : turns.slice(earliestStart(turns)));
+      const place = stored.findIndex((it) => it.id === id);
+      if (place < 0 && !this.#isWhole) continue;
+
+      // A message that a turn has stored, and that is not among the messages, has been edited away.
+      if (place < 0 && turns.some(({ posted }) => posted.id === id)) return undefined;
+      // Otherwise a message that is missing has never been stored, or has expired.
+      const start = place < 0 ? stored.findIndex((it) => drops.includes(it.id)) : place;
+      const replaced = start < 0 ? [] : stored.slice(start);
+      // The newest turn may have no word of its answer yet.
+      const newest = turns.at(-1);
+      const isBeingAnswered =
+        newest?.isDone === false &&
+        !seen.hasTurn(newest) &&
+        replaced.some((it) => it.id === (newest.posted.continues ?? newest.posted).id);
+      if (isBeingAnswered || !replaced.every((it) => seen.hasMessage(it, turns))) return undefined;
+      return replaced.map((it) => it.id).filter((it) => it !== id);
     }
   }
 
   /**
    * Throws unless a page may continue its `copy` of an answer, which it has read from the token stream `followed`
-   * if it has not seen it finished. Returns where the chat ends, since the verdict holds only up to there.
+   * if it has not seen it finished.
    */
-  async checkContinuation(copy: Message, followed?: string): Promise<number | undefined> {
+  async checkContinuation(copy: Message, followed?: string): Promise<void> {
     for (let count = FIRST_SEARCH_RECORDS; ; count *= 8) {
       await this.#readBack(count);
       const turns = this.turns();
@@ -136,7 +168,7 @@ export class ChatHistory<Message extends UIMessage> {
           "An approved call of this answer may have run already. Ask a new question.",
         );
       }
-      return this.#next;
+      return;
     }
   }
 

@@ -109,7 +109,7 @@ export type PostedMessage<Message> = Message & {
   repeats?: true;
   /** Marks a message behind which the page has dropped all, to regenerate that. */
   regenerates?: true;
-  /** Tells an edit or a regeneration from the message's other posts. In `follows`, it names each post that has failed. */
+  /** Tells an edit, a regeneration or a continuation from the message's other posts. In `follows`, it names each post that has failed. */
   requests?: string[];
   /** The IDs of the messages that the page has dropped for an edit or a regeneration. */
   drops?: string[];
@@ -121,7 +121,7 @@ export type PostedMessage<Message> = Message & {
   follows?: PostedMessage<Message>[];
   /** The newest turn that the page had loaded or posted: -1 for none, and null if unknown. If this one is stored late, a later one may follow it. */
   afterTurn?: number | null;
-  /** Where the chat ended when the page found its copy of the continued answer up to date. */
+  /** Where the chat ended when the page found that it had seen all that this post continues or drops. */
   ifNext?: number;
 };
 export type Rescue<Message> = { tokens: string; answer: Message };

@@ -1,7 +1,7 @@
 // What a transport remembers of a chat: how its page's messages differ from the stored ones.
 //
-// The SDK shows a transport the page's messages only when it posts them. So the transport notes what it has
-// loaded and read, and marks each posted message with whatever else the chat needs in order to agree with the page.
+// The transport notes what it has loaded and read, and marks each posted message with whatever else the chat
+// needs in order to agree with the page.
 
 import { type ChatTransport, generateId, type UIMessage } from "ai";
 
@@ -9,10 +9,12 @@ import {
   type Call,
   callsAhead,
   callsOf,
+  isBehind,
   withCallsEnded,
   withCallsOf,
   withOpenCallsHidden,
 } from "./chat-calls.js";
+import type { PageChat } from "./chat-delivery.js";
 import type { Turn } from "./chat-history.js";
 import {
   continuedBy,
@@ -21,6 +23,7 @@ import {
   requestsOf,
   withoutMarks,
 } from "./chat-records.js";
+import { SeenHistory } from "./chat-seen.js";
 
 export type SendOptions<Message extends UIMessage> = Parameters<
   ChatTransport<Message>["sendMessages"]
@@ -32,6 +35,9 @@ export type FollowedTurn<Message> = Pick<Turn<Message>, "number" | "tokens" | "p
 };
 
 export class ChatState<Message extends UIMessage> {
+  /** The SDK's chat, once it has been attached. */
+  page: PageChat<Message> | undefined;
+  seen = new SeenHistory();
   /** The turn whose answer the page has not read to its end, or that a load has left out. It may have finished since. */
   unread: FollowedTurn<Message> | undefined;
   /** The token streams of the answers that the page has, and has not seen finished, by message ID. */
@@ -39,13 +45,12 @@ export class ChatState<Message extends UIMessage> {
   /** Settles once the last message has been posted, and the last stop has found its turns. Neither overtakes the other. */
   posting: Promise<unknown> | undefined;
   stopping: Promise<unknown> | undefined;
+  /** Settles once the last message has been posted, and the page no longer reads its answer. */
+  reading: Promise<unknown> | undefined;
   /** The calls of the page's messages as the chat is known to have them, by message ID. */
   readonly #storedCalls = new Map<string, Call[]>();
-  readonly #givenCalls = new Map<string | number, string[]>();
   /** The messages whose requests have not succeeded, oldest first. The chat may have them or not. */
   #unconfirmed: PostedMessage<Message>[] = [];
-  /** False while the page has only messages from elsewhere, as when a server has rendered it. */
-  #knowsPage = false;
   #newestTurn: number | null = null;
 
   /** Begins again, for a page that has loaded the chat up to `newest`. */
@@ -55,11 +60,13 @@ export class ChatState<Message extends UIMessage> {
     this.unfinished.clear();
     this.#storedCalls.clear();
     this.#unconfirmed = [];
-    this.#knowsPage = true;
+    this.seen = new SeenHistory();
   }
 
   noteLoaded(messages: Message[], turns: Turn<Message>[]): void {
     for (const message of messages) this.noteStored(message);
+    this.seen.noteMessages(messages);
+    for (const turn of turns) this.seen.noteTurn(turn);
     const ids = new Set(messages.map(({ id }) => id));
     for (const { answer, isDone, tokens, posted } of turns) {
       if (answer && ids.has(answer.id) && !isDone && tokens) this.unfinished.set(answer.id, tokens);
@@ -74,22 +81,13 @@ export class ChatState<Message extends UIMessage> {
     this.#storedCalls.set(message.id, calls);
   }
 
-  /** The list of the calls in a turn's answer that the page has been given, and so may have run. */
-  givenCalls({ number, tokens }: FollowedTurn<Message>): string[] {
-    const key = tokens ?? number;
-    if (!this.#givenCalls.has(key)) this.#givenCalls.set(key, []);
-    return this.#givenCalls.get(key)!;
-  }
-
-  /** Makes `turn` the unread one, if its answer belongs among the page's messages. No chunk can bring a question. */
-  adopt(turn: Turn<Message>): boolean {
-    const continued = continuedBy(turn.posted);
-    const fits = !this.#knowsPage || (continued && this.#storedCalls.has(continued.id));
+  /** Makes `turn` the unread one, if it has something for a page with the messages `shown`. */
+  adopt(turn: Turn<Message>, shown: Message[]): void {
     // Only the response to the page's last request may have been lost.
-    if (isSameMessage(turn.posted, this.#unconfirmed.at(-1))) this.#unconfirmed = [];
-    else if (turn.isDone || !fits) return false;
+    const lost = this.#unconfirmed.slice(-1).flatMap(requestsOf);
+    if (requestsOf(turn.posted).some((it) => lost.includes(it))) this.#unconfirmed = [];
+    else if (!addsTo(shown, turn)) return;
     this.unread = turn;
-    return true;
   }
 
   /**
@@ -99,6 +97,7 @@ export class ChatState<Message extends UIMessage> {
   prepare({ trigger, messageId, ...options }: Omit<SendOptions<Message>, "abortSignal">) {
     const messages = options.messages.map((it) => this.#restore(withoutMarks(it)));
     if (messages.length === 0) return { messages, confirm() {} };
+    this.seen.noteMessages(messages);
     const earlier = messages.slice(0, -1);
     const last: PostedMessage<Message> = { ...messages.at(-1)!, afterTurn: this.#newestTurn };
     const isRegeneration = trigger === "regenerate-message";
@@ -106,10 +105,9 @@ export class ChatState<Message extends UIMessage> {
     if (isRegeneration) last.regenerates = true;
     const continues = earlier.find(({ id }) => id === messageId);
     if (!isRegeneration && continues?.role === "assistant") last.continues = continues;
-    if (last.repeats && !continuedBy(last)) {
-      last.requests = [generateId()];
-      last.drops = this.#droppedBehind(last, messages);
-    }
+    if (last.repeats || continuedBy(last)) last.requests = [generateId()];
+    if (last.repeats && !continuedBy(last)) last.drops = this.#droppedBehind(last, messages);
+    for (const request of requestsOf(last)) this.seen.noteRequest(request);
 
     // A route runs the approved calls of the last message, even if the turn is about another.
     const continuesLast = continuedBy(last)?.id === last.id;
@@ -130,7 +128,6 @@ export class ChatState<Message extends UIMessage> {
     // An answer that the page does not show would now be resumed behind the wrong message.
     if (!rescues.some(({ tokens }) => tokens === this.unread?.tokens)) this.unread = undefined;
     this.#unconfirmed.push(last);
-    this.#knowsPage = true;
     const confirm = (turn: number) => {
       this.#newestTurn = turn;
       this.#unconfirmed.splice(0, this.#unconfirmed.indexOf(last) + 1);
@@ -145,7 +142,7 @@ export class ChatState<Message extends UIMessage> {
     return { messages: [...prompt, last], confirm };
   }
 
-  /** Puts back the decisions, which a resumption could not give the page. */
+  /** Puts back the decisions, which the page lacks if it has stopped in the middle of a resumption. */
   #restore(message: Message): Message {
     return withCallsOf(message, this.#storedCalls.get(message.id) ?? [], (it) => !!it.approval);
   }
@@ -178,4 +175,18 @@ export class ChatState<Message extends UIMessage> {
       drops: posts.some((it) => it.repeats) ? this.#droppedBehind(message, shown) : undefined,
     };
   }
+}
+
+/** Whether a turn's answer belongs among the messages `shown`, and has more than they do. No chunk can bring a question. */
+function addsTo<Message extends UIMessage>(
+  shown: Message[],
+  { posted, answer, isDone }: Turn<Message>,
+): boolean {
+  const continued = continuedBy(posted);
+  const copy = shown.find(({ id }) => id === (continued ?? answer)?.id);
+  const fits = copy !== undefined || (!continued && isSameMessage(posted, shown.at(-1)));
+  if (!fits || !isDone) return fits;
+  const letters = ({ parts }: Message) =>
+    parts.reduce((sum, part) => sum + (part.type === "text" ? part.text.length : 0), 0);
+  return !!answer && (!copy || isBehind(copy, answer) || letters(copy) < letters(answer));
 }

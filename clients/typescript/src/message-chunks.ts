@@ -1,18 +1,19 @@
 // Takes a message of the AI SDK apart into the chunks from which the SDK builds it again.
 
-import {
-  type DynamicToolUIPart,
-  getToolName,
-  isToolUIPart,
-  type ToolUIPart,
-  type UIMessage,
-  type UIMessageChunk,
-} from "ai";
+import { getToolName, isToolUIPart, type UIMessage, type UIMessageChunk } from "ai";
 
-import { assemble } from "./chat-assembly.js";
+import type { Call } from "./chat-calls.js";
 
 type Part = UIMessage["parts"][number];
-type CallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
+export type CallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
+
+/** The chunk for a user's answer to a request for approval, which the SDK has from version 7. */
+export interface Decision {
+  type: "tool-approval-response";
+  approvalId: string;
+  approved: boolean;
+  reason?: string;
+}
 
 export function messageChunks(message: UIMessage): AsyncGenerator<UIMessageChunk> {
   return missingChunks([], [], message);
@@ -44,7 +45,7 @@ export async function* missingChunks(
     } else if (part.type === "step-start") {
       yield { type: "start-step" };
     } else if (isToolUIPart(part)) {
-      yield* toolChunks(part, !!old && isToolUIPart(old) && old.state !== "input-streaming");
+      yield* toolChunks(part, old && isToolUIPart(old) ? old : undefined);
     } else {
       // A file, a source or data is its own chunk.
       yield part;
@@ -52,13 +53,13 @@ export async function* missingChunks(
   }
 }
 
-function* approvalChunks(
+function requestChunk(
   toolCallId: string,
-  { approved, reason, ...request }: NonNullable<ToolUIPart["approval"]>,
-): Generator<UIMessageChunk> {
+  { approved, reason, ...request }: NonNullable<Call["approval"]>,
+): UIMessageChunk {
   const { id: approvalId, descriptor: approvalDescriptor, ...rest } = request;
   const why = "requestReason" in rest && { reason: rest.requestReason };
-  yield {
+  return {
     ...rest,
     ...why,
     type: "tool-approval-request",
@@ -66,59 +67,13 @@ function* approvalChunks(
     approvalId,
     approvalDescriptor,
   };
-  const decision: unknown = { type: "tool-approval-response", approvalId, approved, reason };
-  if (approved !== undefined) yield decision as UIMessageChunk;
 }
 
-let probe: Promise<UIMessage | undefined> | undefined;
-
-/** Whether the SDK has a chunk for the user's answer to a request for approval, as it does from version 7. */
-async function takesDecisions(): Promise<boolean> {
-  probe ??= assemble(undefined, [
-    { type: "tool-input-available", toolCallId: "call", toolName: "tool", input: {} },
-    ...approvalChunks("call", { id: "approval", approved: true }),
-  ]);
-  return (await probe)?.parts.find(isToolUIPart)?.state === "approval-responded";
-}
-
-/** A denial is not valid in a message that lacks its decision. It then becomes the error that the model is told of. */
-export async function asRebuilt(chunk: UIMessageChunk): Promise<UIMessageChunk> {
-  if (chunk.type !== "tool-output-denied" || (await takesDecisions())) return chunk;
-  return { ...chunk, type: "tool-output-error", errorText: "The user denied this call." };
-}
-
-/** Passes on an answer's chunks, but has the page run no call that it has been `given`, and adds the others to that list. */
-export async function* withEachCallOnce(
-  chunks: AsyncIterable<UIMessageChunk>,
-  given: string[],
-): AsyncGenerator<UIMessageChunk> {
-  const passed: string[] = [];
-  for await (const chunk of chunks) {
-    if (chunk.type !== "tool-input-available") {
-      yield chunk;
-      continue;
-    }
-    // Calls of different steps may have the same ID, and another reader of the answer may be adding to the list.
-    const count = (ids: string[]) => ids.filter((id) => id === chunk.toolCallId).length;
-    passed.push(chunk.toolCallId);
-    const isNew = count(passed) > count(given);
-    if (isNew) given.push(chunk.toolCallId);
-    yield isNew ? chunk : shownButNotRun(chunk);
-  }
-}
-
-/**
- * Only this chunk makes a call wait for its result, and the SDK runs the page's tool for it unless the provider
- * has run that. It asks twice: for the message, which must have the truth, and then to decide on `onToolCall`.
- */
-function shownButNotRun(chunk: CallChunk): CallChunk {
-  let reads = 0;
-  return {
-    ...chunk,
-    get providerExecuted() {
-      return reads++ === 0 ? chunk.providerExecuted : true;
-    },
-  };
+export function* decisionChunks({ approval }: Call): Generator<UIMessageChunk> {
+  if (approval?.approved === undefined) return;
+  const { id: approvalId, approved, reason } = approval;
+  const decision: Decision = { type: "tool-approval-response", approvalId, approved, reason };
+  yield decision as unknown as UIMessageChunk;
 }
 
 /** Shows a call without `tool-input-available`, which would have the page run the tool again. */
@@ -128,10 +83,9 @@ function* inputAsText({ input, ...call }: Omit<CallChunk, "type">): Generator<UI
   yield { type: "tool-input-delta", toolCallId: call.toolCallId, inputTextDelta };
 }
 
-async function* toolChunks(
-  part: ToolUIPart | DynamicToolUIPart,
-  hasInput: boolean,
-): AsyncGenerator<UIMessageChunk> {
+/** The chunks that make `part` of the state that it is `shown` in. */
+function* toolChunks(part: Call, shown: Call | undefined): Generator<UIMessageChunk> {
+  const hasInput = shown !== undefined && shown.state !== "input-streaming";
   const { toolCallId, providerExecuted, title, toolMetadata } = part;
   const call = { toolCallId, providerExecuted, dynamic: part.type === "dynamic-tool" };
   const providerMetadata = "callProviderMetadata" in part ? part.callProviderMetadata : undefined;
@@ -146,13 +100,20 @@ async function* toolChunks(
     return;
   }
   if (!hasInput) yield* inputAsText({ ...tool, input: part.input });
+  if (part.approval && part.approval.id !== shown?.approval?.id)
+    yield requestChunk(toolCallId, part.approval);
+  if (shown?.approval?.approved === undefined) yield* decisionChunks(part);
+  yield* resultChunks(part);
+}
+
+export function* resultChunks(part: Call): Generator<UIMessageChunk> {
+  const { toolCallId, providerExecuted } = part;
   const result = {
-    ...call,
+    toolCallId,
+    providerExecuted,
+    dynamic: part.type === "dynamic-tool",
     providerMetadata: "resultProviderMetadata" in part ? part.resultProviderMetadata : undefined,
   };
-  if (part.approval && (part.state === "approval-requested" || (await takesDecisions()))) {
-    yield* approvalChunks(toolCallId, part.approval);
-  }
   if (part.state === "output-available") {
     yield {
       type: "tool-output-available",
@@ -163,6 +124,6 @@ async function* toolChunks(
   } else if (part.state === "output-error") {
     yield { type: "tool-output-error", ...result, errorText: part.errorText };
   } else if (part.state === "output-denied") {
-    yield await asRebuilt({ type: "tool-output-denied", toolCallId });
+    yield { type: "tool-output-denied", toolCallId };
   }
 }

@@ -49,6 +49,8 @@ export const DEFAULT_STALL_MS = 300_000;
 export const TOKENS_PATIENCE_MS = 10_000;
 /** How long an answer's tokens outlast their last reader by default. Only a dead writer's are needed for long. */
 export const DEFAULT_TOKEN_TTL_SECONDS = 3600;
+/** How long a browser remembers which calls of an answer its pages have been given. After that none is run. */
+export const CALL_LEDGER_KEPT_MS = 7 * 24 * 3600 * 1000;
 /** How often an answer's writer touches its chat, and, if its model is silent, for a stop. */
 export const ANSWER_CHECK_EVERY_MS = 1000;
 /** For how long a shared tail's response may deliver before it is replaced, to add a stream. */

@@ -112,7 +112,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     const client = new Freshet({ url: cluster.urls, token: cluster.token() });
     const transport = new FreshetChatTransport({ client });
     await producer.append("chats/reused", { message: { id: "q", role: "user", parts: [] } });
-    await transport.loadMessages("reused");
+    transport.attach({ id: "reused", messages: await transport.loadMessages("reused") });
     await client.delete("chats/reused");
     answers.push(say("for the later chat"));
     await (await open("reused")).sendMessage({ text: "Q" });
@@ -133,6 +133,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     await chat.regenerate();
     const client = new Freshet({ url: cluster.urls, token: cluster.token() });
     const transport = new FreshetChatTransport({ client });
+    transport.attach({ id: "replaced", messages: chat.messages });
     const resumed = [await transport.reconnectToStream({ chatId: "replaced" })];
     // The chat's last record is then that of the replaced answer.
     step = 2;
@@ -291,7 +292,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
       await validateUIMessages({ messages: reloaded.messages });
       assert.equal(
         reloaded.messages[1].parts[0].state,
-        `output-${approved ? "available" : "error"}`,
+        `output-${approved ? "available" : "denied"}`,
       );
     }
   });

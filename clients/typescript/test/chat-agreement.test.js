@@ -5,9 +5,8 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { generateId } from "ai";
 import { FreshetError } from "freshet-client";
-import { storeAnswer } from "freshet-client/ai";
+import { FreshetChatTransport, storeAnswer } from "freshet-client/ai";
 
-import { expectFailure } from "../../../testing/clients/expected-failure.js";
 import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
 import { App, call, callsIn, decide, gist, words } from "./chat-rig.js";
 
@@ -220,9 +219,127 @@ const CASES = {
     await Promise.all([chat.stop(), sent]);
     goOn();
     await chat.resumeStream();
-    return expectFailure("bug 374", "a_resumed_page_keeps_its_unposted_result", async () => {
-      assert.equal(callsIn(chat.messages)[0].output, "Oslo", "bug 374");
-    });
+    assert.equal(callsIn(chat.messages)[0].output, "Oslo");
+  },
+
+  async "a page that resumes twice keeps a failure, and a decision, that it has yet to post"(app) {
+    const first = [call("locate"), call("pay", "a"), call("pay", "b"), ...words("before ")];
+    const goOn = sayInTwoParts(app, first);
+    const chat = await app.open();
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1] === "before ");
+    await chat.addToolOutput({ toolCallId: "locate", state: "output-error", errorText: "no GPS" });
+    await decide(chat, "b", false, "too dear");
+    const before = gist(chat.messages);
+    await Promise.all([chat.stop(), sent]);
+    const resumed = chat.resumeStream();
+    await until(() => chat.status === "streaming");
+    goOn();
+    await Promise.all([resumed, chat.resumeStream()]);
+    assert.deepEqual(gist(chat.messages), ["Q", `${before[1]}after`]);
+    await chat.sendMessage({ text: "B" });
+    await assertAgree(app, [chat], ["Q", `${before[1]}after`, "B", "ok"]);
+    assert.match(app.prompts[1], /no GPS.*too dear/);
+  },
+
+  async "a page's tool runs only in the tab that has asked"(app) {
+    const goOn = sayInTwoParts(app, [call("locate", "early")], [call("locate", "late")]);
+    const [chat, runs] = [await app.open(), []];
+    chat.onToolCall = ({ toolCall }) => void runs.push(toolCall.toolCallId);
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => runs.length > 0);
+    const other = await app.open();
+    other.onToolCall = () => void runs.push("in the other tab");
+    const resumed = other.resumeStream();
+    goOn();
+    await Promise.all([sent, resumed]);
+    assert.deepEqual(runs, ["early", "late"]);
+    await assertAgree(app, [chat, other], ["Q", "[early input-available][late input-available]"]);
+  },
+
+  async "a page that resumes a continuation runs no call of the turn before"(app) {
+    app.script.push([call("locate")]);
+    const chat = await app.open();
+    let [runs, mayEnd] = [0, false];
+    chat.onToolCall = () => void runs++;
+    await chat.sendMessage({ text: "Q" });
+    app.toChunks = async function* () {
+      yield* words("then");
+      await until(() => mayEnd);
+    };
+    const sent = chat.sendMessage();
+    await until(() => chat.texts[1] === "then");
+    await Promise.all([chat.stop(), sent]);
+    mayEnd = true;
+    await chat.resumeStream();
+    assert.deepEqual([runs, gist(chat.messages)], [1, ["Q", "[locate input-available]then"]]);
+  },
+
+  async "a resumed decision does not make the page continue that answer later"(app) {
+    const goOn = sayInTwoParts(app, words("then"));
+    const chat = await askToPay(app);
+    await decide(chat, "pay", true);
+    const sent = chat.sendMessage();
+    await until(() => chat.texts[1] === "then");
+    const reloaded = await app.open();
+    goOn();
+    await Promise.all([sent, reloaded.resumeStream()]);
+    app.script.push([call("locate")]);
+    await reloaded.sendMessage({ text: "B" });
+    await reloaded.addToolOutput({ tool: "locate", toolCallId: "locate", output: "Oslo" });
+    await reloaded.sendMessage();
+    const expected = ["Q", "[pay output-available]thenafter", "B", "[locate output-available]ok"];
+    await assertAgree(app, [reloaded], expected);
+  },
+
+  async "a chat that has not been attached is told so when it resumes"(app) {
+    const transport = new FreshetChatTransport({ client: app.client });
+    await assert.rejects(transport.reconnectToStream({ chatId: app.id }), /transport.attach/);
+  },
+
+  async "a page that is behind can neither regenerate nor edit away later turns"(app) {
+    const laptop = await app.open();
+    await laptop.sendMessage({ text: "A" });
+    const phones = [await app.open(), await app.openRendered()];
+    await laptop.sendMessage({ text: "B" });
+    for (const phone of phones) {
+      await phone.regenerate();
+      assert.match(`${phone.error}`, OUTDATED);
+      await phone.sendMessage({ text: "X", messageId: phone.messages[0].id });
+      assert.match(`${phone.error}`, OUTDATED);
+    }
+    await assertAgree(app, [laptop], ["A", "ok", "B", "ok"]);
+    const rendered = await app.openRendered();
+    await rendered.regenerate({ messageId: rendered.messages[1].id });
+    await assertAgree(app, [rendered], ["A", "ok"]);
+  },
+
+  async "nor does it drop a continuation, not even with its next question"(app) {
+    const [laptop, phone] = [await askToPay(app), await app.open()];
+    await decide(laptop, "pay", true);
+    await laptop.sendMessage();
+    await phone.regenerate();
+    assert.match(`${phone.error}`, OUTDATED);
+    await phone.sendMessage({ text: "B" });
+    await assertAgree(app, [], ["Q", "[pay output-available]ok", "B", "ok"]);
+  },
+
+  async "of two pages that edit at once, one is told to load the chat again"(app) {
+    await (await app.open()).sendMessage({ text: "typo" });
+    let posts = 0;
+    const together = async (...request) => {
+      posts++;
+      await until(() => posts > 1);
+      return app.route(...request);
+    };
+    const pages = [await app.open({ fetch: together }), await app.open({ fetch: together })];
+    const messageId = pages[0].messages[0].id;
+    await Promise.all(
+      pages.map((page, place) => page.sendMessage({ text: `${place}`, messageId })),
+    );
+    const winners = pages.filter(({ error }) => !OUTDATED.test(error));
+    assert.equal(winners.length, 1);
+    await assertAgree(app, winners, [`${pages.indexOf(winners[0])}`, "ok"]);
   },
 
   async "a question that is larger than a record is stored by its own post"(app) {
@@ -278,9 +395,7 @@ const CASES = {
     goOn();
     await Promise.all([sent, ...app.outcomes]);
     await rendered.resumeStream();
-    return expectFailure("bug 508", "a_rendered_page_gets_a_finished_answer", async () => {
-      assert.deepEqual(rendered.texts, chat.texts, "bug 508");
-    });
+    assert.deepEqual(rendered.texts, chat.texts);
   },
 
   async "such a page that has the answer already keeps it, and runs and posts nothing"(app) {
@@ -307,9 +422,7 @@ const CASES = {
     const reloaded = await app.open();
     goOn();
     await Promise.all([sent, reloaded.resumeStream()]);
-    return expectFailure("bug 401", "a_resumed_page_shows_a_denial", async () => {
-      assert.equal(callsIn(reloaded.messages)[0].state, "output-denied", "bug 401");
-    });
+    assert.equal(callsIn(reloaded.messages)[0].state, "output-denied");
   },
 
   async "a question whose response was lost keeps its place before another tab's"(app) {

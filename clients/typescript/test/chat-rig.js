@@ -15,6 +15,7 @@ export class Chat extends AbstractChat {
       snapshot: (value) => structuredClone(value),
     };
     super({ ...options, state });
+    options.transport.attach(this);
   }
 
   get texts() {
@@ -62,6 +63,8 @@ export class App {
   payments = [];
   /** What has come of storing each answer. */
   outcomes = [];
+  /** Whether the route gives `storeAnswer` its chunks, instead of a function. */
+  startsModelAtOnce = false;
   tools = {
     pay: { needsApproval: true, execute: (_, { toolCallId }) => this.payments.push(toolCallId) },
     locate: {},
@@ -105,11 +108,12 @@ export class App {
       ),
       onError() {},
     };
+    const answer = (abortSignal) => this.toChunks(streamText({ ...options, abortSignal }));
     const { response, stored } = await storeAnswer({
       producer: client.producer({ create: true }),
       stream,
       message: messages.at(-1),
-      answer: (abortSignal) => this.toChunks(streamText({ ...options, abortSignal })),
+      answer: this.startsModelAtOnce ? answer() : answer,
     });
     this.outcomes.push(stored.catch((error) => error));
     return response;
@@ -126,8 +130,8 @@ export class App {
   }
 
   /** Opens the chat with messages that a server has loaded. */
-  async openRendered(options) {
-    const transport = new FreshetChatTransport({ client: this.client, fetch: this.route });
+  async openRendered({ fetch = this.route, ...options } = {}) {
+    const transport = new FreshetChatTransport({ client: this.client, fetch });
     return new Chat({ id: this.id, transport, messages: (await this.open()).messages, ...options });
   }
 

@@ -1,4 +1,4 @@
-// What only version 7 of the AI SDK can do. The other tests use version 6.
+// What version 7 of the AI SDK does differently. The other tests use version 6.
 
 import assert from "node:assert/strict";
 import { register } from "node:module";
@@ -10,6 +10,9 @@ const hook = `export const resolve = (name, context, next) => next(name === "ai"
 register(`data:text/javascript,${encodeURIComponent(hook)}`);
 const { validateUIMessages } = await import("ai");
 const { App, call, callsIn, decide, gist, words } = await import("./chat-rig.js");
+const { searchDevices } = await import("./chat-devices.js");
+
+searchDevices(7);
 
 test(
   "a page that resumes an answer shows its user's decisions",

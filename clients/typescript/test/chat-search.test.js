@@ -22,14 +22,6 @@ const FAULTS = [
   "failed model",
 ];
 
-/** No chunk of the SDK 6 carries a decision, so a page that has resumed an answer shows two states as others (bug 401). */
-const roughly = (messages) =>
-  gist(messages).map((it) =>
-    it
-      .replaceAll("output-denied", "output-error")
-      .replaceAll("approval-responded", "input-streaming"),
-  );
-
 async function search(app, seed, log) {
   let draws = 0;
   const draw = () => createHash("sha256").update(`${seed} ${draws++}`).digest().readUInt32LE();
@@ -100,13 +92,13 @@ async function search(app, seed, log) {
     const { messages } = await open();
     log.push(`  ${tab.error ?? "ok"}\n  shown: ${gist(tab.messages)}\n  kept:  ${gist(messages)}`);
     const watcher = await watching;
-    if (watcher) assert.deepEqual(roughly(watcher.messages), roughly(messages));
+    if (watcher) assert.deepEqual(gist(watcher.messages), gist(messages));
     if (fault === "failed post") continue;
     if (tab.hasDropped) app.payments.forEach((id) => mayBeDropped.add(id));
     // The request was refused, or its route has died before it responded.
     const isInDoubt = app.outcomes.length === turns;
     current = new Set(current.has(tab) && !isInDoubt ? [tab] : []);
-    if (current.has(tab)) assert.deepEqual(roughly(tab.messages), roughly(messages));
+    if (current.has(tab)) assert.deepEqual(gist(tab.messages), gist(messages));
     if (action === "ask" && fault === "none") assert.equal(tab.error, undefined);
     assert.equal(new Set(app.payments).size, app.payments.length, "no tool runs twice");
     for (const id of app.payments) {

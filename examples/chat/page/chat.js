@@ -58,6 +58,7 @@ const client = new Freshet({ url, token });
 const transport = new FreshetChatTransport({ client, api: `${stream}/ask`, stopApi: `${stream}/stop` });
 let oldestPage = await transport.loadPage(id, { size: PAGE_MESSAGES });
 const chat = new PlainChat({ id, transport, messages: oldestPage.messages, onChange: showMessages });
+transport.attach(chat);
 showMessages();
 chat.resumeStream();
 
