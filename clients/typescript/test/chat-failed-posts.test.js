@@ -84,13 +84,14 @@ const CASES = {
     await assertHistory(app, "A ok B ok C ok D ok");
   },
 
-  async "an edit that is stored late drops only what came before it was posted"(app) {
+  async "an edit that comes late drops only what came before it was posted"(app) {
     const { chat, late } = await openFaulty(app);
     await ask(chat, "typo", "dropped");
     await chat.sendMessage({ text: "A", messageId: chat.messages[0].id }, LATE);
     await ask(chat, "B", "C");
     await late[0]();
-    await assertHistory(app, "A ok B ok C ok");
+    await assertHistory(app, "A B ok C ok");
+    assert.equal(chat.texts.join(" "), "A B ok C ok");
   },
 
   async "a question that is stored after its own retry drops nothing"(app) {
@@ -116,6 +117,18 @@ const CASES = {
     await chat.regenerate(LATE);
     await ask(await app.open(), "B", "C");
     app.script.push(words("anew"));
+    await late[0]();
+    await assertHistory(app, "A ok B ok C ok");
+    assert.equal(app.script.length, 1, "the model is not called");
+  },
+
+  async "so does one whose model is running already"(app) {
+    const { chat, late } = await openFaulty(app);
+    await ask(chat, "A");
+    await chat.regenerate(LATE);
+    await ask(await app.open(), "B", "C");
+    app.script.push(words("anew"));
+    app.startsModelAtOnce = true;
     await late[0]();
     await assertHistory(app, "A anew B ok C ok");
   },
@@ -151,7 +164,7 @@ const CASES = {
     const other = await app.open();
     const asked = ask(other, "dropped");
     await until(() => other.messages.length === 4);
-    await chat.sendMessage({ text: "A", messageId: chat.messages[0].id });
+    await (await app.open()).sendMessage({ text: "A", messageId: chat.messages[0].id });
     mayEnd = true;
     await asked;
     await app.client.trim(app.stream, { before: 2 });
@@ -161,8 +174,8 @@ const CASES = {
   async "what an edit has dropped stays away once the question's first version is gone"(app) {
     const chat = await app.open();
     await ask(chat, "typo", "dropped");
-    await ask(await app.open(), "unseen");
-    await chat.sendMessage({ text: "A", messageId: chat.messages[0].id });
+    await ask(await app.open(), "another tab's");
+    await (await app.openRendered()).sendMessage({ text: "A", messageId: chat.messages[0].id });
     await assertHistory(app, "A ok");
     await app.client.trim(app.stream, { before: 2 });
     assert.equal((await app.client.page(app.stream)).records[0].seq, 2);
