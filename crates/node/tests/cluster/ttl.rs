@@ -493,7 +493,9 @@ async fn outlives_a_cut<Reader>(stall: impl AsyncFnOnce(&Node) -> Reader) -> boo
     };
 
     let _silence = faults.hold("sql");
-    rig.host.timeout(LONG, carry_all_but(&middle, relay.epoch())).await;
+    // For this long after its seal, a silent node keeps every stream, with or without a reader.
+    let awaited = Duration::from_secs(300);
+    rig.host.timeout(awaited + LONG, carry_all_but(&middle, relay.epoch())).await;
     exists(&owner, &name(0)).await
 }
 
