@@ -35,7 +35,10 @@ pub use queue::{Claim, FairPermit, FairQueue, Flow};
 pub use rate_limiter::RateLimiter;
 pub use scheduler::{Backlog, LongWork, Scheduler, cost};
 pub use tenant::{Tenant, TenantKey};
-pub use timing::{IMPATIENT_MAX_CPU_WAIT, LONG_CPU_WAIT, MIN_RETRY_AFTER_S};
+pub use timing::{
+    IMPATIENT_MAX_CPU_WAIT, LONG_CPU_WAIT, LONGEST_PRODUCER_PAUSE, MAX_RETRY_AFTER_S,
+    MIN_RETRY_AFTER_S,
+};
 
 /// The CPU and the pools of memory that the clients of one port compete for.
 ///

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use axum::response::IntoResponse;
-use freshet_admission::Patience;
+use freshet_admission::{MIN_RETRY_AFTER_S, Patience};
 use freshet_core::StreamTag;
 use freshet_core::stream::{Refusal, Shortage};
 use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
@@ -74,6 +74,20 @@ impl ApiError {
         }
     }
 
+    /// The wait that the response asks for in its `Retry-After`, if it has one.
+    pub fn retry_after(&self) -> Option<Duration> {
+        use Refusal::{Overloaded, StoreFull, Unavailable, Unknown};
+        let seconds = match self {
+            Self::OverLimit { wait, .. } => Patience::GivesUp.retry_after_s(*wait).into(),
+            Self::Paused { pause, .. } => pause.as_secs_f64().ceil() as u64,
+            Self::Refused(Overloaded(_) | Unavailable | StoreFull | Unknown, _) => {
+                MIN_RETRY_AFTER_S.into()
+            }
+            Self::Refused(..) | Self::Status(..) | Self::MethodNotAllowed { .. } => return None,
+        };
+        Some(Duration::from_secs(seconds))
+    }
+
     /// The 429 for a request that would wait too long for CPU. It has no body and few headers,
     /// since an overloaded node sends very many.
     pub fn cpu_overload_response() -> Response<()> {
@@ -100,6 +114,7 @@ impl From<Refusal> for ApiError {
 
 impl From<ApiError> for ResponseBuilder {
     fn from(error: ApiError) -> Self {
+        let retry_after_s = error.retry_after().unwrap_or_default().as_secs();
         let (response, message) = match error {
             ApiError::MethodNotAllowed { allowed } => {
                 let response = ResponseBuilder::new(StatusCode::METHOD_NOT_ALLOWED)
@@ -110,17 +125,17 @@ impl From<ApiError> for ResponseBuilder {
                 (ResponseBuilder::new(status).static_header(WWW_AUTHENTICATE, "Bearer"), message)
             }
             ApiError::Status(status, message) => (ResponseBuilder::new(status), message),
-            ApiError::OverLimit { unit, wait } => {
+            ApiError::OverLimit { unit, .. } => {
                 let response = ResponseBuilder::new(StatusCode::TOO_MANY_REQUESTS)
-                    .number(RETRY_AFTER, Patience::GivesUp.retry_after_s(wait).into())
+                    .number(RETRY_AFTER, retry_after_s)
                     .static_header(FRESHET_OUTCOME, "refused")
                     .static_header(FRESHET_REFUSAL_REASON, "limit");
                 (response, format!("the token's subject is at its limit on {unit}"))
             }
-            ApiError::Paused { shortage, pause } => {
+            ApiError::Paused { shortage, .. } => {
                 freshet_metrics::count_refusal(&Refusal::Overloaded(shortage));
                 let response = ResponseBuilder::new(StatusCode::TOO_MANY_REQUESTS)
-                    .number(RETRY_AFTER, pause.as_secs_f64().ceil() as u64)
+                    .number(RETRY_AFTER, retry_after_s)
                     .static_header(FRESHET_OUTCOME, "refused")
                     .static_header(FRESHET_REFUSAL_REASON, shortage.name());
                 let advice = "the node is overloaded; pause this producer, then send its appends again in order";

@@ -2,10 +2,12 @@
 //! the module for its path.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
 use freshet_host::{Duplex, Event};
-use freshet_node::{Node, Timeline};
+use freshet_node::{Node, RefusedStreams, Timeline};
 use http::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE,
 };
@@ -189,24 +191,33 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequ
     }
 }
 
-/// Returns the `error` of a request that a limit refuses. The request still counts as a use of its streams.
+/// The streams whose TTLs a request would renew, as far as its head tells.
+fn used_streams(request: &Result<ParsedRequest, ApiError>) -> RefusedStreams {
+    match request {
+        Ok(ParsedRequest::Stream(request)) => request.used_stream(),
+        Ok(ParsedRequest::Batch(call)) if call.uses_streams() => RefusedStreams::Unknown,
+        // The node cannot check the token just now.
+        Err(error) if error.retry_after().is_some() => RefusedStreams::Unknown,
+        Ok(_) | Err(_) => RefusedStreams::None,
+    }
+}
+
+/// Returns the `error` of a request that a limit refuses. A batch call's body is read for the streams that it `used`.
 async fn refuse_for_limit(
     error: ApiError,
     request: Result<ParsedRequest, ApiError>,
     upload: Upload,
     access: &Access,
-    node: &Node,
     context: &RequestContext,
+    used: &mut RefusedStreams,
 ) -> ApiError {
-    let (names, error) = match request {
-        Ok(ParsedRequest::Batch(call)) => (call.used_streams(upload, access, context).await, error),
-        Ok(ParsedRequest::Stream(it)) => {
-            (Vec::from_iter(it.used_stream()), upload.refuse(error).await)
+    match request {
+        Ok(ParsedRequest::Batch(call)) if call.uses_streams() => {
+            *used = call.used_streams(upload, access, context).await;
+            error
         }
-        _ => return upload.refuse(error).await,
-    };
-    streams::note_refused_uses(names, access, node, context);
-    error
+        _ => upload.refuse(error).await,
+    }
 }
 
 /// The response to a CORS preflight request, which is the same for every path.
@@ -250,6 +261,10 @@ impl RequestHandler for ClientRouter {
         response
     }
 
+    fn note_refused_unread(&self, tenant: Tenant, retry_after: Duration) {
+        self.node.streams(tenant).note_refusal(RefusedStreams::Unknown, retry_after);
+    }
+
     /// The headers are parsed and dropped before the future is made, so a waiting reader does not
     /// keep them in memory.
     fn handle(
@@ -271,6 +286,7 @@ impl RequestHandler for ClientRouter {
         Timeline::record(async move {
             let node = &router.get().node;
             let observer = outline.observe(node, &context);
+            let mut used = used_streams(&route);
             let mut over_limit = None;
             if let Some(account) = access.account() {
                 let is_get = is_read && !is_head;
@@ -291,15 +307,15 @@ impl RequestHandler for ClientRouter {
                 route = Err(Refusal::Unavailable.into());
             }
             let response = match route {
-                route if let Some(error) = over_limit => {
-                    Err(Box::pin(refuse_for_limit(*error, route, upload, &access, node, &context))
-                        .await)
-                }
+                route if let Some(error) = over_limit => Err(Box::pin(refuse_for_limit(
+                    *error, route, upload, &access, &context, &mut used,
+                ))
+                .await),
                 Ok(ParsedRequest::Stream(parsed)) => {
                     parsed.respond(upload, &access, node, &context).await
                 }
                 Ok(ParsedRequest::Batch(parsed)) => {
-                    Box::pin(parsed.respond(upload, &access, node, &context)).await
+                    Box::pin(parsed.respond(upload, &access, node, &context, &mut used)).await
                 }
                 Ok(ParsedRequest::List(parsed)) => {
                     Box::pin(parsed.respond(upload, node, &context)).await
@@ -315,6 +331,11 @@ impl RequestHandler for ClientRouter {
                 Ok(ParsedRequest::Preflight) => Ok(preflight()),
                 Err(error) => Err(upload.refuse(error).await),
             };
+            if let Some(retry_after) = response.as_ref().err().and_then(ApiError::retry_after)
+                && access.check_unexpired().is_ok()
+            {
+                node.streams(context.requester()).note_refusal(used, retry_after);
+            }
             // A read may have waited for an owner, and found records that are newer than its token's end.
             let response = match response {
                 Ok(_) if is_read => access.check_current().await.and(response),

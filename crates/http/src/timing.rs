@@ -159,9 +159,6 @@ pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 // Live reads.
 
-/// The interval between the rounds in which a node renews the TTLs that a subject's refused requests would have.
-pub const REFUSED_USES_INTERVAL: Duration = Duration::from_millis(100);
-
 /// How long a long-poll waits for a record before it is answered with 204. It is well under the
 /// timeouts of proxies.
 pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(15);

@@ -1,6 +1,6 @@
 //! The services that every part of a node shares, for as long as the process lives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use freshet_admission::Admission;
 use freshet_core::cluster::{ClusterMap, Command, RecentLatencies, WalGap};
 use freshet_core::{ClusterLife, LogPosition, NameHash, NodeEpoch, StreamName};
-use freshet_host::{Host, Task, ThreadPool};
+use freshet_host::{Host, Instant, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
 use freshet_storage::lsm::{RunReader, TableSizes};
 use freshet_storage::wal::{GapReport, LogStores, RecoveryBudget, StoreOpener};
@@ -25,6 +25,7 @@ use crate::metadata::{
 use crate::pause_detector::PauseDetector;
 use crate::quarantine::Quarantine;
 use crate::receive_memory::ReceiveMemory;
+use crate::refusals::Refusals;
 use crate::table_hash::TableHasher;
 use crate::testimony::Testimonies;
 
@@ -44,8 +45,11 @@ pub(crate) struct NodeContext {
     pub hasher: TableHasher,
     pub fatal: FatalSignal,
     pub ref_checks: ForkRefCheckQueue,
-    /// The owners that sealed nodes cannot reach, and that this node's relay is to tell so.
-    pub cut_off_reports: Mutex<BTreeSet<NodeEpoch>>,
+    pub refusals: Refusals,
+    /// The reports that this node's relay is to pass on: their owners, and when the clients will be back.
+    pub cut_off_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
+    /// The nodes that have reported that they reach this one, since the controller last looked.
+    pub reach_reports: Mutex<BTreeSet<NodeEpoch>>,
     /// The last purge that had completed while this node was live, or 0. `None` before its first epoch.
     pub last_purge_seen: Mutex<Option<LogPosition>>,
     pub pause_detector: PauseDetector,
@@ -123,7 +127,9 @@ impl NodeContext {
             pause_detector: PauseDetector::new(host.clone()),
             testimonies: Testimonies::new(&host),
             ref_checks: ForkRefCheckQueue::default(),
+            refusals: Refusals::new(host.clone(), identity.seed, map_watcher.clone()),
             cut_off_reports: Mutex::default(),
+            reach_reports: Mutex::default(),
             last_purge_seen: Mutex::default(),
             quarantine: Quarantine::new(
                 host.clone(),

@@ -31,6 +31,7 @@ mod prefetch;
 mod quarantine;
 mod rebuild;
 mod receive_memory;
+mod refusals;
 mod relay;
 mod restore;
 mod restore_streams;
@@ -59,6 +60,7 @@ pub use metadata::ClusterIdentity;
 pub use node::{Environment, Gauges, Node};
 pub use peer::wire;
 pub use rebuild::{RebuildConsent, RebuildError, rebuild};
+pub use refusals::RefusedStreams;
 pub use relay::{
     BatchedCall, CallFuture, Feed, FeedPage, OrderedCalls, OutcomesFuture, PageRest, Tail, TailSet,
 };

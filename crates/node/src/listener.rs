@@ -8,8 +8,9 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use freshet_core::codec;
+use freshet_core::{NodeEpoch, codec};
 use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool, map_in_parallel, watch};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -204,6 +205,16 @@ fn submit_on_threads(
     map_in_parallel(&owner.context.host, threads, parts, move |part| server.submit(part, &caller));
 }
 
+/// Takes a report that clients are kept `from` some owner, or has it passed on if that is another.
+fn note_kept_away(owner: &Owner, from: NodeEpoch, left: Duration) {
+    if from == owner.epoch {
+        return owner.server.note_clients_kept_away(left);
+    }
+    let mut reports = owner.context.cut_off_reports.lock();
+    let back_at = reports.entry(from).or_default();
+    *back_at = (owner.context.host.now() + left).max(*back_at);
+}
+
 async fn serve_until_closed(
     owner: &Arc<Owner>,
     GreetedConnection { connection, version }: GreetedConnection,
@@ -241,12 +252,9 @@ async fn serve_until_closed(
                 }
                 PeerRequest::List(request) => owner.lister.submit(request, &caller),
                 PeerRequest::Feed(poll) => owner.feeds.submit(poll, &caller),
-                PeerRequest::CutOff(from) if from == owner.epoch => {
-                    owner.server.note_relay_cut_off()
-                }
-                PeerRequest::CutOff(from) => {
-                    owner.context.cut_off_reports.lock().insert(from);
-                }
+                PeerRequest::CutOff(from) => note_kept_away(owner, from, Duration::ZERO),
+                PeerRequest::KeptAway(from, left) => note_kept_away(owner, from, left),
+                PeerRequest::Reaches(node) => _ = owner.context.reach_reports.lock().insert(node),
                 PeerRequest::Ping => caller.send(PeerResponse::Pong),
                 PeerRequest::Map(after) => owner.context.map_watcher.peek(|map| {
                     if map.position > after {

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use freshet_admission::LONGEST_PRODUCER_PAUSE;
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::{OutageRow, ShardOutage, ShardOutages};
 use freshet_core::timing::CALL_ENDS_WITHIN;
@@ -54,7 +55,12 @@ impl OutageLog {
     /// The log of a shard that opens now.
     pub fn opening(epoch: StreamEpoch, stored: Vec<ShardOutage>, host: &Host) -> Self {
         let mut outages = ShardOutages::default();
-        stored.iter().for_each(|outage| outages.add(outage.ended_by(host.wall())));
+        let now = host.wall();
+        for &outage in &stored {
+            // Clients that were told to pause stay away, whoever serves the shard.
+            let is_pause = outage.start <= now && outage.end <= now + LONGEST_PRODUCER_PAUSE;
+            outages.add(if is_pause { outage } else { outage.ended_by(now) });
+        }
         Self {
             epoch,
             recent: outages.clone(),
@@ -90,9 +96,9 @@ impl OutageLog {
         &self.outages
     }
 
-    /// Notes that the shard has kept calls waiting for this `length` of time, until `now`.
-    pub fn note_wait(&mut self, length: Duration, now: Timestamp) {
-        self.add(ShardOutage { start: now - length, end: now });
+    /// Notes that the shard has kept calls waiting for this `length` of time, up to its `end`.
+    pub fn note_wait(&mut self, length: Duration, end: Timestamp) {
+        self.add(ShardOutage { start: end - length, end });
     }
 
     fn add(&mut self, outage: ShardOutage) {

@@ -1,5 +1,7 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
+use std::time::Duration;
+
 use freshet_core::erasure::{
     ErasedPage, ErasurePlan, ErasureRoot, PlannedErasure, PrefixError, RestoredFork,
 };
@@ -15,6 +17,7 @@ use futures::future::try_join_all;
 
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
+use crate::refusals::RefusedStreams;
 use crate::relay::{self, CallFuture, Erasure, FanOut, Feed, OrderedCalls, Relay, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
@@ -36,6 +39,13 @@ impl<'a> Streams<'a> {
     /// Like [`Self::call`], but refused unless the stream meets the `terms`.
     pub fn call_conditional(self, name: StreamName, op: Op, terms: Terms) -> CallFuture {
         self.relay.calls.submit_conditional(self.requester, name, CallKind::Do(op), terms)
+    }
+
+    /// Notes that a request has been refused, and its client told to try again after `retry_after`. The TTLs of its
+    /// `streams` then last until that client is back. Whoever sends a `Retry-After` must call this. Only for a call's
+    /// own refusal, and the shortest wait, has that been done already.
+    pub fn note_refusal(self, streams: RefusedStreams, retry_after: Duration) {
+        self.relay.context.refusals.note(self.requester.tenant, streams, retry_after);
     }
 
     /// A handle for calls that must keep their order, without each waiting for the one before.

@@ -13,7 +13,7 @@ use freshet_storage::wal::{WalBuckets, last_epoch_after, note_epoch};
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
-use crate::control::{Controller, recover};
+use crate::control::{Controller, RelayWatch, recover};
 use crate::fatal::{Fatal, Mismatch};
 use crate::listener::PeerListener;
 use crate::metadata::{ReleaseCheck, begin_era_of_upgrade};
@@ -28,6 +28,7 @@ pub(crate) struct Supervisor {
     network: Arc<dyn Network>,
     listener: Arc<PeerListener>,
     release_check: ReleaseCheck,
+    relay_watch: Arc<RelayWatch>,
     pub status: watch::Sender<SupervisorState>,
     /// Notified to make the node end its epoch and stop.
     pub leave: Notify,
@@ -76,6 +77,7 @@ impl Supervisor {
             listener,
             release_check,
             status,
+            relay_watch: Arc::default(),
             leave: Notify::new(),
         })
     }
@@ -163,7 +165,12 @@ impl Supervisor {
         let _clock =
             host.spawn(ThreadPool::Requests, context.clock.clone().run_forever(epoch, time));
         let owner = Owner::new(context.clone(), epoch, &log_buckets);
-        let controller = Controller::new(context.clone(), self.relay.clone(), owner.clone());
+        let controller = Controller::new(
+            context.clone(),
+            self.relay.clone(),
+            owner.clone(),
+            self.relay_watch.clone(),
+        );
         let heartbeats = controller.heartbeater.clone().run_forever(probation);
         let _heartbeats = host.spawn(ThreadPool::Control, heartbeats);
 

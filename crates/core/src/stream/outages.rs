@@ -76,7 +76,8 @@ impl OutagesByShard {
     }
 }
 
-/// A shard's outages that may still put off an expiry. They are in order, and do not overlap.
+/// A shard's outages that may still put off an expiry. They are in order, and do not overlap, except that one
+/// without an end may begin within the one before. That earlier outage then keeps its own end, which may lie ahead.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardOutages(Vec<ShardOutage>);
 
@@ -89,7 +90,8 @@ impl ShardOutages {
         self.0.push(outage);
         self.0.sort();
         self.0.dedup_by(|later, earlier| {
-            let overlaps = later.start <= earlier.end;
+            let hides_end = !later.has_end() && earlier.has_end() && earlier.start < later.start;
+            let overlaps = later.start <= earlier.end && !hides_end;
             if overlaps {
                 earlier.end = earlier.end.max(later.end);
             }

@@ -15,7 +15,7 @@ use freshet_core::StreamName;
 use freshet_core::batch::{self, Item, Routes};
 use freshet_core::cluster::Moment;
 use freshet_core::stream::{Op, Refusal, Terms};
-use freshet_node::{Node, Timeline};
+use freshet_node::{Node, RefusedStreams, Timeline};
 use futures::StreamExt;
 use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
 use http::request::Parts;
@@ -34,7 +34,6 @@ use crate::held::{is_unsafe_when_late, refuse_if_held};
 use crate::notation;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
-use crate::streams::note_refused_uses;
 use crate::transport::{ReceivedBody, RequestContext, Upload};
 
 /// The largest request about a feed. It holds a position that has a stream's name in each of its parts.
@@ -81,12 +80,19 @@ impl BatchCall {
         Ok(Self::Tail(BatchEncoding::of(head)?, as_of.transpose()?))
     }
 
+    /// Whether the call can renew TTLs.
+    pub fn uses_streams(&self) -> bool {
+        matches!(self, Self::Batch(..) | Self::Tail(..))
+    }
+
+    /// If the call is refused once its body has been read, `used` gets its streams.
     pub async fn respond(
         self,
         upload: Upload,
         access: &Access,
         node: &Node,
         context: &Arc<RequestContext>,
+        used: &mut RefusedStreams,
     ) -> Result<ResponseBuilder, ApiError> {
         let limit = match self {
             Self::Feed(_) | Self::FeedCommit(_) | Self::GroupStatus(_) => MAX_FEED_REQUEST_BYTES,
@@ -98,11 +104,16 @@ impl BatchCall {
         let context = context.clone();
         // A batch is enough work for a task of its own, so that one connection can use many cores.
         let respond = Timeline::record(async move {
-            (self.respond_to(body, &access, &node, &context).await, Timeline::take())
+            let mut names = None;
+            let response = self.respond_to(body, &access, &node, &context, &mut names).await;
+            (response, names, Timeline::take())
         });
-        let (response, timeline) =
+        let (response, names, timeline) =
             AbortOnDropHandle::new(tokio::spawn(respond)).await.or(Err(Refusal::Unknown))?;
         timeline.resume();
+        if let Some(names) = names {
+            *used = RefusedStreams::Many(names);
+        }
         response
     }
 
@@ -112,8 +123,10 @@ impl BatchCall {
         upload: Upload,
         access: &Access,
         context: &RequestContext,
-    ) -> Vec<StreamName> {
-        let Some(body) = upload.receive_refused(context).await else { return Vec::new() };
+    ) -> RefusedStreams {
+        let Some(body) = upload.receive_refused(context).await else {
+            return RefusedStreams::Unknown;
+        };
         context.acquire_cpu(cost::REQUEST + cost::of_storing(body.len())).await;
         let names = match self {
             Self::Batch(encoding, _) => {
@@ -128,17 +141,18 @@ impl BatchCall {
             Self::Feed(_) | Self::FeedCommit(_) | Self::GroupStatus(_) | Self::Map => Vec::new(),
         };
         context.acquire_cpu(cost::BATCH_ITEM * names.len() as u32).await;
-        names
+        RefusedStreams::Many(names)
     }
 
     /// Decodes the body, checks every item, and carries out the call. `memory` accounts for the
-    /// body, and then for the items that are decoded from it.
+    /// body, and then for the items that are decoded from it. A refusal for a limit or for memory sets `refused`.
     async fn respond_to(
         self,
         ReceivedBody { bytes: body, mut memory }: ReceivedBody,
         access: &Access,
         node: &Node,
         context: &Arc<RequestContext>,
+        refused: &mut Option<Vec<StreamName>>,
     ) -> Result<ResponseBuilder, ApiError> {
         access.check_current().await?;
         let response = |media_type| {
@@ -167,13 +181,14 @@ impl BatchCall {
                 let has_reads = items.iter().any(|item| matches!(item.op, Op::Read(_)));
                 let count = items.len();
                 let paying = context.pay_for_items(count, has_reads, &mut memory);
-                let note = |_: &_| note_refused_uses(used_by(&items), access, node, context);
-                access.while_valid(paying).await.inspect_err(note)?;
-                let _for_results = context.reserve_response(count * RESULT_BYTES).await?;
+                let mut note = || *refused = Some(used_by(&items).collect());
+                access.while_valid(paying).await.inspect_err(|_| note())?;
+                let _for_results =
+                    context.reserve_response(count * RESULT_BYTES).await.inspect_err(|_| note())?;
                 let no_terms = Terms::default();
                 let mut with_terms = items.iter().zip(terms.iter().chain(repeat(&no_terms)));
                 if with_terms.any(|(item, terms)| is_unsafe_when_late(&item.op, terms)) {
-                    refuse_if_held(node, context)?;
+                    refuse_if_held(node, context).inspect_err(|_| note())?;
                 }
                 let calls = submit(items, terms, access, node, context).await?;
                 drop(memory);
@@ -193,15 +208,10 @@ impl BatchCall {
                 let follows = encoding.follows(&body)?;
                 check_each(&follows, |follow| access.may(Right::Read, &follow.name))?;
                 let paying = context.pay_for_items(follows.len(), false, &mut memory);
-                access.while_valid(paying).await.inspect_err(|_| {
-                    note_refused_uses(
-                        follows.iter().map(|it| it.name.clone()),
-                        access,
-                        node,
-                        context,
-                    )
-                })?;
-                context.reserve_tails(follows.len()).await?;
+                let mut note =
+                    || *refused = Some(follows.iter().map(|it| it.name.clone()).collect());
+                access.while_valid(paying).await.inspect_err(|_| note())?;
+                context.reserve_tails(follows.len()).await.inspect_err(|_| note())?;
                 context.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
                 let now = TailBeginning::Now(node.moment());
                 let beginning = as_of.map_or(now, TailBeginning::Earlier);

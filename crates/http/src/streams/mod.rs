@@ -26,7 +26,7 @@ use std::sync::Arc;
 use freshet_admission::cost;
 use freshet_core::StreamName;
 use freshet_core::stream::{Answer, Op, ProducerId, Terms};
-use freshet_node::Node;
+use freshet_node::{Node, RefusedStreams};
 use http::request::Parts;
 use http::{Method, StatusCode};
 
@@ -114,10 +114,10 @@ impl StreamRequest {
     }
 
     /// The stream whose TTL the request would renew.
-    pub fn used_stream(self) -> Option<StreamName> {
+    pub fn used_stream(&self) -> RefusedStreams {
         let only_inspects =
             matches!(&self.operation, StreamOperation::Bare(call) if !call.0.is_change());
-        (!only_inspects).then_some(self.name)
+        if only_inspects { RefusedStreams::None } else { RefusedStreams::One(self.name.clone()) }
     }
 
     pub async fn respond(
@@ -155,18 +155,6 @@ impl StreamRequest {
             Answer::Deleted => Ok(ResponseBuilder::new(status)),
             _ => Err(ApiError::unexpected_answer()),
         }
-    }
-}
-
-/// Has the TTLs of these streams renewed, since a limit has refused a request that would have used them.
-pub fn note_refused_uses(
-    names: impl IntoIterator<Item = StreamName>,
-    access: &Access,
-    node: &Node,
-    context: &RequestContext,
-) {
-    if let Some(account) = access.account().filter(|_| access.check_unexpired().is_ok()) {
-        account.refused_uses.note(names, node, context.requester().tenant);
     }
 }
 

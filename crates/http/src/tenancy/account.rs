@@ -10,7 +10,6 @@ use freshet_host::Host;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::refused_uses::RefusedUses;
 use super::settings::SubjectLimits;
 use crate::error::ApiError;
 
@@ -76,7 +75,6 @@ pub struct Account {
     connections: AtomicU64,
     /// The limit on connections, less those that the subject has on other nodes.
     allowed_connections: AtomicU64,
-    pub refused_uses: Arc<RefusedUses>,
 }
 
 impl Account {
@@ -88,7 +86,6 @@ impl Account {
             unrecorded: Default::default(),
             connections: 0.into(),
             allowed_connections: 0.into(),
-            refused_uses: Arc::default(),
         }
     }
 

@@ -14,7 +14,6 @@ mod account;
 mod beacons;
 mod lease;
 mod limit_sharing;
-mod refused_uses;
 mod registry;
 mod revocation;
 mod settings;

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use freshet_admission::{Patience, cost};
+use freshet_admission::{Patience, Tenant, cost};
 use futures::FutureExt;
 use http::header::RETRY_AFTER;
 use http::request::Parts;
@@ -39,6 +40,9 @@ pub trait RequestHandler: Clone + Send + Sync + 'static {
 
     /// The response to a request that is not admitted. It has no body, so that it holds no memory.
     fn refuse(&self, head: &Parts) -> Response<()>;
+
+    /// Is told that an authenticated client has got that response, and has been asked to wait this long.
+    fn note_refused_unread(&self, _tenant: Tenant, _retry_after: Duration) {}
 }
 
 /// A connection's own clone of the handler, so that its requests share a reference count only with
@@ -84,6 +88,10 @@ pub(super) fn admit_and_handle<H: RequestHandler>(
             let mut refusal = handler.get().refuse(&head).map(|()| MeteredBody::default());
             if let Some(seconds) = refusal.headers_mut().get_mut(RETRY_AFTER) {
                 *seconds = retry_after_s.into();
+                if auth.is_ok() {
+                    let retry_after = Duration::from_secs(retry_after_s.into());
+                    handler.get().note_refused_unread(tenant, retry_after);
+                }
             }
             upload.discard().map(move |()| (refusal, open).0).boxed().right_future()
         }

@@ -7,6 +7,7 @@
 //! | [`FailureDetector`] | every node | reads all heartbeats, and seals the nodes that have failed |
 //! | [`Failover`] | every node | starts this node's share of the [recoveries](recover) of sealed nodes |
 //! | [`Reliever`] | every node | gives up clients and shards while the node is much busier than its peers |
+//! | [`RelayWatch`] | every node | keeps TTLs from ending while another node may be cut off from this one |
 //! | [`Coordinator`] | the oldest node | chooses the writers, places shards, and truncates the command log |
 //! | [`WalAuditor`] | the oldest node | checks that recovered WALs had no gap |
 //! | [`BucketSweeper`] | the oldest node | deletes the objects that crashes have left behind, and ends purges |
@@ -21,6 +22,7 @@ mod heartbeater;
 mod missed_purge;
 mod peer_witnesses;
 mod recovery;
+mod relay_watch;
 mod reliever;
 mod run_probe;
 mod store_probe;
@@ -31,7 +33,7 @@ use std::sync::Arc;
 
 use freshet_core::cluster::failover::expected_nodes;
 use freshet_core::cluster::failure_detector::{cluster_size, count_heartbeating};
-use freshet_core::cluster::{Heartbeat, Heartbeats, writers};
+use freshet_core::cluster::{Heartbeats, writers};
 use freshet_host::{Instant, ThreadPool};
 use futures::future::join;
 
@@ -42,6 +44,7 @@ use self::failover::Failover;
 use self::failure_detector::FailureDetector;
 pub(crate) use self::heartbeater::Heartbeater;
 pub(crate) use self::recovery::recover;
+pub(crate) use self::relay_watch::RelayWatch;
 use self::reliever::Reliever;
 use self::store_probe::StoreProbe;
 use self::sweeper::BucketSweeper;
@@ -49,7 +52,6 @@ use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::peer::handshake::Dialer;
 use crate::relay::Relay;
-use crate::timing::control::{CUT_OFF_RELAY_CHECK_INTERVAL, HEARTBEATS_UNKNOWN_AFTER};
 
 /// Builds and runs the parts above, for one node epoch.
 pub(crate) struct Controller {
@@ -61,11 +63,17 @@ pub(crate) struct Controller {
     store_probe: Arc<StoreProbe>,
     failure_detector: Arc<FailureDetector>,
     expected_nodes: Arc<ExpectedNodes>,
+    relay_watch: Arc<RelayWatch>,
     started_at: Instant,
 }
 
 impl Controller {
-    pub fn new(context: Arc<NodeContext>, relay: Arc<Relay>, owner: Arc<Owner>) -> Arc<Self> {
+    pub fn new(
+        context: Arc<NodeContext>,
+        relay: Arc<Relay>,
+        owner: Arc<Owner>,
+        relay_watch: Arc<RelayWatch>,
+    ) -> Arc<Self> {
         let dialer = relay.peers.dialer.clone();
         let heartbeater = Arc::new(Heartbeater::new(context.clone(), relay.clone(), owner.clone()));
         let store_probe = Arc::new(StoreProbe::new(context.clone(), owner.clone(), relay.clone()));
@@ -85,6 +93,7 @@ impl Controller {
             store_probe,
             failure_detector,
             expected_nodes: Arc::default(),
+            relay_watch,
         })
     }
 
@@ -121,25 +130,9 @@ impl Controller {
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         let store_probe = host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever());
         let purges = missed_purge::repeat_and_watch_forever(&self.context, self.owner.epoch);
-        join(store_probe, join(self.watch_for_cut_off_relays_forever(), purges)).await.0
-    }
-
-    /// Tells the owner for as long as some live node's heartbeat says that it cannot reach this one.
-    /// While the database is silent, any may be trying to say so.
-    async fn watch_for_cut_off_relays_forever(&self) -> ! {
-        loop {
-            self.context.host.sleep(CUT_OFF_RELAY_CHECK_INTERVAL).await;
-            let map = self.context.map();
-            let is_cut_off = |(&node, heartbeat): (_, &Heartbeat)| {
-                map.is_live(node) && heartbeat.report.unreachable.contains(&self.owner.epoch)
-            };
-            let has_peers = map.live().any(|(node, _)| node != self.owner.epoch);
-            if self.heartbeats().iter().any(is_cut_off) {
-                self.owner.server.note_relay_cut_off();
-            } else if has_peers && self.context.database_silence() > HEARTBEATS_UNKNOWN_AFTER {
-                self.owner.server.await_cut_off_readers();
-            }
-        }
+        let relays =
+            self.relay_watch.run_forever(&self.owner, &self.dialer, &self.failure_detector);
+        join(store_probe, join(relays, purges)).await.0
     }
 
     /// Every node's heartbeat, as this node last read them.

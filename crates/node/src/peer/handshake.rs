@@ -21,6 +21,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use crate::context::NodeContext;
+use crate::timing::relay::{PEER_HANDSHAKE_TIMEOUT, VACANCY_CHECK_PAUSE};
 
 /// What a connection is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -99,6 +100,19 @@ impl Dialer {
     pub async fn connect_to_witness(&self, address: &str) -> io::Result<Connection> {
         let greeted = self.greet(address, None, Purpose::WalWitness).await?;
         Ok(greeted.ok_or(io::ErrorKind::ConnectionRefused)?.connection)
+    }
+
+    /// Waits until `address` refuses connections. Each connection is held, so that its end shows an exit at once.
+    pub async fn until_vacant(self: Arc<Self>, address: String) {
+        let host = &self.context.host;
+        loop {
+            let pause = host.sleep(VACANCY_CHECK_PAUSE);
+            let knock = async { self.network.connect(&address).await?.read_u8().await };
+            match host.timeout(PEER_HANDSHAKE_TIMEOUT, knock).await {
+                Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => return,
+                _ => pause.await,
+            }
+        }
     }
 
     /// Returns `None` if the listener is not of this cluster, or has another epoch than one that is `wanted`.

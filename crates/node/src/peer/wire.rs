@@ -1,10 +1,12 @@
 //! The messages between a relay and an owner.
 
+use std::time::Duration;
+
 use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, Moment};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
-use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp, Terms};
+use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use};
 use freshet_core::{
     BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, Span, StreamEpoch, StreamId,
     StreamName, StreamTag,
@@ -30,12 +32,16 @@ pub enum PeerRequest<C = Call> {
     Withdrawn(StreamName, u64),
     /// A call that changes its stream, and the deadline from which it must not be decided.
     Change(C, OwnerTime),
-    /// A sealed node has readers of streams with a TTL, and cannot reach their owner, whom this names.
-    /// Any other node passes the report on to that owner.
+    /// A [`Self::KeptAway`] with no time left, which is all that a link of version 2 can carry.
     CutOff(NodeEpoch),
     /// Comes just before the last bytes of a call that was sent in slices. That call must not be decided from
     /// this time on.
     Lease(OwnerTime),
+    /// Some clients have been kept from the owner whom this names, and will be back after this time. Any other node
+    /// passes the report on to that owner. It needs a link of version 3.
+    KeptAway(NodeEpoch, Duration),
+    /// The sender, which has this epoch and can write no heartbeat, can use this link. It needs a link of version 3.
+    Reaches(NodeEpoch),
 }
 
 impl PeerRequest {
@@ -169,6 +175,18 @@ impl From<ForkStep> for CallKind {
 }
 
 impl CallKind {
+    /// How the call uses its stream.
+    pub(crate) fn stream_use(&self) -> Use {
+        match self {
+            Self::Subscribe(..) => Use::Tail,
+            Self::Do(Op::Inspect | Op::LookUp | Op::LookUpName | Op::LookUpToReplace)
+            | Self::Do(Op::Read(Read { from: Start::PeekAt(_), .. }))
+            | Self::Fork(_)
+            | Self::Unsubscribe => Use::None,
+            Self::Do(_) => Use::Once,
+        }
+    }
+
     pub fn is_change(&self) -> bool {
         match self {
             Self::Do(op) => op.is_change(),

@@ -6,6 +6,7 @@
 //! - [`calls`] sends calls over the links in order, and holds them through a handoff or an overload;
 //! - [`tails`] shares one subscription among all of this node's readers of a stream;
 //! - [`forks`], [`list`] and [`feed`] serve the requests that involve more than one owner;
+//! - [`renewals`] renews the TTLs of the streams whose requests this node has refused;
 //! - [`maintenance`] is the loop that keeps all of these in step with the cluster map.
 //!
 //! An append enters at `CallTable::submit_all`, and its answer at [`CallTable::receive_answers`].
@@ -19,6 +20,7 @@ mod forks;
 mod list;
 mod maintenance;
 mod peers;
+mod renewals;
 mod tails;
 
 use std::convert::Infallible;
@@ -69,6 +71,7 @@ pub(crate) struct RelayTasks {
     _fencer: Task<Infallible>,
     _deferred_calls: Task<Infallible>,
     _maintenance: Task<Infallible>,
+    _renewals: Task<Infallible>,
 }
 
 impl Relay {
@@ -105,6 +108,8 @@ impl Relay {
         let fork_ref_checker = ForkRefChecker::new(self.calls.clone());
         RelayTasks {
             _maintenance: host.spawn(ThreadPool::Requests, maintenance.run_forever()),
+            _renewals: host
+                .spawn(ThreadPool::Requests, renewals::renew_forever(self.calls.clone())),
             _deferred_calls: host.spawn(ThreadPool::Requests, deferred_calls.send_forever()),
             _fork_ref_checker: host.spawn(ThreadPool::Requests, fork_ref_checker.run_forever()),
             _fencer: host.spawn(ThreadPool::Requests, self.fencer.clone().run_forever()),

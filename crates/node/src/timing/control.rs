@@ -252,8 +252,16 @@ pub const CUT_OFF_RELAY_NOTICED_WITHIN: Duration = Duration::from_secs(8);
 /// How long a node must have been saturated before it tells all owners that its clients cannot get through. Each owner
 /// then commits an outage, which the usual backlog of a failover should not cause.
 pub const REPORT_SATURATION_AFTER: Duration = Duration::from_secs(6);
-/// The silence of the database after which an owner assumes that there is such a node.
-pub const HEARTBEATS_UNKNOWN_AFTER: Duration = Duration::from_secs(5);
+/// The silence of the database after which a node relies on no heartbeats, and tells the owners itself that it reaches them.
+pub const REPORT_REACH_AFTER: Duration = Duration::from_secs(1);
+/// How long a node must have shown no sign of reaching an owner, for that owner to test whether it has died.
+pub const UNHEARD_RELAY_IS_DOUBTED_AFTER: Duration = Duration::from_secs(3);
+/// The silence after which the owner takes it for cut off, unless it has refused a connection by then.
+pub const UNHEARD_RELAY_IS_CUT_OFF_AFTER: Duration = Duration::from_secs(5);
+const _: () =
+    assert!(UNHEARD_RELAY_IS_CUT_OFF_AFTER.as_millis() < CUT_OFF_RELAY_NOTICED_WITHIN.as_millis());
+/// For how long after its seal such a node's clients are awaited. No node asks a client to wait longer.
+pub const SEALED_RELAY_AWAITED_FOR: Duration = freshet_admission::LONGEST_PRODUCER_PAUSE;
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover
 /// that called for it, and so that one sweep serves a series of failures.
 pub const SWEEP_DELAY: Duration = Duration::from_secs(10);

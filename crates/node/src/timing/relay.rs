@@ -198,3 +198,20 @@ const _: () = {
     let probe_reconnect = PEER_TICK.saturating_mul(PROBE_RECONNECT_AFTER_TICKS);
     assert!(probe_reconnect.as_millis() < PROBE_IDLE_TIMEOUT.as_millis());
 };
+
+/// The least time between two attempts to find that a silent node's address refuses connections.
+pub(crate) const VACANCY_CHECK_PAUSE: Duration = Duration::from_millis(250);
+
+// Refusals.
+
+/// The `Retry-After` that a client gets for a call that the relay refuses.
+pub(crate) const REFUSED_CALL_RETRIED_AFTER: Duration =
+    Duration::from_secs(freshet_admission::MIN_RETRY_AFTER_S as u64);
+/// The longest `Retry-After` for which a TTL is renewed. A longer one comes from a lasting overload, which has no
+/// CPU to spare for renewals.
+pub(crate) const LONGEST_WAIT_FOR_RENEWAL: Duration =
+    Duration::from_secs(freshet_admission::MAX_RETRY_AFTER_S as u64);
+/// The interval between the rounds in which a node renews the TTLs that refused requests would have.
+pub(crate) const RENEWAL_ROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// How long after its `Retry-After` a client's next request may take to count, if that is refused and renewed too.
+pub(crate) const RETRY_ARRIVES_WITHIN: Duration = Duration::from_secs(2);

@@ -94,6 +94,7 @@ mod text_positions;
 mod three_zones;
 mod ttl;
 mod ttl_in_outages;
+mod ttl_of_waiting_clients;
 mod unwitnessed;
 mod versions;
 mod wal;

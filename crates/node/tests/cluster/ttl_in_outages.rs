@@ -463,9 +463,7 @@ async fn a_ttl_outlasts_a_time_in_which_another_node_is_saturated() {
     assert!(!exists(&owner, &wanted()).await);
 }
 
-/// The owner sees what it would if the stream's writer were retrying through a relay that cannot reach it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 368")]
 async fn a_replayed_streams_ttl_ends_while_the_database_is_down_though_its_owner_has_a_peer() {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = OUTAGE;
@@ -481,7 +479,6 @@ async fn a_replayed_streams_ttl_ends_while_the_database_is_down_though_its_owner
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 311")]
 async fn an_append_for_which_its_relay_has_no_memory_renews_the_ttl() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);

@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use freshet_core::stream::{Op, Read, Start, StreamUsage, TailState, Use};
+use freshet_core::stream::{StreamUsage, TailState, Use};
 use freshet_core::{StreamName, Timestamp};
 use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
@@ -55,23 +55,12 @@ pub(super) fn usage(
     outage: &RelayOutage,
     now: Timestamp,
 ) -> StreamUsage {
-    let call = match kind {
-        // A relay is renewing its subscription. Its reader was there all along, however long the
-        // relay was cut off.
-        CallKind::Subscribe(read, _) if read.stream == Some(stream.head.id) => {
-            return StreamUsage {
-                call: Use::Tail,
-                tailed: TailState::Now,
-                ..StreamUsage::default()
-            };
-        }
-        CallKind::Subscribe(..) => Use::Tail,
-        CallKind::Do(Op::Inspect | Op::LookUp | Op::LookUpName | Op::LookUpToReplace)
-        | CallKind::Do(Op::Read(Read { from: Start::PeekAt(_), .. }))
-        | CallKind::Fork(_)
-        | CallKind::Unsubscribe => Use::None,
-        CallKind::Do(_) => Use::Once,
-    };
+    // A relay is renewing its subscription. Its reader was there all along, however long the
+    // relay was cut off.
+    if matches!(kind, CallKind::Subscribe(read, _) if read.stream == Some(stream.head.id)) {
+        return StreamUsage { call: Use::Tail, tailed: TailState::Now, ..StreamUsage::default() };
+    }
+    let call = kind.stream_use();
     StreamUsage { call, tailed: outage.tailed(stream, now), ..StreamUsage::default() }
 }
 

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, MemoryPool, Tenant};
 use freshet_core::stream::{Op, ProducerId, Refusal, Shortage};
@@ -203,14 +204,9 @@ impl StreamServer {
         });
     }
 
-    /// Notes that the clients of some running node cannot get through to this one.
-    pub fn note_relay_cut_off(&self) {
-        self.shards.note_outage(CUT_OFF_RELAY_NOTICED_WITHIN);
-        self.await_cut_off_readers();
-    }
-
-    /// Notes that some running node may be unable to tell this one of its readers.
-    pub fn await_cut_off_readers(&self) {
+    /// Notes that the clients of some node have been kept from this one, and stay away for the time that is `left`.
+    pub fn note_clients_kept_away(&self, left: Duration) {
+        self.shards.note_outage(CUT_OFF_RELAY_NOTICED_WITHIN, left);
         self.sequencer.relay_outage.note(self.context.host.wall());
     }
 

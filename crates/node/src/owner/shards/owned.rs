@@ -62,10 +62,12 @@ impl OwnedShards {
         });
     }
 
-    /// Notes that some clients have not been able to reach any of the shards for this long.
-    pub fn note_outage(&self, length: Duration) {
+    /// Notes that some clients have not been able to reach any of the shards for the time that has `passed`, and will
+    /// not for the time that is `left`.
+    pub fn note_outage(&self, passed: Duration, left: Duration) {
+        let end = self.context.host.wall() + left;
         for shard in self.current().open_shards() {
-            shard.outage_log.lock().note_wait(length, self.context.host.wall());
+            shard.outage_log.lock().note_wait(passed + left, end);
         }
     }
 

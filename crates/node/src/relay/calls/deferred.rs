@@ -76,7 +76,9 @@ impl DeferredCalls {
             refused_on.is_some() && queue.last_applied_serial > pending.call.id.serial;
         let is_out_of_time = host.now() + MIN_CALL_TIME > pending.deadline;
         if is_overtaken || is_out_of_time || pending.is_cancelled() {
-            return queue.remove(index).complete(host, Err(Refusal::Overloaded(shortage)));
+            return queue
+                .remove(index)
+                .complete(&calls.context, Err(Refusal::Overloaded(shortage)));
         }
         let hash = queue.hash;
         match refused_on.filter(|_| queue.has_ordered_in_flight_after(index)) {

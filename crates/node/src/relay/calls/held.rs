@@ -90,9 +90,8 @@ impl HeldCalls {
             if outcome.is_some() || pending.sent.is_none() {
                 queue.end_attempt(&pending);
             }
-            let host = &self.calls.context.host;
             if let Some(outcome) = outcome {
-                pending.complete(host, outcome);
+                pending.complete(&self.calls.context, outcome);
                 continue;
             }
             let detour = pending.detour(&route, &self.calls.pool);
@@ -110,7 +109,7 @@ impl HeldCalls {
                 _ if pending.is_cancelled() => continue,
                 CallRoute::Stopped(_) if pending.may_have_applied() => {}
                 CallRoute::Stopped(reason) => {
-                    pending.complete(host, Err(Refusal::Damaged(reason.clone())));
+                    pending.complete(&self.calls.context, Err(Refusal::Damaged(reason.clone())));
                     continue;
                 }
                 CallRoute::Open(link, epoch)

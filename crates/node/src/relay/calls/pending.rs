@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, MemoryPool, Patience};
-use freshet_core::stream::{Outcome, Refusal, Shortage};
+use freshet_core::stream::{Outcome, Refusal, Shortage, Use};
 use freshet_core::{LogicalTime, NameHash, NodeEpoch, StreamEpoch, StreamTag};
-use freshet_host::{Event, Host, Instant};
+use freshet_host::{Event, Instant};
 
 use super::group::{OrderGroup, OrderGroupId};
 use super::outcomes::OutcomeSender;
 use super::route::CallRoute;
+use crate::context::NodeContext;
 use crate::peer::wire::{Call, CallKind};
+use crate::refusals::RefusedStreams;
 use crate::relay::peers::{PeerLink, PeerPool};
 use crate::timeline::StepEnd;
-use crate::timing::relay::CHANGE_LEASE;
+use crate::timing::relay::{CHANGE_LEASE, REFUSED_CALL_RETRIED_AFTER};
 use crate::waits::{CallWait, CallWaits};
 
 /// The time from which the owner must not decide a change that is sent `now`. A [large](Call::is_large)
@@ -146,8 +148,16 @@ impl RelayedCall {
     }
 
     /// Gives the client its outcome.
-    pub fn complete(mut self, host: &Host, outcome: Outcome) {
+    pub fn complete(mut self, context: &NodeContext, outcome: Outcome) {
         use Refusal::{Damaged, Overloaded, StaleProducer, StoreFull, Unavailable, Unknown};
+        let host = &context.host;
+        // An owner refuses a call for its WAL only once it has noted the use.
+        let may_be_unseen = matches!(outcome, Err(Overloaded(_) | Unavailable | Unknown))
+            && outcome != Err(Overloaded(Shortage::Log));
+        if may_be_unseen && self.call.kind.stream_use() != Use::None {
+            let stream = RefusedStreams::One(self.call.name.clone());
+            context.refusals.note(self.call.class.tenant, stream, REFUSED_CALL_RETRIED_AFTER);
+        }
         // These refusals, unlike the others, do not show that no earlier attempt took effect.
         let is_inconclusive = matches!(
             outcome,

@@ -215,10 +215,9 @@ impl CallTable {
 
     /// Adds a new call to its stream's queue, and sends, holds or defers it there.
     fn enqueue(&self, hash: NameHash, mut pending: RelayedCall, origin: &CallOrigin) {
-        let host = &self.context.host;
         let routes = self.routes();
         if routes.is_shut_down() {
-            return pending.complete(host, Err(Refusal::Unavailable));
+            return pending.complete(&self.context, Err(Refusal::Unavailable));
         }
         let route = self.route_of(&routes, &pending, hash);
         let backpressure = match &route {
@@ -228,7 +227,7 @@ impl CallTable {
             _ => None,
         };
         if let Some(shortage) = backpressure.filter(|_| origin.patience == Patience::GivesUp) {
-            return pending.complete(host, Err(Refusal::Overloaded(shortage)));
+            return pending.complete(&self.context, Err(Refusal::Overloaded(shortage)));
         }
         let mut queues = self.queues.lock(hash);
         // Under this lock, a new serial puts the call behind all that the queue has sent.
@@ -367,7 +366,7 @@ impl CallTable {
                 matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Subscribe(..));
             match outcome {
                 Ok(Answer::Fork(referral)) if is_read => on_referral(pending, *referral),
-                outcome => pending.complete(&self.context.host, outcome),
+                outcome => pending.complete(&self.context, outcome),
             }
         });
     }
@@ -409,16 +408,16 @@ impl CallTable {
                 if pending.may_have_applied() {
                     sent.push(pending);
                 } else {
-                    pending.complete(&self.context.host, Err(Refusal::Unavailable));
+                    pending.complete(&self.context, Err(Refusal::Unavailable));
                 }
             }
         }
         sent.sort_by_key(|pending| (pending.deadline, pending.call.id));
-        let host = self.context.host.clone();
+        let context = self.context.clone();
         self.context.host.detach(async move {
             for pending in sent {
-                host.sleep(pending.deadline - host.now()).await;
-                pending.complete(&host, Err(Refusal::Unavailable));
+                context.host.sleep(pending.deadline - context.host.now()).await;
+                pending.complete(&context, Err(Refusal::Unavailable));
             }
         });
     }

@@ -95,7 +95,7 @@ impl InheritedReader {
     pub fn complete(self: &Arc<Self>, pending: RelayedCall, referral: ForkReply) {
         let host = &self.calls.context.host;
         let ForkReply::Inherited { info, sources } = referral else {
-            return pending.complete(host, Err(Refusal::Unavailable));
+            return pending.complete(&self.calls.context, Err(Refusal::Unavailable));
         };
         let this = self.clone();
         host.detach(async move {
@@ -110,7 +110,7 @@ impl InheritedReader {
             let is_overtaken =
                 class.is_ordered && matches!(outcome, Some(Err(Refusal::NotFound | Refusal::Gone)));
             let outcome = outcome.filter(|_| !is_overtaken);
-            pending.complete(host, outcome.unwrap_or(Err(Refusal::Unavailable)));
+            pending.complete(&this.calls.context, outcome.unwrap_or(Err(Refusal::Unavailable)));
         });
     }
 
