@@ -108,15 +108,15 @@ async fn a_rebuild_after_a_reboot_counts_the_time_up_to_the_last_checkpoint() {
 
 #[tokio::test(start_paused = true)]
 async fn a_fixed_expiry_that_the_clock_jumps_over_keeps_the_time_that_it_had_left() {
-    for (reboots, is_corrected) in [(false, false), (true, false), (false, true), (true, true)] {
+    for (restarts, is_corrected) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut rig, machine) = rig_with_one_clock();
         let mut node = reboot(&mut rig, &machine, 0).await;
         create_with(&node, 0, expiring(Expiry::At(node.host().wall() + SECOND * 60))).await;
         let [before, after] = [58, 63].map(|seconds| rig.host.sleep(SECOND * seconds));
         machine.wall.set(DAY_MS);
-        if reboots {
+        if restarts {
             drop(node);
-            node = reboot(&mut rig, &machine, 1).await;
+            node = machine.in_boot(0).start(&mut rig).await;
         }
         rig.host.sleep(SECOND * 20).await;
         assert!(exists(&node, &name(0)).await);
@@ -179,12 +179,13 @@ async fn a_restore_leaves_out_just_what_had_expired_by_the_uptime() {
     }
 }
 
-/// Starts a node a day after stream 0 was left with a minute until its fixed expiry.
-async fn start_past_a_fixed_expiry(rig: &mut Rig, machine: &Skewed) -> Node {
+/// Starts a node in the boot with this number, a day after stream 0 was left in boot 0 with a minute until its fixed expiry.
+async fn start_past_a_fixed_expiry(rig: &mut Rig, machine: &Skewed, boot: u128) -> Node {
     let node = reboot(rig, machine, 0).await;
     create_with(&node, 0, expiring(Expiry::At(node.host().wall() + SECOND * 60))).await;
     drop(node);
-    let node = reboot(rig, machine, 1).await;
+    machine.wall.set(DAY_MS);
+    let node = machine.in_boot(boot).start(rig).await;
     rig.host.sleep(SECOND * 20).await;
     node
 }
@@ -195,9 +196,9 @@ fn append_or_create() -> Op {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stream_whose_fixed_expiry_has_passed_during_a_stop_takes_no_append() {
+async fn a_stream_whose_fixed_expiry_the_clock_has_jumped_over_takes_no_append() {
     let (mut rig, machine) = rig_with_one_clock();
-    let node = start_past_a_fixed_expiry(&mut rig, &machine).await;
+    let node = start_past_a_fixed_expiry(&mut rig, &machine, 0).await;
     for append in [stamped(0, "new"), append_or_create()] {
         assert_eq!(node.call(name(0), append).await, Err(Refusal::Unavailable));
     }
@@ -214,7 +215,7 @@ async fn a_deletion_a_new_expiry_or_a_corrected_clock_ends_the_doubt_about_a_fix
     let both = &["kept", "new"][..];
     for (remedy, records) in [(Some(Op::Delete), &both[1..]), (Some(keep), both), (None, both)] {
         let (mut rig, machine) = rig_with_one_clock();
-        let node = start_past_a_fixed_expiry(&mut rig, &machine).await;
+        let node = start_past_a_fixed_expiry(&mut rig, &machine, 0).await;
         match remedy {
             Some(op) => drop(node.call(name(0), op).await.unwrap()),
             None => machine.wall.set(0),
@@ -230,6 +231,6 @@ async fn a_deletion_a_new_expiry_or_a_corrected_clock_ends_the_doubt_about_a_fix
 #[should_panic(expected = "bug 520")]
 async fn a_name_is_free_at_once_if_its_fixed_expiry_has_passed_during_a_stop() {
     let (mut rig, machine) = rig_with_one_clock();
-    let node = start_past_a_fixed_expiry(&mut rig, &machine).await;
+    let node = start_past_a_fixed_expiry(&mut rig, &machine, 1).await;
     assert!(node.call(name(0), append_or_create()).await.is_ok(), "bug 520");
 }
