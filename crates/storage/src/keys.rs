@@ -67,6 +67,7 @@ pub(crate) const BACKUP_HOLDS: &str = "backup-holds/";
 pub(crate) const BACKUP_PENDING: &str = "backup-pending";
 pub(crate) const BACKUP_PRUNING: &str = "backup-pruning";
 pub(crate) const TIME_SETTING: &str = "clock/setting";
+pub(crate) const JUMPS: &str = "clock/jumps";
 pub(crate) const STOPS: &str = "clock/stops";
 pub(crate) const UPGRADE_TIME: &str = "clock/upgraded";
 pub(crate) const CHECKS: &str = "checks/";

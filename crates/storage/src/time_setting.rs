@@ -4,7 +4,7 @@
 use freshet_core::Timestamp;
 use freshet_core::cluster::TimeSetting;
 use freshet_core::codec::Versioned;
-use freshet_core::stream::ClusterStop;
+use freshet_core::stream::{ClockJump, ClusterStop};
 use serde::{Deserialize, Serialize};
 
 use crate::{Put, RetryingStore, frame, keys};
@@ -52,6 +52,45 @@ impl StopList {
             write_framed(bucket, keys::STOPS, &list).await;
         }
         list
+    }
+}
+
+/// The latest jumps of the cluster's time that have not been taken back, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct JumpList(pub Vec<ClockJump>);
+
+impl Versioned for JumpList {
+    const VERSION: u8 = 1;
+}
+
+impl JumpList {
+    /// A jump matters for a day.
+    const MAX_JUMPS: usize = 64;
+
+    pub async fn read(bucket: &RetryingStore) -> Self {
+        read_framed(bucket, keys::JUMPS).await.unwrap_or_default()
+    }
+
+    /// Notes that the time is about to step to `to`. It `is_seen` if the uptime shows that the time is really `from`.
+    /// Several nodes may note one step, and that changes the list only once.
+    pub async fn note_step(bucket: &RetryingStore, from: Timestamp, to: Timestamp, is_seen: bool) {
+        let Self(stored) = Self::read(bucket).await;
+        let mut jumps = stored.clone();
+        if to < from {
+            // A correction takes back as much of a jump as it is long.
+            for jump in jumps.iter_mut().filter(|jump| to < jump.to) {
+                jump.to = if is_seen { to.min(jump.to - from.since(to)) } else { jump.from };
+            }
+            jumps.retain(|jump| jump.from < jump.to);
+        } else if is_seen {
+            // A jump that ends later is this one as another node has noted it, or was never made.
+            jumps.retain(|jump| jump.to <= from);
+            jumps.push(ClockJump { from, to });
+        }
+        if jumps != stored {
+            let list = Self(jumps.split_off(jumps.len().saturating_sub(Self::MAX_JUMPS)));
+            write_framed(bucket, keys::JUMPS, &list).await;
+        }
     }
 }
 

@@ -52,7 +52,7 @@ pub use rules::{decide, due_renewals, due_retention_trim, import};
 pub use saved_head::{FencePage, ProducerFence, SavedHead};
 pub use selection::{PageBudget, Selection, read_after};
 pub use settings::{BadContentType, ContentType, Expiry, ExpiryKind, Settings};
-pub use skipped_time::{ClockSteps, ClusterStop, SkippedTime};
+pub use skipped_time::{ClockJump, ClockSteps, ClusterStop, SkippedTime};
 pub use terms::{OffsetTerm, Terms};
 pub use ttl::{TailState, Ttl};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
-use crate::timing::{CLOCK_STEP_SPREAD, LONGEST_CLOCK_DOUBT};
+use crate::timing::LONGEST_CLOCK_DOUBT;
 
 /// The time that forward steps of the cluster's clock have skipped, and that ages nothing.
 ///
@@ -29,12 +29,22 @@ pub struct ClusterStop {
     pub skipped: SkippedTime,
 }
 
+/// A forward step that a machine's uptime has contradicted, so that its clocks were wrong before it or are wrong now.
+/// A step that only ends a stop is no jump.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockJump {
+    pub from: Timestamp,
+    pub to: Timestamp,
+}
+
 /// All that is known of the forward steps.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClockSteps<'a> {
     pub skipped: SkippedTime,
     /// Oldest first.
     pub stops: &'a [ClusterStop],
+    /// Oldest first.
+    pub jumps: &'a [ClockJump],
 }
 
 impl ClockSteps<'_> {
@@ -52,7 +62,7 @@ impl ClockSteps<'_> {
     /// The same without the steps that certainly came after this time.
     fn up_to(self, time: Timestamp) -> Self {
         let (stops, later) = self.stops.split_at(self.stops.partition_point(|it| it.began < time));
-        Self { skipped: later.first().map_or(self.skipped, |next| next.skipped), stops }
+        Self { skipped: later.first().map_or(self.skipped, |next| next.skipped), stops, ..self }
     }
 
     /// The time with which to compare, as of `time`, a deadline that was set `lifetime` ahead.
@@ -69,14 +79,16 @@ impl ClockSteps<'_> {
 
     /// When a stream with this fixed `deadline` expires.
     ///
-    /// A step that jumps over the deadline may be wrong, so the stream keeps the time that it had left. A step may also
+    /// A jump over the deadline may be wrong, so the stream keeps the time that it had left. A jump may also
     /// be right, and years long, so it keeps at most [`LONGEST_CLOCK_DOUBT`].
     pub(super) fn put_off(self, deadline: Timestamp) -> Timestamp {
-        self.groups().fold(deadline, |deadline, SkippedTime { total, until }| {
-            if until < deadline + CLOCK_STEP_SPREAD {
-                return deadline;
+        self.jumps.iter().fold(deadline, |deadline, &ClockJump { from, to }| {
+            let is_jumped_over = from < deadline && deadline <= to;
+            if is_jumped_over {
+                to + deadline.since(from).min(LONGEST_CLOCK_DOUBT)
+            } else {
+                deadline
             }
-            (deadline + total).min(until + LONGEST_CLOCK_DOUBT)
         })
     }
 }

@@ -11,18 +11,19 @@
 //! 2. It [steps](ClockReadings::step_from) forward only as far as all clocks are ahead of it. What a
 //!    step [skips](SkippedTime) counts towards no TTL or retention.
 //!
-//! So a TTL or a retention counts only time that a node's uptime, or each of several clocks, has seen pass.
+//! So a TTL or a retention counts only time that a node's uptime, or each of several clocks, has seen pass. A fixed
+//! expiry goes by the clocks, unless the uptime shows that they have [jumped](ClockJump) over it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, Command, Moment, TimeSetting};
-use freshet_core::stream::{ClusterStop, SkippedTime};
+use freshet_core::stream::{ClockJump, ClusterStop, SkippedTime};
 use freshet_core::timing::{CLOCK_STEP_SPREAD, heartbeat_interval};
 use freshet_core::{LogPosition, NodeEpoch, StreamEpoch, Timestamp};
 use freshet_host::{Host, watch};
 use freshet_meta::Wanted;
-use freshet_storage::time_setting::StopList;
+use freshet_storage::time_setting::{JumpList, StopList};
 use freshet_storage::{RetryingStore, time_setting};
 use futures::future::{join, join3};
 use parking_lot::Mutex;
@@ -47,6 +48,7 @@ pub(crate) struct ClusterClock {
     followed: watch::Sender<TimeSetting>,
     largest_lag: Mutex<Duration>,
     stops: Mutex<Arc<[ClusterStop]>>,
+    jumps: Mutex<Arc<[ClockJump]>>,
     upgraded_by: Mutex<Option<Timestamp>>,
 }
 
@@ -70,6 +72,8 @@ pub(crate) struct LocalTime {
     own_lead: i64,
     /// What [`TimeSetting::other_leads`] were for this node then.
     other_leads: Vec<i64>,
+    /// The origin that the uptime vouches for. It is `None` until the time has first been set in this boot.
+    origin_by_uptime: Option<i64>,
     /// The origin as the bucket has it, without what steps have skipped.
     saved_boot_time: Option<i64>,
 }
@@ -86,6 +90,7 @@ impl ClusterClock {
             map_watcher,
             largest_lag: Mutex::default(),
             stops: Mutex::default(),
+            jumps: Mutex::default(),
             upgraded_by: Mutex::default(),
             followed: watch::Sender::default(),
         }
@@ -104,6 +109,10 @@ impl ClusterClock {
     /// By how much the earliest of this node's clocks was behind the cluster's time, when they were last read.
     pub fn largest_lag(&self) -> Duration {
         *self.largest_lag.lock()
+    }
+
+    pub fn jumps(&self) -> Arc<[ClockJump]> {
+        self.jumps.lock().clone()
     }
 
     pub fn stops(&self) -> Arc<[ClusterStop]> {
@@ -210,6 +219,7 @@ impl ClusterClock {
                 widened_at: self.host().uptime(),
                 own_lead: 0,
                 other_leads: map.time.other_leads.clone(),
+                origin_by_uptime: by_uptime.map(|it| it.latest),
                 saved_boot_time: boot_time,
             };
             if self.agree(None, &mut time, skipped, steady, &readings, &map.time).await {
@@ -352,6 +362,13 @@ impl ClusterClock {
         if time.origin - origin > millis(SMALLEST_CLOCK_STEP) && left > setting.stepped_back_from {
             next.stepped_back_from = left + CLOCK_STEP_SPREAD;
         }
+        // A node that is late for a step only repeats it.
+        let is_new_step = next.skipped.total > setting.skipped.total + SMALLEST_CLOCK_STEP
+            || next.skipped != setting.skipped && origin < time.origin;
+        if is_new_step {
+            // The list comes first, so that no node has the step without it.
+            self.note_step(time, origin, now).await;
+        }
         if next != *setting || must_report {
             next.version += 1;
             next.other_leads = other_leads.clone();
@@ -364,18 +381,35 @@ impl ClusterClock {
             time_setting::save_if_later(&self.store, &next).await;
         }
 
-        if self.store.is_local() && next.skipped != self.followed.borrow().skipped {
+        let has_other_steps = next.skipped != self.followed.borrow().skipped;
+        if has_other_steps {
+            let JumpList(mut jumps) = JumpList::read(&self.store).await;
+            jumps.retain(|jump| jump.to <= now + CLOCK_STEP_SPREAD);
+            *self.jumps.lock() = jumps.into();
+        }
+        if self.store.is_local() && has_other_steps {
             let present = ClusterStop { began: now, skipped: next.skipped };
             *self.stops.lock() = StopList::update(&self.store, present, false).await.0.into();
         }
         *self.largest_lag.lock() = readings.largest_lag(bounds);
         let own_lead = readings.own.lead(bounds);
-        *time = LocalTime { bounds, origin, own_lead, other_leads, ..*time };
+        let origin_by_uptime = Some(origin);
+        *time = LocalTime { bounds, origin, origin_by_uptime, own_lead, other_leads, ..*time };
         self.followed.send_modify(|followed| {
             *followed = next;
             self.host().set_wall_origin(time.wall_origin());
         });
         true
+    }
+
+    /// Notes in the list of jumps that `time` is about to step to this `origin`, by which it is `now`.
+    async fn note_step(&self, time: &LocalTime, origin: i64, now: Timestamp) {
+        // After a stop, the time may have begun behind the uptime's. To make that up is no jump.
+        let seen = time.origin_by_uptime.map(|it| it.min(origin).max(time.origin));
+        let from = Timestamp(now.0.saturating_add_signed(seen.unwrap_or(time.origin) - origin));
+        if from != now {
+            JumpList::note_step(&self.store, from, now, seen.is_some()).await;
+        }
     }
 
     /// Returns whether the setting has taken effect.
@@ -405,6 +439,7 @@ impl LocalTime {
         self.widened_at += Duration::from_millis((drift * DRIFT_DIVISOR) as u64);
         self.bounds = widened.narrowed_to(reading);
         self.origin = self.bounds.nearest(self.origin);
+        self.origin_by_uptime = Some(self.origin);
     }
 
     fn wall_origin(&self) -> Timestamp {

@@ -25,6 +25,7 @@ mod failover_floors;
 mod faults;
 mod feed;
 mod fingerprints;
+mod fixed_expiry_model;
 mod forks;
 mod gathering;
 mod growth;

@@ -226,9 +226,7 @@ async fn a_deletion_a_new_expiry_or_a_corrected_clock_ends_the_doubt_about_a_fix
     }
 }
 
-/// The node sees what it would if its clock had jumped, and the stream still had 40 s to live.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 520")]
 async fn a_name_is_free_at_once_if_its_fixed_expiry_has_passed_during_a_stop() {
     let (mut rig, machine) = rig_with_one_clock();
     let node = start_past_a_fixed_expiry(&mut rig, &machine, 1).await;

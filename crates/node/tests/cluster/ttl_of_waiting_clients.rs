@@ -20,6 +20,8 @@ use crate::rig::{Rig, name};
 use crate::seeded::run_with_seed;
 use crate::ttl::exists;
 
+/// A seed is also the time of day in nanoseconds.
+const FIRST_SEED: u64 = 1_800_000_000_000_000_000;
 const SECOND: Duration = Duration::from_secs(1);
 const TTL: Duration = Duration::from_secs(16);
 /// The longest `Retry-After`, and the time for which the clients of a sealed node are awaited.
@@ -182,7 +184,7 @@ fn clients_that_obey_find_their_streams_after_any_faults_of_their_node() {
     let count = std::env::var("FRESHET_EXPIRY_HISTORIES").map_or(6, |it| it.parse().unwrap());
     let kinds =
         [NoMemory, Overload, CutFromPeers, CutFromPeersAndDatabase, CutWhileTheDatabaseIsDown];
-    for seed in 0..count {
+    for seed in FIRST_SEED..FIRST_SEED + count {
         run_with_seed(seed, async {
             let host = Rig::new().host;
             let below = |bound: usize| host.random() as usize % bound;

@@ -22,7 +22,7 @@ use freshet_node::wire::{PacketHeader, PeerRequest, PeerResponse};
 use freshet_storage::backup::{Backup, BackupHold, PruneNote, SourceIdentity, SpooledOp};
 use freshet_storage::lsm::{Extent, RunLabel, Table};
 use freshet_storage::markers::{Adoptions, MarkerBody};
-use freshet_storage::time_setting::{BootTime, StopList, UpgradeTime};
+use freshet_storage::time_setting::{BootTime, JumpList, StopList, UpgradeTime};
 use freshet_storage::wal::{EndCopy, GapReport, ProgressReport, WalHeader};
 
 use crate::format::{Format, Value, first_difference};
@@ -47,6 +47,7 @@ fn formats() -> Vec<Format> {
         Format::versioned::<FeedPosition>("FeedPosition"),
         Format::versioned::<GapReport>("GapReport"),
         Format::versioned::<GroupRecord>("GroupRecord"),
+        Format::versioned::<JumpList>("JumpList"),
         Format::versioned::<MarkerBody>("MarkerBody"),
         Format::versioned::<NodeReport>("NodeReport"),
         Format::versioned::<Pairing>("Pairing"),

@@ -216,7 +216,7 @@ impl Sequencer {
         }
         Context {
             now,
-            steps: ClockSteps { skipped, stops: &[] },
+            steps: ClockSteps { skipped, ..ClockSteps::default() },
             clock_lag,
             floor: batch.floor(now),
             after: LogicalTime { epoch: call.epoch, batch: batch.number() + 1 },
@@ -472,8 +472,13 @@ impl Sequencer {
         context: &Context,
     ) {
         let ClockSteps { skipped, .. } = context.steps;
-        let stops = (!skipped.total.is_zero()).then(|| self.context.clock.stops());
-        let steps = ClockSteps { skipped, stops: stops.as_deref().unwrap_or_default() };
+        let clock = &self.context.clock;
+        let lists = (!skipped.total.is_zero()).then(|| (clock.stops(), clock.jumps()));
+        let steps = lists.as_ref().map_or(context.steps, |(stops, jumps)| ClockSteps {
+            skipped,
+            stops,
+            jumps,
+        });
         let context = &Context { steps, ..*context };
         let acknowledged = self.wal.acknowledged();
         if let Some(deadline) = stream.head.deadline() {
