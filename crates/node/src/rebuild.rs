@@ -275,13 +275,14 @@ async fn rebuild_from(
         tables.extend(recovered);
         report(format!("Recovered {done} of {wals} logs"));
     }
-    // The bucket does not tell when the old nodes stopped serving, only that they ran until their last table.
+    // A marker of release 0.3.0 or earlier does not tell when its node last served, only that it ran until its last table.
     // A backup's own tables show nothing of that, since it may have been taken during the outage.
     let backed_up = replayer.time_of_backup(&roots.all()[0]).await;
     let last_outage = last_written(&roots, backed_up).map(ShardOutage::since);
     for root in roots.all() {
         let mut outages = outages[&root.node].of(root.range.start);
-        last_outage.inspect(|&outage| outages.add(outage));
+        let is_marked = root.body.outages.of(root.range.start).is_open_ended();
+        last_outage.filter(|_| !is_marked).inspect(|&outage| outages.add(outage));
         let row = |&outage| outage_row(root.range, root.shard().epoch, outage);
         tables.extend(outages.as_slice().iter().map(row));
     }

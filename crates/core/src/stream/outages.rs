@@ -86,6 +86,11 @@ impl ShardOutages {
         &self.0
     }
 
+    /// Whether the last outage has no end, so that nobody is known to serve the shard.
+    pub fn is_open_ended(&self) -> bool {
+        self.0.last().is_some_and(|last| !last.has_end())
+    }
+
     pub fn add(&mut self, outage: ShardOutage) {
         self.0.push(outage);
         self.0.sort();

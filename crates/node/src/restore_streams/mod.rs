@@ -299,21 +299,25 @@ where
     async fn has_expired(&self, saved: &SavedStream, taken: Timestamp) -> Result<bool, Error> {
         let SavedStream { name, head } = saved;
         let outages = self.backup.outages_of(name);
+        let knows_last_service = outages.is_open_ended();
         let usage = StreamUsage { outages, ..StreamUsage::default() };
         let is_due = |now| due_expiry_change(head, usage, &self.context_at(now)).is_some();
         if head.ttl().is_none() {
             return Ok(is_due(self.now));
         } else if head.is_tailed() || !is_due(taken) {
             return Ok(false);
+        } else if knows_last_service {
+            return Ok(true);
         }
-        // A backup that was taken while all nodes were dead cannot know of that outage.
+        // A backup of release 0.3.0 or earlier does not tell whether any node was running when it was taken.
         let item = Item { name: name.clone(), op: Op::Inspect };
         let live = (self.send)(vec![item.into()]).await?.remove(0);
         Ok(!matches!(live, Ok(Ok(Answer::Found(info))) if info.id == head.id))
     }
 
     fn context_at(&self, now: Timestamp) -> Context<'static> {
-        let steps = ClockSteps { skipped: self.backup.time_setting.skipped, stops: &[] };
+        let steps =
+            ClockSteps { skipped: self.backup.time_setting.skipped, ..ClockSteps::default() };
         let clock_lag = self.backup.time_setting.largest_lag();
         Context { now, steps, clock_lag, ..Context::default() }
     }

@@ -189,6 +189,11 @@ pub const HOT_READ_LIFETIME: Duration = Duration::from_secs(30);
 
 // Progress markers.
 
+/// How often an owner saves a marker while its tables have a deadline that has passed. A stream that lapses within
+/// this time before a backup or a loss can come back for one grace.
+pub const LAPSE_MARKER_INTERVAL: Duration = Duration::from_secs(60);
+/// How often an idle owner looks for such deadlines.
+pub const LAPSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after releasing a shard a node looks for its new owner's marker. A healthy adoption takes
 /// less.
 pub const HANDOVER_CHECK_DELAY: Duration = Duration::from_millis(500);

@@ -408,7 +408,6 @@ async fn a_stream_that_expired_unseen_comes_back_with_no_restore_and_no_move() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 442")]
 async fn a_restore_of_an_idle_cluster_brings_back_no_stream_that_expired_unseen() {
     let [after_a_move, after_a_restore] = comes_back(true).await;
     assert!(!after_a_move);

@@ -172,7 +172,6 @@ async fn a_rebuild_and_a_whole_restore_know_of_a_grace_in_which_other_streams_we
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 442")]
 async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_while_no_node_ran() {
     let rig = Rig::new();
     create_streams(&rig, &rig.start(1).await[0]).await;
@@ -201,6 +200,42 @@ async fn a_restore_by_prefix_has_a_stream_whose_ttl_lapsed_while_its_recovery_hu
     restore(&node, (&vault, &backup), select("again/", false)).await;
     assert!(!exists(&node, &StreamName::new("again/2").unwrap()).await);
     assert!(exists(&node, &StreamName::new("again/0").unwrap()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_restore_judges_ttls_as_of_the_last_minute_in_which_an_idle_cluster_served() {
+    for way in ["by prefix", "whole", "rebuild"] {
+        let rig = Rig::new();
+        let node = rig.start(1).await.remove(0);
+        let ttls = [10, 100, 200, 330, 400, 1000];
+        for (index, seconds) in ttls.into_iter().enumerate() {
+            let settings = Settings { expiry: Expiry::Idle { seconds }, ..Settings::default() };
+            let create = Create { settings, ..Create::default() };
+            node.call(name(index), Op::Create(create)).await.unwrap();
+        }
+        rig.host.sleep(Duration::from_secs(300)).await;
+        drop(node);
+        rig.host.sleep(Duration::from_secs(300)).await;
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+        let (_rig, node) = match way {
+            "whole" => vault.restore(&backup).await,
+            "by prefix" => {
+                let other = rig.empty_beside();
+                let node = other.start(1).await.remove(0);
+                restore(&node, (&vault, &backup), select("streams/", false)).await;
+                (other, node)
+            }
+            _ => {
+                lose_and_rebuild(&rig).await;
+                let node = rig.start(1).await.remove(0);
+                (rig.empty_beside(), node)
+            }
+        };
+        for (index, seconds) in ttls.into_iter().enumerate() {
+            assert_eq!(exists(&node, &name(index)).await, seconds > 300, "{way}: {seconds} s");
+        }
+    }
 }
 
 /// Adds a member of release 0.3.0, which has no process.

@@ -60,8 +60,10 @@ impl Root {
         Shard { deferred: self.deferred().to_vec(), ..shard }
     }
 
-    /// The outages of some `roots` of one node. If that node has been sealed, nobody has served them since. The bucket
-    /// does not tell when it stopped, only that it ran until its last table.
+    /// The outages of some `roots` of one node. The last begins with the node's marker, and has no end.
+    ///
+    /// A marker of release 0.3.0 or earlier lacks that outage. If its node has been sealed, the bucket only tells that
+    /// the node ran until its last table.
     pub async fn outages_of(roots: &[Self], bucket: &RetryingStore) -> OutagesByShard {
         let Self { node, body, .. } = &roots[0];
         let tables = body.shards.iter().flat_map(|shard| &shard.tables);
@@ -69,8 +71,9 @@ impl Root {
         let last = has_seal_notice(bucket, *node).await.then_some(last);
         let mut outages = OutagesByShard::default();
         for Self { range, .. } in roots {
-            outages.add(*range, body.outages.of(range.start).as_slice());
-            outages.add(*range, last.as_slice());
+            let marked = body.outages.of(range.start);
+            outages.add(*range, marked.as_slice());
+            outages.add(*range, last.filter(|_| !marked.is_open_ended()).as_slice());
         }
         outages
     }

@@ -25,7 +25,9 @@ use crate::context::NodeContext;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
 use crate::owner::wal::WalRings;
 use crate::sweep_schedule::SweepSchedule;
-use crate::timing::owner::{HANDOVER_CHECK_DELAY, LONGEST_HANDOVER_CHECK_DELAY};
+use crate::timing::owner::{
+    HANDOVER_CHECK_DELAY, LAPSE_CHECK_INTERVAL, LONGEST_HANDOVER_CHECK_DELAY,
+};
 
 /// How many rounds are made only for objects that other nodes' markers hold. Those markers are due
 /// within a round. After that the objects wait for more garbage, so that an idle node makes no requests.
@@ -130,6 +132,7 @@ impl GarbageCollector {
                     biased;
                     () = self.added.notified() => {}
                     _ = is_raised => version = self.context.map().version(),
+                    () = self.until_marker_lacks_lapses() => {}
                 }
                 retries = HELD_OBJECT_RETRIES;
             } else {
@@ -141,6 +144,12 @@ impl GarbageCollector {
         }
     }
 
+    async fn until_marker_lacks_lapses(&self) {
+        while !self.markers.lacks_lapses() {
+            self.context.host.sleep(LAPSE_CHECK_INTERVAL).await;
+        }
+    }
+
     /// Makes one round, for the new garbage and what was `held`. Returns what is still held.
     async fn collect(&self, held: BTreeSet<ObjectId>) -> BTreeSet<ObjectId> {
         let Garbage { mut keys, mut run_objects, trim_point, waiters: _waiters } =
@@ -148,7 +157,7 @@ impl GarbageCollector {
         run_objects.extend(held);
         if keys.is_empty() && run_objects.is_empty() && trim_point.is_none() {
             // Other nodes may have garbage that only this node's marker holds.
-            if self.markers.is_behind() {
+            if self.markers.is_behind() || self.markers.lacks_lapses() {
                 self.prepare_deletion(BTreeSet::new()).await;
             }
             return run_objects;

@@ -1,9 +1,14 @@
 //! This node epoch's [progress markers](freshet_storage::markers).
+//!
+//! A marker is also the bucket's last sign that its shards were served. So it gives each an outage that begins with
+//! the marker and has no end, and a restore judges TTLs as of that time.
 
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use freshet_core::Timestamp;
 use freshet_core::cluster::{ClusterVersion, LogBuckets};
+use freshet_core::stream::ShardOutage;
 use freshet_meta::{MetadataSnapshot, Pairing};
 use freshet_storage::markers::{Adoptions, MarkerBody, MarkerReceipt, ProgressMarker};
 use futures::future::join3;
@@ -14,6 +19,7 @@ use super::owned::OwnedShards;
 use super::shard_set::{OwnedShard, ShardSet};
 use crate::context::NodeContext;
 use crate::owner::wal::WalRings;
+use crate::timing::owner::LAPSE_MARKER_INTERVAL;
 
 pub(crate) struct Markers {
     context: Arc<NodeContext>,
@@ -32,6 +38,8 @@ struct SavedMarker {
     floor: u64,
     version: ClusterVersion,
     adoptions: Bytes,
+    /// When its saving began.
+    time: Timestamp,
     /// The set of shards that the marker shows.
     set: Weak<ShardSet>,
 }
@@ -78,10 +86,11 @@ impl Markers {
                     && latest.floor == floor
                     && latest.set.as_ptr() == Arc::as_ptr(&set)
             });
-            if is_saved && failed.is_empty() {
+            if is_saved && failed.is_empty() && !self.lacks_lapses() {
                 return check().await;
             }
-            let body = self.body(floor, &set);
+            let time = self.context.host.wall();
+            let body = self.body(floor, &set, time);
             if marker.save(bucket, &body).await {
                 let adoptions = Adoptions::encode(&body.shards);
                 let saved = SavedMarker {
@@ -89,6 +98,7 @@ impl Markers {
                     floor,
                     version: body.version,
                     adoptions,
+                    time,
                     set: Arc::downgrade(&set),
                 };
                 let receipt = async {
@@ -131,13 +141,18 @@ impl Markers {
         }
     }
 
-    fn body(&self, floor: u64, set: &ShardSet) -> MarkerBody {
+    fn body(&self, floor: u64, set: &ShardSet, time: Timestamp) -> MarkerBody {
         let Pairing { bucket_name, life, .. } = self.context.claims.pairing();
         let owned = set.shards.iter().map(OwnedShard::as_marked);
         let map = self.context.map();
         let uncleared = map.uncleared_log_buckets().into_iter().map(str::to_owned);
         let mut outages = set.marked_outages.clone();
-        set.shards.iter().for_each(|it| outages.add(it.range(), it.outage_log.lock().as_slice()));
+        // After a pause, the logs may not have that outage yet.
+        let afterwards = ShardOutage::since(time - self.shards.unstored_outage());
+        for shard in &set.shards {
+            outages.add(shard.range(), shard.outage_log.lock().as_slice());
+            outages.add(shard.range(), &[afterwards]);
+        }
         MarkerBody {
             version: map.version(),
             seed: self.context.identity.seed,
@@ -160,6 +175,18 @@ impl Markers {
     /// The latest marker that is known to be in the bucket.
     pub fn latest(&self) -> Option<ProgressMarker> {
         self.latest.lock().as_ref().map(|saved| saved.marker)
+    }
+
+    /// Whether a stream in the tables may have lapsed since the latest marker, so that a restore would bring it back. A
+    /// table has only its first deadline. Once that has passed, any stream may lapse at any time until it is compacted.
+    pub fn lacks_lapses(&self) -> bool {
+        let Some(saved_at) = self.latest.lock().as_ref().map(|saved| saved.time) else {
+            return false;
+        };
+        let (now, set) = (self.context.host.wall(), self.shards.current());
+        let is_old = saved_at + LAPSE_MARKER_INTERVAL <= now;
+        let tables = set.open_shards().flat_map(|shard| shard.manifest.tables());
+        tables.filter_map(|table| table.expires).any(|it| it <= now && (is_old || saved_at < it))
     }
 
     /// Whether the latest marker lacks a commit or has a lower floor, and so holds on to more objects
