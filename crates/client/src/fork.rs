@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, ContentType, Expiry, Info, Op, Refusal, Retention, Settings};
-use freshet_core::{LogicalTime, NodeEpoch, Offset, StreamEpoch, StreamId, StreamName, Timestamp};
+use freshet_core::{LogicalTime, NodeEpoch, Offset, StreamEpoch, StreamId, StreamName, rfc3339};
 use http::{HeaderMap, Method};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
@@ -87,9 +87,7 @@ fn described(answer: &HeaderMap) -> Option<Info> {
     let offset = |name| text(name)?.parse().ok().map(|offset: Offset| offset.seq);
     let expiry = match (number("stream-ttl"), text("stream-expires-at")) {
         (Some(seconds), _) => Expiry::Idle { seconds },
-        (_, Some(time)) => Expiry::At(Timestamp(
-            time.parse::<jiff::Timestamp>().ok()?.as_millisecond().try_into().ok()?,
-        )),
+        (_, Some(time)) => Expiry::At(rfc3339::parse(time)?),
         _ => Expiry::Never,
     };
     let retention = number("freshet-retention").map(Retention::from_secs).transpose().ok()?;

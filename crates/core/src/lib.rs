@@ -22,6 +22,7 @@ mod offset;
 mod portion;
 mod producer_id;
 mod record;
+pub mod rfc3339;
 pub mod stand_in;
 pub mod stream;
 pub mod timing;

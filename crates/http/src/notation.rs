@@ -6,6 +6,7 @@ use std::num::NonZeroU64;
 
 use freshet_core::batch::MAX_NUMBER;
 use freshet_core::cluster::Moment;
+use freshet_core::rfc3339;
 use freshet_core::stream::{Configure, Expiry, ExpiryKind, Op, Retention};
 use freshet_core::{LogicalTime, MarkedOffset, StreamId, Timestamp};
 
@@ -75,17 +76,15 @@ pub fn number(what: &str, text: &[u8]) -> Result<u64, ApiError> {
 
 /// Parses an RFC 3339 time.
 pub fn time(what: &str, text: &[u8]) -> Result<Timestamp, ApiError> {
-    match jiff::fmt::temporal::DateTimeParser::new().parse_timestamp(text) {
-        Ok(time) => Ok(Timestamp(time.as_millisecond().max(0).unsigned_abs())),
-        Err(_) => Err(ApiError::bad_request(format_args!(
+    rfc3339::parse(text).ok_or_else(|| {
+        ApiError::bad_request(format_args!(
             "give {what} an RFC 3339 time, such as 2030-01-31T12:00:00Z"
-        ))),
-    }
+        ))
+    })
 }
 
 pub fn write_time(time: Timestamp) -> String {
-    let time = i64::try_from(time.0).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
-    format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
+    rfc3339::write(time)
 }
 
 /// Parses what [`write_moment`] has written.
@@ -129,5 +128,13 @@ mod tests {
         let noon = time("t", b"2030-01-31T14:00:00.250+02:00").unwrap();
         assert_eq!(write_time(noon), "2030-01-31T12:00:00.250Z");
         assert!(time("t", b"2030-01-31T12:00:00").is_err());
+    }
+
+    #[test]
+    fn the_last_time_of_the_year_9999_is_accepted_in_every_zone() {
+        for zone in ["Z", "+00:00", "-08:00"] {
+            let last = time("t", format!("9999-12-31T23:59:59.9999999{zone}").as_bytes()).unwrap();
+            assert_eq!(write_time(last), "9999-12-31T23:59:59.999Z");
+        }
     }
 }

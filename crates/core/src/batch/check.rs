@@ -7,14 +7,12 @@ use super::{Item, MAX_READS};
 use crate::stream::{
     Append, BadProducerId, Configure, ContentType, Create, Expiry, Op, ProducerId, Read, Start,
 };
-use crate::{BadHeaders, Bodies, Record, RecordTooLarge, Timestamp};
+use crate::{BadHeaders, Bodies, Record, RecordTooLarge};
 
 /// The largest number in the protocol: JavaScript's `Number.MAX_SAFE_INTEGER`.
 pub const MAX_NUMBER: u64 = (1 << 53) - 1;
 /// The highest number at which an imported stream may begin, so that it never reaches that one.
 const MAX_IMPORTED_SEQ: u64 = MAX_NUMBER / 2;
-/// The end of the year 9999, the last time that a header can state.
-const LATEST_EXPIRY: Timestamp = Timestamp(253_402_300_799_999);
 /// The size limit of a writer's sequence, which stays in the stream's head until the next replaces
 /// it.
 pub const MAX_WRITER_SEQ_BYTES: usize = 256;
@@ -131,7 +129,7 @@ fn check_expiry(expiry: Expiry) -> Result<(), Invalid> {
     match expiry {
         Expiry::Never => Ok(()),
         Expiry::Idle { seconds } => require(seconds <= MAX_NUMBER, Invalid::Expiry),
-        Expiry::At(time) => require(time <= LATEST_EXPIRY, Invalid::Expiry),
+        Expiry::At(time) => require(time <= crate::rfc3339::LATEST, Invalid::Expiry),
     }
 }
 
@@ -195,7 +193,10 @@ mod tests {
             (stamped(&"p".repeat(257), 0), BadProducerId.into()),
             (stamped("p", 1 << 53), Invalid::ProducerNumber),
             (Append { writer_seq: Some(vec![1; 257].into()), ..good() }, Invalid::WriterSeq),
-            (Append { or_create: Some(Expiry::At(Timestamp(1 << 48))), ..good() }, Invalid::Expiry),
+            (
+                Append { or_create: Some(Expiry::At(crate::Timestamp(1 << 48))), ..good() },
+                Invalid::Expiry,
+            ),
         ];
         assert_eq!(check_op(&Op::Append(stamped("p", MAX_NUMBER))), Ok(()));
         for (append, invalid) in cases {

@@ -100,9 +100,8 @@ fn unread_socket_bytes() -> Option<u64> {
     u64::try_from(queued.ok()?).ok().filter(|_| has_reader)
 }
 
-pub fn time(Timestamp(ms): Timestamp) -> String {
-    let time = i64::try_from(ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
-    format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
+pub fn time(time: Timestamp) -> String {
+    freshet_core::rfc3339::write(time)
 }
 
 pub fn count(number: u64, noun: &str) -> String {

@@ -143,9 +143,7 @@ fn content_type(text: &str) -> Result<ContentType, &'static str> {
 }
 
 pub fn instant(text: &str) -> Result<Timestamp, &'static str> {
-    let time = text.parse::<jiff::Timestamp>().ok();
-    let ms = time.and_then(|time| time.as_millisecond().try_into().ok());
-    ms.map(Timestamp).ok_or("give a time such as 2030-01-31T12:00:00Z")
+    freshet_core::rfc3339::parse(text).ok_or("give a time such as 2030-01-31T12:00:00Z")
 }
 
 /// Parses a time that must be in the future. The protocol would accept an expiry in the past, and
