@@ -100,7 +100,7 @@ These are single runs of the review's script `storm.py --rate 19000 --clients pa
 With all of them the node stored 18,800 or more in every 5 s of the two minutes after the cause, and the script gives `harm: 0`. At 16,000 a second, its queue was gone 85 s after the cause.
 
 **The cost.** Behind a long queue, a client with a large backlog opens about one connection a second, and its tails may have to resume. A paused producer can be told to wait for minutes, and its tenant's small connections wait in line meanwhile.
-A stream whose TTL is shorter than the pause can expire in it, if nothing else uses it.
+A stream whose TTL was shorter than the pause could expire in it, which became [bug 530](bug-530-clients-that-are-kept-away.md).
 npm's producer loses records on a 429, so only a gap of five or more gets one, which takes a `maxInFlight` above its default. An append with a producer pays a few more atomic operations.
 
 ## What is left

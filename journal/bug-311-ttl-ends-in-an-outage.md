@@ -20,7 +20,7 @@ Its other readers take that time only as a lower bound.
 
 A call that an owner refuses for a full WAL renews the TTL as any other call does.
 
-So does a request that a tenant's limit refuses. Its relay [collects the names](../crates/http/src/tenancy/refused_uses.rs), and reads nothing from each stream, at up to 1,000 streams a second for each subject.
+So does a request that a tenant's limit refuses. Its relay [collects the names](../crates/node/src/refusals.rs), and reads nothing from each stream, at up to 1,000 streams a second for each subject.
 For that it now parses the body of a refused batch call, which it used to read and drop. To count such refusals as an outage would have let one tenant stop all expiry.
 The tests are `a_read_that_a_tenants_limit_refuses_renews_the_ttl`, which was expected to fail, and the two after it.
 
@@ -44,8 +44,7 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 **What is left.**
 
 - A backup [has no outages](bug-442-rebuild-ends-ttls.md), and a node of 0.2.0 [neither writes nor ends any](bug-438-upgrade-revives-expired-streams.md).
-- A request that a relay refuses for lack of memory, or for a full link, is not known to the owner. Nor is one beyond a subject's 1,000 streams a second, or one at a relay that is cut from the database too, which is like a dead node to its clients.
-  `an_append_for_which_its_relay_has_no_memory_renews_the_ttl` is expected to fail, and nothing has been built for it.
+- Refusals for memory or for a full link, and a relay that is cut from the database too, were left open. [The fix of bug 530](bug-530-clients-that-are-kept-away.md) has closed them.
 
 **The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.
 

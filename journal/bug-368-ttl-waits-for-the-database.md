@@ -6,8 +6,8 @@
 
 **The fix.** An owner that is the only live member does not wait. It costs nothing.
 
-With several nodes the wait stays. A client may be retrying through a relay that is cut from the owner, and the owner cannot tell. To keep the stream is safe in both cases. docs/protocol.md says so.
-`a_replayed_streams_ttl_ends_while_the_database_is_down_though_its_owner_has_a_peer` is expected to fail. The owner could ask each peer instead of the database, which has not been tried.
+With several nodes the wait stayed at first, since a client may be retrying through a relay that is cut from the owner. Now [each peer tells the owner](bug-530-clients-that-are-kept-away.md#cuts) that it reaches it,
+and `a_replayed_streams_ttl_ends_while_the_database_is_down_though_its_owner_has_a_peer` passes.
 
 **The test** is `a_lone_node_waits_for_no_relays_readers_while_the_database_is_down`.
 The review's script `ttl_outlasts_a_database_outage_after_a_failover.py` gives 0.
