@@ -331,17 +331,17 @@ impl RequestHandler for ClientRouter {
                 Ok(ParsedRequest::Preflight) => Ok(preflight()),
                 Err(error) => Err(upload.refuse(error).await),
             };
-            if let Some(retry_after) = response.as_ref().err().and_then(ApiError::retry_after)
-                && access.check_unexpired().is_ok()
-            {
-                node.streams(context.requester()).note_refusal(used, retry_after);
-            }
             // A read may have waited for an owner, and found records that are newer than its token's end.
             let response = match response {
                 Ok(_) if is_read => access.check_current().await.and(response),
                 Err(_) if is_read => access.check_unexpired().and(response),
                 _ => response,
             };
+            if let Some(retry_after) = response.as_ref().err().and_then(ApiError::retry_after)
+                && access.check_unexpired().is_ok()
+            {
+                node.streams(context.requester()).note_refusal(used, retry_after);
+            }
             let response = response.unwrap_or_else(ResponseBuilder::from);
             // Over HTTP/2, hyper would send an error's body even for a HEAD, which clients take for
             // a protocol error.

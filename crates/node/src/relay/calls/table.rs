@@ -132,7 +132,7 @@ impl CallTable {
                 self.context.map_watcher.refresh_soon();
                 let outcome = OutcomeSender::new(&board, place);
                 let call = RelayedCall::new(hash, call, &origin, outcome, self.memory());
-                call.complete(&self.context.host, Err(Refusal::Unavailable));
+                call.complete(&self.context, Err(Refusal::Unavailable));
                 continue;
             }
             let part = shard.owner.map(|owner| {
