@@ -6,7 +6,6 @@ import json
 from collections import Counter
 from contextlib import suppress
 from itertools import chain
-from time import monotonic as now
 
 from rig.script import BYTES, CREATE, TEXT
 from rig.wire import BROKEN, call, curl, fork_of, lines, path, producer_headers, server_sent_events, until
@@ -145,8 +144,14 @@ async def live_responses_end_as_described(node):
         await node.send("PUT", stream, [0])
 
     async def sse():
-        t0, kinds = now(), [kind async for kind, _ in server_sent_events(node.port, path("quiet", "offset=-1&live=sse"))]
-        node.claim("SSE ends after 50 to 70 s, with a control event", [50 <= now() - t0 < 71, kinds[-1]], [True, "control"])
+        async def listen():
+            return [kind async for kind, _ in server_sent_events(node.port, path("quiet", "offset=-1&live=sse"))]
+
+        kinds = asyncio.create_task(listen())
+        await asyncio.sleep(71)
+        node.claim("SSE of a quiet stream is still open after 71 s", not kinds.done())
+        await node.send("POST", "quiet", [1], {"Stream-Closed": "true"})
+        node.claim("and ends with its stream, after a control event", (await kinds)[-2:], ["data", "control"])
 
     async def batch_tail(seen):
         expected = {"quiet": [False], "closing": [False, True], "doomed": [False, "not_found"], "absent": ["not_found"]}

@@ -11,12 +11,12 @@ use freshet_node::Node;
 use futures::future::join;
 use futures::join;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use hyper::header::HeaderValue;
-use hyper::{Request, Response};
+use hyper::Request;
 use serde_json::{Value, json};
 
 use crate::clocks::{Skewed, rig_with_one_clock};
+use crate::events::text_of;
 use crate::http::{Lines, batch, get, json_of, post, put, send};
 use crate::rig::{Rig, create, name, name_at, owns, soon};
 
@@ -536,14 +536,11 @@ async fn an_event_source_that_reconnects_gets_no_record_from_before_its_time() {
     let names = [name(0)];
     for_each(node, &names, "create", json!({ "records": ["early"] })).await;
     let path = format!("/v1/stream/{}?live=sse&since=2999-01-01T00:00:00Z", name(0));
-    let text = async |response: Response<Incoming>| {
-        String::from_utf8(response.collect().await.unwrap().to_bytes().into()).unwrap()
-    };
-    let first = text(get(node, &path).await).await;
+    let first = text_of(get(node, &path).await).await;
     let id = first.lines().find_map(|line| line.strip_prefix("id:")).unwrap().trim();
     for_each(node, &names, "append", json!({ "records": ["early"] })).await;
     let again = Request::get(path).header("last-event-id", id).body(String::new()).unwrap();
-    let second = text(send(node, again).await).await;
+    let second = text_of(send(node, again).await).await;
     assert!(second.contains("upToDate") && !second.contains("early"), "{second}");
 }
 
