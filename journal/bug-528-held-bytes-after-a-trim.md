@@ -6,4 +6,4 @@
 
 **Cause.** Events hold those bytes back. A trim ignores the mark of bug 482, and an event's ID has none. Each case showed in 71 of 150 texts. Release 0.2.0 holds nothing back.
 
-**Open.** No fix has been tried. No test shows the bug yet.
+**Fix.** A trim keeps the records that have held bytes, and an event's ID has the mark. A read whose held bytes are gone gets 410. [Bug 527](bug-527-backward-pages-from-a-marked-offset.md) has the rule and the tests.

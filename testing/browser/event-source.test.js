@@ -59,3 +59,23 @@ test("an EventSource that is cut off anywhere repeats and skips no record", opti
   assert.deepEqual(seen, written);
   assertNoMishaps();
 });
+
+test("an EventSource gets the text of a stream in another charset", options, async (t) => {
+  const { url } = await serve(t);
+  const headers = { "Content-Type": "text/plain; charset=windows-1252" };
+  const body = Buffer.from("caf\xe9 \x80", "latin1");
+  assert.ok((await fetch(`${url}/v1/stream/s`, { method: "PUT", headers, body })).ok);
+  const site = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+  t.after(() => site.close());
+  await once(site, "listening");
+
+  const { page } = await openPage(t);
+  await page.goto(`http://127.0.0.1:${site.address().port}`);
+  const firstData = (url) =>
+    new Promise((resolve) => {
+      const source = new EventSource(`${url}/v1/stream/s?offset=-1&live=sse`);
+      source.addEventListener("data", ({ data }) => resolve(data));
+      source.onerror = () => resolve(null);
+    });
+  assert.equal(await page.evaluate(firstData, url), "café €");
+});
