@@ -349,6 +349,9 @@ impl RequestHandler for ClientRouter {
                 if is_head { response.content(ResponseBody::default()) } else { response };
             let mut response = response.into();
             access.guard_frames(&mut response);
+            if matches!(response.body(), ResponseBody::Streaming(_)) {
+                context.begin_live_response(&access);
+            }
             let mut response = access.restrict_caching(response, is_read);
             forbid_buffering(&mut response);
             cors.write_headers(response.headers_mut());

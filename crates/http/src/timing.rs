@@ -163,13 +163,9 @@ pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// timeouts of proxies.
 pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// The least time for which a response of server-sent events stays open. The protocol has the
-/// server end it about once a minute.
-pub const SSE_MIN_LIFETIME: Duration = Duration::from_secs(50);
-
-/// The most that is added to that lifetime at random, so that readers that connected together do
-/// not reconnect together.
-pub const SSE_LIFETIME_JITTER_MS: u64 = 20_000;
+/// How long a live response has to end by itself after its token has, before it is cut off. A client that
+/// reads needs only the time for the rest of one event.
+pub const TOKEN_END_GRACE: Duration = Duration::from_secs(2);
 
 /// The time between two comments in a response of server-sent events. They keep a proxy from taking a
 /// quiet stream for a dead node, as many do after 30 or 60 s.
@@ -281,11 +277,8 @@ pub const TRACE_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_TIMEOUT_MS: u128 = IDLE_CHECKS as u128 * IDLE_CHECK_INTERVAL.as_millis();
 const PATIENT_MAX_WAIT_MS: u128 = Patience::Waits.longest_wait().as_millis();
 
-// A live read of a quiet stream is never taken for an idle connection.
-const _: () =
-    assert!(SSE_MIN_LIFETIME.as_millis() + (SSE_LIFETIME_JITTER_MS as u128) < IDLE_TIMEOUT_MS);
+// A long-poll of a quiet stream is never taken for an idle connection.
 const _: () = assert!(LONG_POLL_TIMEOUT.as_millis() < IDLE_TIMEOUT_MS);
-const _: () = assert!(TAIL_KEEP_ALIVE_INTERVAL.as_millis() < IDLE_TIMEOUT_MS);
 // A request that queues for as long as it may is refused before a timeout ends it.
 const _: () = assert!(PATIENT_MAX_WAIT_MS < PATIENT_FROM_S as u128 * 1000);
 const _: () = assert!(PATIENT_MAX_WAIT_MS < SHUTDOWN_TIMEOUT.as_millis());

@@ -141,6 +141,10 @@ impl Access {
     /// The permissions of every request when authentication is off.
     pub const EVERYTHING: Self = Self(None);
 
+    pub fn has_token(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// The account of the token's subject, if its use is to be counted and limited.
     pub fn account(&self) -> Option<&Arc<Account>> {
         self.0.as_ref()?.verified.account.as_ref()

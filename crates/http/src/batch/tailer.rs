@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::records;
-use crate::transport::{EvictableMemory, RequestContext, SMALL_BODY_BYTES, TtlReader};
+use crate::transport::{EvictableMemory, RequestContext, SMALL_BODY_BYTES};
 
 /// The permits of one response, which are divided among the cluster's owners. A stream that is catching
 /// up holds at least one until its chunk is in a frame. That bounds both the response's reads and the
@@ -47,8 +47,6 @@ pub struct TailGroup {
     shares: Mutex<BTreeMap<Option<NodeEpoch>, PermitShare>>,
     /// The size of all of the response's [`ReadAheadMemory`].
     read_ahead_bytes: AtomicUsize,
-    /// Set once any of the streams is known to have a TTL.
-    ttl_reader: OnceLock<TtlReader>,
 }
 
 /// The memory for a chunk that is not yet in a frame.
@@ -85,7 +83,6 @@ impl TailGroup {
             as_of: OnceLock::new(),
             shares: Mutex::default(),
             read_ahead_bytes: AtomicUsize::new(0),
-            ttl_reader: OnceLock::new(),
         })
     }
 
@@ -181,11 +178,7 @@ impl StreamTailer {
     async fn locate_and_read(&mut self) -> Result<Chunk, Refusal> {
         loop {
             let open_start = self.tail.open_start();
-            let located = self.tail.locate().await;
-            if self.tail.has_ttl() {
-                self.group.ttl_reader.get_or_init(|| TtlReader::of(&self.group.context));
-            }
-            match located {
+            match self.tail.locate().await {
                 // Counted after the reader has had records, it would skip what was appended in between.
                 Ok(_) if let Some((count, &moment)) = open_start.zip(self.group.as_of.get()) => {
                     self.tail.restart_as_of(count, moment);

@@ -11,23 +11,10 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::sleep;
 
-use super::context::RequestContext;
 use super::socket::ThrottledSocket;
 use super::state::ConnectionState;
 use super::{ConnectionHandler, RequestHandler, coalesce_wakeups, http1, http2};
 use crate::timing::{HTTP1_SHUTDOWN_GRACE, IDLE_CHECK_INTERVAL, IDLE_CHECKS};
-
-/// Keeps the connection of a live response open, though its client takes nothing. A reader that has stalled must go on
-/// keeping its stream's TTL from running. TCP's probes end the connection of a client that is gone.
-pub struct TtlReader {
-    _count: Arc<()>,
-}
-
-impl TtlReader {
-    pub fn of(context: &RequestContext) -> Self {
-        Self { _count: context.connection().ttl_readers.clone() }
-    }
-}
 
 pub(super) async fn serve<H: RequestHandler>(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
@@ -100,11 +87,6 @@ async fn drain_and_time_out(connection: &ConnectionState, is_http2: &AtomicBool)
     }
     connection.begin_draining();
     until_unused(connection, IDLE_CHECKS - 1).await;
-    // A reader that has stalled keeps its stream for as long as it is connected. TCP's keep-alive ends the
-    // connection of one that is gone.
-    if connection.awaits_clients_close() {
-        connection.signals.shutdown.cancelled().await;
-    }
 }
 
 /// Resolves when [`IDLE_CHECKS`] checks in a row have found the connection unused. The count starts
@@ -112,8 +94,8 @@ async fn drain_and_time_out(connection: &ConnectionState, is_http2: &AtomicBool)
 async fn until_unused(connection: &ConnectionState, mut quiet: u32) {
     while quiet < IDLE_CHECKS {
         sleep(IDLE_CHECK_INTERVAL).await;
-        let has_ttl_reader = Arc::strong_count(&connection.ttl_readers) > 1;
-        quiet = if connection.was_used() || has_ttl_reader { 0 } else { quiet + 1 };
+        let is_live = Arc::strong_count(&connection.live_responses) > 1;
+        quiet = if connection.was_used() || is_live { 0 } else { quiet + 1 };
     }
 }
 

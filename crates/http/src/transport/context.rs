@@ -1,7 +1,6 @@
 //! The context of an admitted request, through which it takes CPU and memory on its tenant's
 //! account.
 
-use std::future::pending;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -11,7 +10,6 @@ use freshet_admission::{
     Admission, Backlog, ClientPool, LongWork, MemoryPermit, Patience, Priority, Tenant, cost,
 };
 use freshet_core::stream::{Refusal, Shortage};
-use freshet_host::ThreadPool;
 use freshet_node::{Requester, Tail};
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, Aborted};
@@ -22,10 +20,12 @@ use tokio_util::sync::WaitForCancellationFuture;
 use super::EvictableMemory;
 use super::evictable::Eviction;
 use super::executor::ResetHandle;
+use super::live::LiveResponse;
 use super::metering::RequestMeter;
 use super::priority::{self, SMALL_BODY_BYTES};
 use super::receive_queue::PIECE_BYTES;
 use super::state::{ConnectionState, OpenRequest};
+use crate::auth::Access;
 use crate::error::ApiError;
 use crate::tenancy::AccountConnection;
 use crate::timing::{READ_AHEAD_WAIT, TAIL_MEMORY_WAIT};
@@ -56,6 +56,8 @@ pub struct RequestContext {
     pub(super) has_prepaid_chunk: AtomicBool,
     /// Empty unless the request is charged to an account.
     pub(super) meter: OnceLock<RequestMeter>,
+    /// Boxed, so that the other requests carry no room for it.
+    live: OnceLock<Box<LiveResponse>>,
 }
 
 #[derive(Default)]
@@ -98,6 +100,7 @@ impl RequestContext {
             memory: Mutex::default(),
             has_prepaid_chunk: false.into(),
             meter: OnceLock::new(),
+            live: OnceLock::new(),
         };
         context.count_as_request();
         Ok(Arc::new(context))
@@ -340,20 +343,23 @@ impl RequestContext {
         self.memory.lock().tails = None;
     }
 
+    /// Makes the response [last as long as its connection and its token](super::live).
+    pub fn begin_live_response(&self, access: &Access) {
+        let begin = || LiveResponse::begin(self.connection(), self.reset.clone(), access).into();
+        self.live.get_or_init(begin);
+    }
+
     /// Keeps the [stand-ins](freshet_node::Node::stand_in_for_reader) of tails that the node ends, until the
-    /// client has taken that end. A client that has stalled does not know that it should go elsewhere.
+    /// client has taken that end or its token has ended. A client that has stalled does not know that it should go elsewhere.
     ///
     /// Only a closed connection shows that all has been read. So the node closes its side after the
     /// response, and waits for the client's.
     pub fn keep_until_read(&self, stand_ins: impl IntoIterator<Item = Tail>) {
         let stand_ins = Vec::from_iter(stand_ins);
-        if stand_ins.is_empty() {
-            return;
-        }
-        let Admission { connections, host, .. } = self.admission();
+        let Some(live) = self.live.get().filter(|_| !stand_ins.is_empty()) else { return };
+        let connections = &self.admission().connections;
         let memory = connections.charge(self.requester.tenant, stand_ins.len() * STAND_IN_BYTES);
-        let holder = pending::<()>().map(move |()| drop((stand_ins, memory)));
-        self.connection().hold_until_closed(host.spawn(ThreadPool::Requests, holder));
+        live.keep_until_closed(self.connection(), (stand_ins, memory));
     }
 
     /// Refuses a read from the start of a stream over HTTP/1.1 while new connections are

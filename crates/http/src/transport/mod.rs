@@ -18,6 +18,7 @@ mod gap_wait;
 mod http1;
 mod http2;
 mod listener;
+mod live;
 mod metering;
 mod priority;
 mod producer_turn;
@@ -29,7 +30,6 @@ mod state;
 mod upload;
 mod wakeups;
 
-pub use connection::TtlReader;
 pub use context::RequestContext;
 pub use evictable::EvictableMemory;
 pub use executor::ConnectionExecutor;

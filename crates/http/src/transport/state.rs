@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshet_admission::{Admission, Holder, MemoryPermit, Patience, Registration, Tenant};
-use freshet_host::{Instant, Task};
+use freshet_host::Instant;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 
@@ -52,8 +52,8 @@ pub(super) struct ConnectionState {
     pub cancelled_tails: AtomicUsize,
     /// The bytes that have been read in this poll of the connection.
     pub read_in_poll_bytes: AtomicUsize,
-    /// Each live response that keeps a stream's TTL from running has a clone.
-    pub ttl_readers: Arc<()>,
+    /// Each [live response](super::live) has a clone, and so has whatever it has left in its place.
+    pub live_responses: Arc<()>,
     /// Whether the connection is to take no more requests, and to close after its open ones.
     is_draining: AtomicBool,
     /// The number of [`ReadPause`]s that exist. The socket is not read while there is one.
@@ -97,8 +97,8 @@ struct ConnectionInner {
     unpaused_until: Instant,
     backlog_until: Instant,
     write_blocked_since: Option<Instant>,
-    /// The tasks that hold something for the client until it has closed the connection.
-    held_until_closed: Vec<Task<()>>,
+    /// What is held for the client until it has closed the connection.
+    held_until_closed: Vec<Box<dyn Send>>,
 }
 
 impl ConnectionState {
@@ -145,7 +145,7 @@ impl ConnectionState {
             tailing_requests: Arc::default(),
             cancelled_tails: 0.into(),
             read_in_poll_bytes: 0.into(),
-            ttl_readers: Arc::default(),
+            live_responses: Arc::default(),
             is_draining: false.into(),
             pauses: 0.into(),
             used: false.into(),
@@ -387,14 +387,19 @@ impl ConnectionState {
         self.is_draining.store(true, Relaxed);
     }
 
-    /// Makes the connection drain, and keeps the task until the client has closed its side too.
-    pub fn hold_until_closed(&self, holder: Task<()>) {
+    /// Makes the connection drain, and keeps `holder` until the client has closed its side too.
+    pub fn hold_until_closed(&self, holder: Box<dyn Send>) {
         self.state.lock().held_until_closed.push(holder);
         self.begin_draining();
     }
 
     pub fn awaits_clients_close(&self) -> bool {
         !self.state.lock().held_until_closed.is_empty()
+    }
+
+    /// Closes the connection at once.
+    pub fn hang_up(&self) {
+        self.hang_up.abort();
     }
 
     pub fn is_draining(&self) -> bool {
@@ -434,7 +439,7 @@ impl Holder for ConnectionState {
 
     fn evict(&self) {
         freshet_metrics::count_eviction();
-        self.hang_up.abort();
+        self.hang_up();
     }
 }
 

@@ -102,7 +102,7 @@ async fn a_reader_that_never_reconnects_gets_a_record_after_ten_quiet_minutes() 
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     put(node, &format!("/v1/stream/{}", name(0)), json!([1])).await;
-    let response = listen(node, ("user-agent", "python-httpx/0.28.1")).await;
+    let response = listen(node, ("accept", "*/*")).await;
     let write = async {
         rig.host.sleep(Duration::from_secs(600)).await;
         batch(node, json!([{ "append": { "stream": name(0), "records": [2], "close": true } }]))

@@ -47,6 +47,7 @@ mod late_uploads;
 mod later_wals;
 mod links;
 mod listing;
+mod live_responses;
 mod liveness;
 mod lives;
 mod log_stores;

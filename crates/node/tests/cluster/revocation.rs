@@ -27,7 +27,7 @@ use crate::rig::{Rig, name, owns};
 use crate::ttl::exists;
 
 /// A keyring, and a function that makes an admin's token from its `nbf` and `exp`.
-fn keyring_and_issuer<T: Into<Value>>() -> (Arc<Keyring>, impl Fn(T, T) -> String) {
+pub fn keyring_and_issuer<T: Into<Value>>() -> (Arc<Keyring>, impl Fn(T, T) -> String) {
     keyring_for(Tenants::new(false))
 }
 

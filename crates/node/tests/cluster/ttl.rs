@@ -340,6 +340,20 @@ async fn a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_
     assert_stream_outlives_a_cut(async |relay| create_and_tail(relay, &name(0)).await).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_stalled_reader_at_a_node_that_is_cut_off_keeps_a_stream_whose_ttl_it_does_not_know_of() {
+    let stall = async |relay: &Node| {
+        let created = relay.call(name(0), Op::Create(Create::default())).await;
+        let Ok(Answer::Created(info)) = created else { panic!("{created:?}") };
+        let tail = tail(relay, &name(0)).await;
+        let expiry = Some(Expiry::Idle { seconds: TTL.as_secs() });
+        let change = Configure { stream: Some(info.id), expiry, ..Configure::default() };
+        relay.call(name(0), Op::Configure(change)).await.unwrap();
+        tail
+    };
+    assert!(outlives_a_cut(stall).await);
+}
+
 /// The node has written the tail's end into the connection, where it lies unread.
 #[tokio::test(start_paused = true)]
 async fn a_stalled_http_client_keeps_its_stream_at_a_node_that_is_cut_from_owner_and_database() {
@@ -551,7 +565,6 @@ async fn a_ttl_counts_from_the_late_acknowledgement_of_a_creation_an_append_or_a
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 503")]
 async fn a_stalled_reader_of_events_keeps_a_stream_that_has_got_its_ttl_meanwhile() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
@@ -562,5 +575,5 @@ async fn a_stalled_reader_of_events_keeps_a_stream_that_has_got_its_ttl_meanwhil
     let change = Configure { stream: Some(info.id), expiry, ..Configure::default() };
     node.call(name(0), Op::Configure(change)).await.unwrap();
     rig.host.sleep(Duration::from_secs(70) + LONG).await;
-    assert!(exists(&node, &name(0)).await, "bug 503");
+    assert!(exists(&node, &name(0)).await);
 }

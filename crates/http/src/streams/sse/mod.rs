@@ -7,7 +7,6 @@ mod quirks;
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::Mark;
@@ -29,11 +28,13 @@ use crate::auth::Access;
 use crate::error::ApiError;
 use crate::header::STREAM_SSE_DATA_ENCODING;
 use crate::response::{ResponseBody, ResponseBuilder};
-use crate::timing::{SSE_COMMENT_INTERVAL, SSE_LIFETIME_JITTER_MS, SSE_MIN_LIFETIME};
-use crate::transport::{RequestContext, TtlReader, only_when_woken};
+use crate::timing::SSE_COMMENT_INTERVAL;
+use crate::transport::{RequestContext, only_when_woken};
 
-/// Responds with the events of `tail`, until the stream ends, the token expires or the response's
-/// lifetime is over.
+/// Responds with the events of `tail`, until the stream or the token ends, or the node shuts down.
+///
+/// The protocol recommends an end about once a minute. But a client that has stalled would not come back after
+/// it, and its stream, which may get a TTL at any time, would expire.
 pub async fn respond(
     tail: Tail,
     query: &ReadQuery,
@@ -44,8 +45,7 @@ pub async fn respond(
 ) -> Result<ResponseBuilder, ApiError> {
     let ReadQuery { format, cursor: echoed_cursor, offset, .. } = *query;
     let at_start = || UnfinishedCharacter::Unread(offset.map_or(Mark::AtBoundary, |it| it.mark));
-    let host = node.host();
-    let cursor = cursor::after(echoed_cursor, host);
+    let cursor = cursor::after(echoed_cursor, node.host());
     // Boxed, since it is moved for each event.
     let mut reader = Box::new(SseReader {
         tail,
@@ -58,7 +58,6 @@ pub async fn respond(
         },
         unfinished: at_start(),
         ended: false,
-        ttl_reader: None,
     });
     let (opening, is_text, has_ttl) = loop {
         let first = tokio::select! {
@@ -86,30 +85,21 @@ pub async fn respond(
     if !is_text {
         response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
     }
-    // Over HTTP/2, each end would cost the connection that all of the client's requests share.
-    let awaits_reading = has_ttl && !context.is_multiplexed();
-    if awaits_reading {
+    // A stand-in would close the connection, and only the head can announce that. For a TTL that comes
+    // later, the connection is closed all the same, as HTTP allows.
+    if has_ttl && !context.is_multiplexed() {
         response = response.static_header(CONNECTION, "close");
     }
-    let stream = awaits_reading.then(|| (node.clone(), reader.tail.name().clone()));
-    let deadline = Instant::now()
-        + SSE_MIN_LIFETIME
-        + Duration::from_millis(host.random() % SSE_LIFETIME_JITTER_MS);
-    // A proxy or a library takes the end for a client that has stalled, whose stream would then expire.
-    let deadline = (!quirks.never_reconnects && !has_ttl).then_some(deadline);
-    reader.ttl_reader = has_ttl.then(|| TtlReader::of(context));
     // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
     // a fan-out.
-    let context = context.clone();
-    let ticks = stream::unfold((context, stream), move |(context, stream)| async move {
-        let tick = Instant::now() + SSE_COMMENT_INTERVAL;
-        let due = deadline.map_or(tick, |deadline| deadline.min(tick));
+    let state = (context.clone(), node.clone(), reader.tail.name().clone());
+    let ticks = stream::unfold(state, |(context, node, name)| async move {
+        let due = Instant::now() + SSE_COMMENT_INTERVAL;
         context.sleep_unless_closing(due).await;
-        let now = Instant::now();
-        if now >= due && deadline.is_none_or(|deadline| now < deadline) {
-            return Some(((), (context, stream)));
+        if Instant::now() >= due {
+            return Some(((), (context, node, name)));
         }
-        context.keep_until_read(stream.and_then(|(node, name)| node.stand_in_for_reader(&name)));
+        context.keep_until_read(node.stand_in_for_reader(&name));
         None
     });
     let ticks = only_when_woken(Box::pin(ticks.take_until(access.invalidated())));
@@ -152,7 +142,6 @@ struct SseReader {
     unfinished: UnfinishedCharacter,
     /// Whether the response is over, because the stream has ended.
     ended: bool,
-    ttl_reader: Option<TtlReader>,
 }
 
 impl SseReader {

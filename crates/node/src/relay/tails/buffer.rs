@@ -72,7 +72,7 @@ struct UpdateBufferState {
     /// Whether that is because the reader was too far behind.
     has_lagged: bool,
     waiter: Waiter,
-    /// Whether the stream has a TTL, in which case its owner must always know of this reader.
+    /// Whether a read has shown that the stream has a TTL.
     has_ttl: bool,
     /// Whether the last read is known to have subscribed over the owner's own link, and not a tail link.
     is_on_main_link: bool,

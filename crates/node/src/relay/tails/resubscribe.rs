@@ -2,7 +2,8 @@
 //!
 //! A stream's TTL does not run while its owner knows of a reader. After a handoff or a broken link,
 //! a reader subscribes again when it next asks for records. But one that is stalled by its client
-//! does not ask, and the stream could expire under it.
+//! does not ask, and the stream could expire under it. That holds for a stream without a TTL too, since it may
+//! get one at any time, and such a reader would not find out.
 
 use std::sync::Arc;
 

@@ -90,7 +90,7 @@ impl Subscription {
     }
 }
 
-/// A reader of a stream with a TTL, whose owner may no longer know of it.
+/// A reader whose stream's owner may no longer know of it.
 pub(super) struct InterruptedReader {
     pub name: StreamName,
     pub buffer: Weak<UpdateBuffer>,
@@ -240,9 +240,7 @@ impl Subscriptions {
             for subscription in stripe.iter().filter(|it| is_affected(it.key.hash)) {
                 for buffer in subscription.buffers() {
                     buffer.mark_gap(&mut refund, &mut wakeups);
-                    if buffer.has_ttl() {
-                        self.queue_resubscription(&subscription.name, buffer);
-                    }
+                    self.queue_resubscription(&subscription.name, buffer);
                 }
             }
         }
@@ -258,7 +256,8 @@ impl Subscriptions {
     }
 
     pub(super) fn owners_of_streams_with_ttl(&self, map: &ClusterMap) -> BTreeSet<NodeEpoch> {
-        let has_ttl = |it: &&Subscription| it.buffers().any(|buffer| buffer.has_ttl());
+        // A reader that has stalled does not find out that its stream has got a TTL.
+        let has_ttl = |it: &&Subscription| it.buffers().any(|it| it.has_ttl() || it.has_gap());
         let mut owners = BTreeSet::new();
         for stripe in self.stripes.each() {
             let shards = stripe.iter().filter(has_ttl).map(|it| map.shard_of(it.key.hash));

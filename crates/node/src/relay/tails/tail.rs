@@ -112,11 +112,6 @@ impl Tail {
         &self.name
     }
 
-    /// Whether the stream is known to have a TTL, which this reader keeps from running.
-    pub fn has_ttl(&self) -> bool {
-        self.buffer.has_ttl()
-    }
-
     /// The tag that makes offsets of the numbers in a refusal from [`Self::next`].
     pub fn tag(&self) -> StreamTag {
         self.tag
@@ -370,10 +365,6 @@ impl Tail {
                 chunk.skip_before(self.since);
                 if matches!(chunk.info.settings.expiry, Expiry::Idle { .. }) {
                     self.buffer.set_has_ttl();
-                    // An interruption that has overtaken this answer did not know of the TTL.
-                    if self.info.is_none() && self.buffer.has_gap() {
-                        self.subscriptions.queue_resubscription(&self.name, &self.buffer);
-                    }
                 }
                 Ok(Some(chunk))
             }
