@@ -67,7 +67,7 @@ pub use freshet_core::stream::{
     Op, Page, Paging, ProducerId, Read, Refusal, Retention, Settings, Stamp, Start,
 };
 pub use freshet_core::{
-    BadHeaders, BadOffset, Bodies, Headers, Mark, MarkedOffset, Offset, Record, Seq, Span,
+    BadHeaders, BadOffset, Bodies, Headers, MarkedOffset, Offset, OffsetMark, Record, Seq, Span,
     StreamId, StreamName, StreamTag, Timestamp,
 };
 

@@ -14,11 +14,11 @@ pub mod feed;
 mod headers;
 mod life;
 pub mod listing;
-mod mark;
 pub mod mock_release;
 mod name;
 mod numbers;
 mod offset;
+mod offset_mark;
 mod portion;
 mod producer_id;
 mod record;
@@ -30,12 +30,12 @@ mod version;
 
 pub use headers::{BadHeaders, Headers};
 pub use life::ClusterLife;
-pub use mark::{MAX_HELD_BYTES, Mark};
 pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
 pub use numbers::{
     BatchNo, Era, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch,
     StreamId, Timestamp,
 };
 pub use offset::{BadOffset, MarkedOffset, Offset, StreamTag};
+pub use offset_mark::{MAX_HELD_BYTES, OffsetMark};
 pub use portion::portion;
 pub use record::{Bodies, Record, RecordTooLarge, Span};

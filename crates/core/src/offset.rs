@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Era, Mark, Seq, StreamId};
+use crate::{Era, OffsetMark, Seq, StreamId};
 
 /// Digits in each half of an offset's text.
 const DIGITS: usize = 16;
@@ -18,7 +18,7 @@ const DIGITS: usize = 16;
 const TAG_UNIT: u64 = 10_000;
 /// A stream's tag has twelve digits. That package adds in floating point, so the half must stay below 2^53.
 const TAGS: Range<u64> = 100_000_000_000..900_000_000_000;
-/// The first two of those four digits hold the [`Mark`].
+/// The first two of those four digits hold the [`OffsetMark`].
 const MARK_PLACE: usize = 2 * DIGITS - 3;
 const PENDING: u64 = 1_000_000_000_000;
 
@@ -80,7 +80,7 @@ pub struct Offset {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MarkedOffset {
     pub boundary: Offset,
-    pub mark: Mark,
+    pub mark: OffsetMark,
 }
 
 /// The error for a text that is no offset, or none from which whole records can be read.
@@ -150,8 +150,8 @@ impl MarkedOffset {
     /// The boundary, for a read of whole records.
     pub fn between_records(self) -> Result<Offset, BadOffset> {
         match self.mark {
-            Mark::AtBoundary | Mark::AfterCr => Ok(self.boundary),
-            Mark::Held { .. } | Mark::Unspecified => Err(BadOffset::WithinCharacter),
+            OffsetMark::AtBoundary | OffsetMark::AfterCr => Ok(self.boundary),
+            OffsetMark::Held { .. } | OffsetMark::Unspecified => Err(BadOffset::WithinCharacter),
         }
     }
 
@@ -163,7 +163,7 @@ impl MarkedOffset {
 
 impl From<Offset> for MarkedOffset {
     fn from(boundary: Offset) -> Self {
-        Self { boundary, mark: Mark::AtBoundary }
+        Self { boundary, mark: OffsetMark::AtBoundary }
     }
 }
 
@@ -177,7 +177,8 @@ impl FromStr for MarkedOffset {
         };
         let (seq, tag) = text.split_once('_').ok_or(BadOffset::Malformed)?;
         let boundary = StreamTag(number(tag)? / TAG_UNIT).at(Seq(number(seq)?));
-        let mark = Mark::from_digits([MARK_PLACE, MARK_PLACE + 1].map(|it| text.as_bytes()[it]));
+        let mark =
+            OffsetMark::from_digits([MARK_PLACE, MARK_PLACE + 1].map(|it| text.as_bytes()[it]));
         let is_possible = boundary.tag == StreamTag::ANY || boundary.tag.names_a_stream();
         is_possible.then_some(Self { boundary, mark }).ok_or(BadOffset::Malformed)
     }
@@ -232,14 +233,14 @@ mod tests {
     #[test]
     fn a_mark_parses_back_even_with_one_added_and_has_the_digit_that_0_3_0_looks_at() {
         let boundary = tag(3, 7).at(Seq(42));
-        let held = |records| Mark::Held { records };
-        let marks = [Mark::Unspecified, held(1), held(2), held(3), Mark::AfterCr];
+        let held = |records| OffsetMark::Held { records };
+        let marks = [OffsetMark::Unspecified, held(1), held(2), held(3), OffsetMark::AfterCr];
         for (digit, mark) in marks.into_iter().enumerate() {
             let text = |last| format!("0000000000000042_8038315626435{digit}0{last}");
             let marked = MarkedOffset { boundary, mark };
             assert_eq!(marked.to_ascii(), text(0).as_bytes());
             assert_eq!([text(0).parse(), text(1).parse()], [Ok(marked); 2]);
-            assert_eq!(text(0).parse::<Offset>().is_ok(), mark == Mark::AfterCr);
+            assert_eq!(text(0).parse::<Offset>().is_ok(), mark == OffsetMark::AfterCr);
         }
     }
 

@@ -1,16 +1,16 @@
-//! Where a plain read of text begins and ends, if its `offset` or its `before` has a [`Mark`].
+//! Where a plain read of text begins and ends, if its `offset` or its `before` has a [`OffsetMark`].
 //!
 //! A marked offset is a position among the stream's bytes. A read gives exactly the bytes between its two
 //! positions, so the reads on both sides of any offset make up the text.
 //!
-//! | Mark | A chunk that begins there | A chunk that ends there |
+//! | The mark | A chunk that begins there | A chunk that ends there |
 //! |---|---|---|
 //! | Held bytes | Gains them | Loses them, as does a chunk that ends among them |
 //! | After a CR | Loses an LF at its start | Gains that LF |
 
 use bytes::Bytes;
 use freshet_core::stream::{Chunk, Refusal};
-use freshet_core::{Mark, MarkedOffset, Seq, StreamName};
+use freshet_core::{MarkedOffset, OffsetMark, Seq, StreamName};
 use freshet_node::{Node, Tail};
 
 use super::query::ReadQuery;
@@ -20,8 +20,8 @@ use crate::transport::RequestContext;
 
 /// How the response for one chunk differs from its records.
 pub struct Edges {
-    start: Mark,
-    end: Mark,
+    start: OffsetMark,
+    end: OffsetMark,
     /// What the reader lacks before the first record.
     lacked: UnfinishedCharacter,
     ending: BodyEnding,
@@ -37,8 +37,8 @@ enum BodyEnding {
 
 impl Edges {
     const OF_RECORDS: Self = Self {
-        start: Mark::AtBoundary,
-        end: Mark::AtBoundary,
+        start: OffsetMark::AtBoundary,
+        end: OffsetMark::AtBoundary,
         lacked: UnfinishedCharacter::None,
         ending: BodyEnding::WithLastRecord,
     };
@@ -52,11 +52,11 @@ impl Edges {
     ) -> Result<Self, ApiError> {
         let start = query.mark_at(chunk.start);
         let before = query.before.filter(|it| {
-            it.mark != Mark::AtBoundary
+            it.mark != OffsetMark::AtBoundary
                 && (it.first_needed()..=it.boundary.seq).contains(&chunk.end())
                 && it.boundary.seq <= chunk.info.next
         });
-        if start == Mark::AtBoundary && before.is_none() {
+        if start == OffsetMark::AtBoundary && before.is_none() {
             return Ok(Self::OF_RECORDS);
         }
         let Some(charset) = Charset::of(query.format.content_type(chunk)) else {
@@ -74,7 +74,7 @@ impl Edges {
 
     async fn read(
         chunk: &Chunk,
-        start: Mark,
+        start: OffsetMark,
         before: Option<MarkedOffset>,
         charset: Charset,
         tail: &mut Tail,
@@ -83,21 +83,21 @@ impl Edges {
         let mut edges = Self { start, ..Self::OF_RECORDS };
         if has_no_news(chunk) {
             edges.end = lacked.mark();
-        } else if !chunk.spans.is_empty() || lacked.mark() != Mark::AfterCr {
+        } else if !chunk.spans.is_empty() || lacked.mark() != OffsetMark::AfterCr {
             edges.lacked = lacked;
         }
         let Some(MarkedOffset { boundary, mut mark }) = before else { return Ok(edges) };
-        if mark == Mark::Unspecified {
+        if mark == OffsetMark::Unspecified {
             mark = UnfinishedCharacter::at(boundary.seq, &chunk.info, charset, tail).await?.mark();
         }
         let first_held = mark.first_needed(boundary.seq);
-        let held_at = |seq: Seq| Mark::Held { records: (seq - first_held) as u8 };
+        let held_at = |seq: Seq| OffsetMark::Held { records: (seq - first_held) as u8 };
         if chunk.start > first_held {
             (edges.start, edges.end) = (held_at(chunk.start), held_at(chunk.end()));
             edges.ending = BodyEnding::Empty;
         } else if chunk.end() > first_held {
             (edges.end, edges.ending) = (held_at(chunk.end()), BodyEnding::BeforeHeldBytes);
-        } else if mark == Mark::AfterCr
+        } else if mark == OffsetMark::AfterCr
             && chunk.end() == boundary.seq
             && !chunk.spans.is_empty()
             && is_followed_by_line_feed(chunk, tail).await?

@@ -2,7 +2,7 @@
 
 use freshet_core::batch::check_op;
 use freshet_core::stream::{Op, Paging, Start};
-use freshet_core::{Mark, MarkedOffset, Offset, Seq};
+use freshet_core::{MarkedOffset, Offset, OffsetMark, Seq};
 
 use super::cursor::EchoedCursor;
 use super::format::ReadFormat;
@@ -108,8 +108,10 @@ impl ReadQuery {
     }
 
     /// The mark of the read's offset, for a chunk that begins at `start`.
-    pub fn mark_at(&self, start: Seq) -> Mark {
-        self.offset.filter(|it| it.boundary.seq == start).map_or(Mark::AtBoundary, |it| it.mark)
+    pub fn mark_at(&self, start: Seq) -> OffsetMark {
+        self.offset
+            .filter(|it| it.boundary.seq == start)
+            .map_or(OffsetMark::AtBoundary, |it| it.mark)
     }
 }
 

@@ -3,14 +3,14 @@
 //! A character that several records share is sent with the record that completes it. That depends
 //! only on the stream, so a reader that reconnects between those records still gets it once.
 //! A CRLF counts as a character too, but is sent with its CR, which may be a line break by itself.
-//! In both cases the event's offset has a [`Mark`].
+//! In both cases the event's offset has a [`OffsetMark`].
 
 use std::borrow::Cow;
 
 use bytes::Bytes;
 use encoding_rs::{Encoding, UTF_8};
 use freshet_core::stream::{Chunk, ContentType, Info, Refusal};
-use freshet_core::{MAX_HELD_BYTES, Mark, Seq};
+use freshet_core::{MAX_HELD_BYTES, OffsetMark, Seq};
 use freshet_node::Tail;
 
 /// The charset of a text stream. Events are UTF-8 by their standard, whatever their stream is in.
@@ -68,7 +68,7 @@ pub enum UnfinishedCharacter {
         records: u8,
     },
     /// The reader has had no record yet, and keeps the mark that it came with.
-    Unread(Mark),
+    Unread(OffsetMark),
 }
 
 impl UnfinishedCharacter {
@@ -80,11 +80,11 @@ impl UnfinishedCharacter {
             && last.is_some_and(|it| !it.invalid().is_empty() || it.valid().ends_with('\r'))
     }
 
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> OffsetMark {
         match *self {
-            Self::None => Mark::AtBoundary,
-            Self::Cr => Mark::AfterCr,
-            Self::Held { records, .. } => Mark::Held { records },
+            Self::None => OffsetMark::AtBoundary,
+            Self::Cr => OffsetMark::AfterCr,
+            Self::Held { records, .. } => OffsetMark::Held { records },
             Self::Unread(mark) => mark,
         }
     }
@@ -93,21 +93,21 @@ impl UnfinishedCharacter {
     /// `tail` is behind `chunk` afterwards, if it was before.
     pub async fn before(
         chunk: &Chunk,
-        mark: Mark,
+        mark: OffsetMark,
         charset: Charset,
         tail: &mut Tail,
     ) -> Result<Self, Refusal> {
         let from = mark.first_needed(chunk.start);
         let (found, gap) = match mark {
-            Mark::AtBoundary => return Ok(Self::None),
-            Mark::AfterCr => return Ok(Self::Cr),
-            Mark::Held { .. } | Mark::Unspecified => {
+            OffsetMark::AtBoundary => return Ok(Self::None),
+            OffsetMark::AfterCr => return Ok(Self::Cr),
+            OffsetMark::Held { .. } | OffsetMark::Unspecified => {
                 Self::read_back(from, chunk.start, &chunk.info, charset, tail).await?
             }
         };
         tail.continue_at(chunk.end());
         match (found, gap) {
-            (Self::None, Some(gap)) if mark != Mark::Unspecified => Err(gap),
+            (Self::None, Some(gap)) if mark != OffsetMark::Unspecified => Err(gap),
             // The mark may have stood for a CR, which the reader does not lack. The next byte tells.
             (Self::None, Some(gap)) => match first_byte(chunk) {
                 Some(byte) if is_continuation(byte) => Err(gap),
@@ -125,7 +125,7 @@ impl UnfinishedCharacter {
         charset: Charset,
         tail: &mut Tail,
     ) -> Result<Self, Refusal> {
-        let Some(byte) = first_byte(chunk) else { return Ok(Self::Unread(Mark::AtBoundary)) };
+        let Some(byte) = first_byte(chunk) else { return Ok(Self::Unread(OffsetMark::AtBoundary)) };
         if byte != b'\n' && !(charset == Charset::Utf8 && is_continuation(byte)) {
             return Ok(Self::None);
         }
@@ -141,7 +141,7 @@ impl UnfinishedCharacter {
         charset: Charset,
         tail: &mut Tail,
     ) -> Result<Self, Refusal> {
-        let from = Mark::Unspecified.first_needed(boundary);
+        let from = OffsetMark::Unspecified.first_needed(boundary);
         Ok(Self::read_back(from, boundary, info, charset, tail).await?.0)
     }
 

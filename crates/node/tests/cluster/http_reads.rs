@@ -11,8 +11,8 @@ use freshet_node::Node;
 use futures::future::join;
 use futures::join;
 use http_body_util::BodyExt;
-use hyper::header::HeaderValue;
 use hyper::Request;
+use hyper::header::HeaderValue;
 use serde_json::{Value, json};
 
 use crate::clocks::{Skewed, rig_with_one_clock};

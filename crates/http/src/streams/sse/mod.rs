@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use freshet_core::Mark;
+use freshet_core::OffsetMark;
 use freshet_core::stream::{Chunk, Expiry, Refusal};
 use freshet_node::{Node, Tail};
 use futures::{Stream, StreamExt, stream};
@@ -44,7 +44,8 @@ pub async fn respond(
     context: &Arc<RequestContext>,
 ) -> Result<ResponseBuilder, ApiError> {
     let ReadQuery { format, cursor: echoed_cursor, offset, .. } = *query;
-    let at_start = || UnfinishedCharacter::Unread(offset.map_or(Mark::AtBoundary, |it| it.mark));
+    let at_start =
+        || UnfinishedCharacter::Unread(offset.map_or(OffsetMark::AtBoundary, |it| it.mark));
     let cursor = cursor::after(echoed_cursor, node.host());
     // Boxed, since it is moved for each event.
     let mut reader = Box::new(SseReader {
@@ -173,7 +174,7 @@ impl SseReader {
     }
 
     /// Chooses between text and base64, and finds out what the records before `chunk` have left unfinished.
-    async fn begin_with(&mut self, chunk: &Chunk, mark: Mark) -> Result<(), Refusal> {
+    async fn begin_with(&mut self, chunk: &Chunk, mark: OffsetMark) -> Result<(), Refusal> {
         let Some(charset) = Charset::of(self.style.payload.format.content_type(chunk)) else {
             self.unfinished = UnfinishedCharacter::None;
             return Ok(());
@@ -181,7 +182,7 @@ impl SseReader {
         self.style.is_bytewise |= charset == Charset::Other;
         self.style.payload.text = (!self.style.is_bytewise).then_some(charset);
         // An event of text cannot begin within a character, wherever its reader has asked to begin.
-        let unmarked_start = mark == Mark::AtBoundary && !self.style.is_bytewise;
+        let unmarked_start = mark == OffsetMark::AtBoundary && !self.style.is_bytewise;
         self.unfinished = if unmarked_start {
             UnfinishedCharacter::before_unmarked(chunk, charset, &mut self.tail).await?
         } else {

@@ -10,7 +10,7 @@ pub const MAX_HELD_BYTES: u8 = 3;
 
 /// Where a reader of text is, compared with the record boundary that its offset names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mark {
+pub enum OffsetMark {
     /// The reader has every byte before the boundary, and none behind it.
     AtBoundary,
     /// The reader has had a CR as a line break. An LF behind the boundary belongs to that line break.
@@ -21,7 +21,7 @@ pub enum Mark {
     Unspecified,
 }
 
-impl Mark {
+impl OffsetMark {
     /// Release 0.3.0 looks only at the first digit, so its nodes read every mark as [`Self::Unspecified`].
     pub(crate) fn to_digits(self) -> [u8; 2] {
         match self {
