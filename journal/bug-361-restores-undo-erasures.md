@@ -23,7 +23,7 @@
 
 No format has changed, since 0.2.0 passes over marks of a new kind. Its nodes would refuse a plan with a range, so ranges are logged only from the cluster's version 2 on.
 
-**What is left.** `restore --prefix` into another cluster does not read the original's bucket. Nothing records the erasures of 0.1.0, or the copies that 0.2.0 made with `--as`.
+**What is left.** Since [bug 497](bug-497-second-restore-undoes-erasures.md), `restore --prefix` into another cluster reads the original's bucket too. Nothing records the erasures of 0.1.0, or the copies that 0.2.0 made with `--as`.
 
 **The tests** are in `erased_in_backups/since_the_latest.rs`, and `an_erasure_that_begins_after_a_name_keeps_the_deleted_streams_behind_it_out_of_a_restore` and `an_erasure_deletes_the_copies_that_restores_have_made_under_other_names`.
 The review's script `restores_undo_erasures_and_revocations.py` finds no harm.

@@ -46,7 +46,7 @@ pub async fn restore(
         }
     }
     let bucket = RetryingStore::new(store.clone(), host.clone());
-    fill_bucket(backups, backup, left_out, &bucket, progress).await?;
+    fill_bucket(backups, backup, left_out, (&bucket, &config.bucket_name), progress).await?;
     let no_log_store: StoreOpener = Arc::new(|_| unreachable!("the marker names no log bucket"));
     let era = reserve_era(backups, backup.position.era().max(left_out.latest_era)).await;
     let consent = RebuildConsent::default();

@@ -66,6 +66,11 @@ pub(crate) const BACKUP_ERAS: &str = "backup-eras/";
 pub(crate) const BACKUP_HOLDS: &str = "backup-holds/";
 pub(crate) const BACKUP_PENDING: &str = "backup-pending";
 pub(crate) const BACKUP_PRUNING: &str = "backup-pruning";
+/// What the keys of the backups' notes of restores begin with. Operators let a restore write in this one folder.
+pub(crate) const BACKUP_RESTORES: &str = "backup-eras/restore-";
+/// The folder of those notes in a cluster's bucket.
+pub(crate) const RESTORES: &str = "restores/";
+pub(crate) const RESTORE_ID: &str = "restore-id";
 pub(crate) const TIME_SETTING: &str = "clock/setting";
 pub(crate) const JUMPS: &str = "clock/jumps";
 pub(crate) const STOPS: &str = "clock/stops";

@@ -210,3 +210,5 @@ pub const ORIGINAL_ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a salvage's tombstone keeps the names of its fork's ancestors. A repair that comes later cannot trace that
 /// fork's own forks, so erasures name them instead of deleting them.
 pub(crate) const LOST_FORK_MEMORY: Duration = Duration::from_secs(24 * 3600);
+/// A restore gives up on leaving its note with the backups after this long.
+pub(crate) const RESTORE_NOTE_TIMEOUT: Duration = Duration::from_secs(15);

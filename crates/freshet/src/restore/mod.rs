@@ -18,7 +18,7 @@ use freshet_node::{
 };
 use freshet_storage::backup::{
     Backup, BackupError, BackupHold, BackupProgress, BackupReader, BackupStore, ErasedStreams,
-    LeftOut,
+    LeftOut, RestorePurpose,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -67,6 +67,12 @@ pub struct RestoreFlags {
     locations: LocationFlags,
     #[command(flatten)]
     original: OriginalFlags,
+    // Keeps a rehearsal from counting as the cluster that served last. Off because a later restore would then undo the
+    // new cluster's erasures. Give it for a cluster that is thrown away. See
+    // `journal/bug-497-second-restore-undoes-erasures.md`.
+    /// The new cluster will not take over, so later restores need not ask it for erasures and revocations
+    #[arg(long, conflicts_with = "prefix")]
+    drill: bool,
     #[command(flatten)]
     streams: StreamSelectionFlags,
     #[command(flatten)]
@@ -115,7 +121,13 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let Some(prefix) = prefix else {
         let backup = flags.choice.find(&backups).await?;
         let original = flags.original.open(&host, &backups).await?;
-        let left_out = LeftOut::find(&backups, &backup, original.as_ref(), erased).await?;
+        let mut left_out = LeftOut::find(&backups, &backup, original.as_ref(), erased).await?;
+        if flags.drill {
+            left_out.succession.purpose = RestorePurpose::Drill;
+        }
+        for bucket in left_out.succession.earlier_buckets().filter(|_| original.is_none()) {
+            eprintln!("That includes those in the cluster that was restored into {bucket}.");
+        }
         restore_cluster(host, &backups, &backup, &left_out, &flags.locations).await?;
         left_out.names().for_each(|name| eprintln!("erased: {name}: {ERASED}"));
         let erased = left_out.names().len() as u64;
@@ -146,7 +158,15 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let backup = flags.choice.find(&backups).await?;
     let client = flags.connection.open().await?;
     let reader = BackupReader::new(&backups, &backup);
+    let seed = client.hash_seed().await.map_err(CommandFailure::from)?;
+    // A cluster with the backup's seed is the one that was backed up, or descends from it, and its own log is read.
+    let needs_original = seed != backup.seed || flags.original.is_given();
+    let original = match erased {
+        ErasedStreams::LeaveOut if needs_original => flags.original.open(&host, &backups).await?,
+        ErasedStreams::LeaveOut | ErasedStreams::Include => None,
+    };
     let selection = StreamSelection {
+        original,
         prefix,
         new_prefix: new_prefix.clone(),
         overwrite,
@@ -192,7 +212,7 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let mut restore = StreamRestore {
         version,
         now: note.cluster_time,
-        seed: client.hash_seed().await.map_err(CommandFailure::from)?,
+        seed,
         backups: &backups,
         backup: &backup,
         reader,

@@ -3,7 +3,9 @@
 use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::stream::{Answer, Op, Refusal, Start};
 use freshet_core::{HashSeed, Seq, Span, erasure_log};
-use freshet_storage::backup::{BackupError, BackupReader, BackupStore, KnownErasures};
+use freshet_storage::backup::{
+    Backup, BackupError, BackupReader, BackupSource, BackupStore, KnownErasures,
+};
 use parking_lot::Mutex;
 
 use super::copy::{ItemOutcome, Rejection};
@@ -16,15 +18,16 @@ pub(super) struct ErasureWatch<'a> {
 }
 
 impl<'a> ErasureWatch<'a> {
-    /// Learns all that the backups and the cluster with this `seed` know to be erased since the `reader`'s backup.
+    /// Learns all that the backups, the `original` and the cluster with this `seed` know to be erased since the `reader`'s backup.
     pub async fn begin<Error: From<BackupError>>(
-        backups: &BackupStore,
+        from: (&BackupStore, &Backup),
+        original: Option<&BackupSource>,
         reader: &'a BackupReader,
         seed: HashSeed,
         send: &impl AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, Error>,
     ) -> Result<Self, Error> {
         let known = KnownErasures::read(reader).await?;
-        known.add_later_backup(backups).await?;
+        known.add_for_running_cluster(from, original, seed).await?;
         let end = known.add_log(seed, |from| read_log(&known, send, from)).await?;
         Ok(Self { known, seed, end: Mutex::new(end) })
     }

@@ -35,7 +35,8 @@ use freshet_core::stream::{
 };
 use freshet_core::{HashSeed, Record, StreamId, StreamName, Timestamp, erasure_log};
 use freshet_storage::backup::{
-    Ancestry, Backup, BackupError, BackupReader, BackupStore, ErasedStreams, SavedStream, Spool,
+    Ancestry, Backup, BackupError, BackupReader, BackupSource, BackupStore, ErasedStreams,
+    SavedStream, Spool,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -63,6 +64,9 @@ pub struct StreamSelection {
     /// Whether to delete a live stream that has one of those names.
     pub overwrite: bool,
     pub erased: ErasedStreams,
+    /// The bucket of the cluster that served last, which knows the latest erasures. `None` if that is the cluster that
+    /// is written to, or is lost.
+    pub original: Option<BackupSource>,
     /// Tells this restore from earlier ones of the same backup, whose streams then count as live ones.
     /// Every run of one restore has the same, and leaves alone what the others have restored.
     pub restore_id: Option<u64>,
@@ -214,7 +218,10 @@ where
             ErasedStreams::LeaveOut => {
                 let ancestry =
                     ancestry.map_err(|it| BackupError::UnknownErasures(it.to_string()))?;
-                let watch = ErasureWatch::begin(self.backups, &self.reader, self.seed, &self.send);
+                let (from, original) =
+                    ((self.backups, self.backup), self.selection.original.as_ref());
+                let watch =
+                    ErasureWatch::begin(from, original, &self.reader, self.seed, &self.send);
                 (ancestry, Some(watch.await?))
             }
             ErasedStreams::Include => (ancestry.unwrap_or_default(), None),

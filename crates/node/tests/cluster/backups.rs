@@ -21,6 +21,7 @@ use freshet_node::{Fatal, Mismatch, Node, RestoreError, restore};
 use freshet_node::{NoWitness, witness_for_backup};
 use freshet_storage::backup::{
     self, Backup, BackupError, BackupProgress, BackupSource, BackupStore, EarlierCopies,
+    RestorePurpose,
 };
 use freshet_storage::markers::DatabaseWitness;
 use freshet_storage::{Put, RetryingStore, Store};
@@ -122,11 +123,22 @@ impl Vault {
         backup: &Backup,
         rig: &Rig,
     ) -> Result<(), RestoreError> {
+        self.restore_for(RestorePurpose::Takeover, original, backup, rig).await
+    }
+
+    pub async fn restore_for(
+        &self,
+        purpose: RestorePurpose,
+        original: Option<&BackupSource>,
+        backup: &Backup,
+        rig: &Rig,
+    ) -> Result<(), RestoreError> {
         let Rig { host, store, database, config, .. } = rig;
         let from = (&self.backups, backup);
         let progress = BackupProgress::default();
-        let left_out =
+        let mut left_out =
             backup::LeftOut::find(&self.backups, backup, original, <_>::default()).await?;
+        left_out.succession.purpose = purpose;
         restore(
             host.clone(),
             from,
@@ -220,6 +232,9 @@ async fn records_producers_forks_closings_and_deletions_are_as_they_were() {
     let mut before = contents(&*vault.rig.store).await;
     let (restored_rig, restored) = vault.restore(&backup).await;
     before.insert(format!("backup-eras/{}", restored.era().0), <_>::default());
+    let note = restored_rig.keys("restores/").await.remove(0);
+    let bucket_name = restored_rig.config.bucket_name.clone();
+    before.insert(note.replace("restores/", "backup-eras/restore-"), bucket_name.into());
     let all = Vec::from_iter((0..40).map(body));
     assert_eq!(read_all(&restored, &name(20)).await.unwrap(), all);
     assert_eq!(read_all(&restored, &name(0)).await, Err(Refusal::Gone));

@@ -1,5 +1,6 @@
 //! No restore brings back what has been erased since its backup, and no restored fork escapes an erasure.
 
+mod chains;
 mod since_the_latest;
 
 use std::cell::Cell;

@@ -1,6 +1,8 @@
 //! The cluster's own logs that a whole restore must not take back in time: the erasures, and the tenants' settings with
 //! their revocations. The new cluster gets their later records too, with the same numbers and timestamps.
 
+use std::collections::BTreeMap;
+
 use freshet_core::stream::{Change, Creation, Entry, StreamHead, Write};
 use freshet_core::{Bodies, Seq, Span, StreamId, StreamName};
 
@@ -79,6 +81,68 @@ impl CarriedLog {
         Ok(Self { name: name.clone(), new_id: self.new_id, reached: Some((id, from)), entries })
     }
 
+    /// This, followed by the records that only a restored cluster's copy has. Both clusters may have appended since that
+    /// restore. The `restored` cluster's records then get later numbers, and no earlier timestamps than the others'.
+    pub async fn merged(
+        &self,
+        backup: &BackupReader,
+        restored: &BackupReader,
+    ) -> Result<Self, BackupError> {
+        let name = &self.name;
+        let reached = match self.reached {
+            None => self.end_in(backup).await?,
+            reached => reached,
+        };
+        let Some((id, mut end)) = reached else { return self.extended(backup, restored).await };
+        let head = restored.head(name).await.map_err(BackupError::in_backup)?;
+        let Some(settings) = head.settings() else { return Ok(self.clone()) };
+
+        let stream = self.entries.last().map_or(id, |entry| entry.stream);
+        let mut known = Vec::new();
+        if stream != self.new_id {
+            known = self.all_records(backup).await?;
+        }
+        for entry in &self.entries {
+            if let Change::Write(write) = &entry.change {
+                known.extend(single_records(&write.span));
+            }
+        }
+        let mut timestamp = known.last().map(|record| record.timestamp).unwrap_or_default();
+        let known = BTreeMap::from_iter(known.into_iter().map(|record| (record.first, record)));
+
+        let mut entries = self.entries.clone();
+        for record in self.all_records(restored).await? {
+            if known.get(&record.first) != Some(&record) {
+                timestamp = timestamp.max(record.timestamp);
+                let span = Span { first: end, timestamp, bodies: record.bodies };
+                end = span.end();
+                let write = Change::Write(Write::of(span, settings, head.id));
+                entries.push(Entry::new(name.clone(), stream, write));
+            }
+        }
+        Ok(Self { name: name.clone(), new_id: self.new_id, reached: Some((id, end)), entries })
+    }
+
+    /// Each record that a `copy` of the log still has, in a span of its own.
+    async fn all_records(&self, copy: &BackupReader) -> Result<Vec<Span>, BackupError> {
+        let head = copy.head(&self.name).await.map_err(BackupError::in_backup)?;
+        let mut rest = head.first..head.next;
+        let saved = SavedStream { name: self.name.clone(), head };
+        let mut records = Vec::new();
+        while !rest.is_empty() {
+            match copy.read(&saved, rest.clone(), READ_BYTES).await {
+                Err(ReadError::Lost(lost)) => rest.start = lost.end,
+                read => {
+                    let spans = read.map_err(BackupError::in_backup)?;
+                    let Some(last) = spans.last() else { break };
+                    rest.start = last.end();
+                    records.extend(spans.iter().flat_map(single_records));
+                }
+            }
+        }
+        Ok(records)
+    }
+
     /// The stream's ID and end in the backup, unless it has none there, or its shard awaits a repair.
     async fn end_in(&self, backup: &BackupReader) -> Result<Option<(StreamId, Seq)>, BackupError> {
         if let Err(BackupError::OutOfOrder(_)) = backup.manifest_with(&self.name).await {
@@ -87,4 +151,9 @@ impl CarriedLog {
         let head = backup.head(&self.name).await.map_err(BackupError::in_backup)?;
         Ok(head.settings().map(|_| (head.id, head.next)))
     }
+}
+
+fn single_records(span: &Span) -> impl Iterator<Item = Span> {
+    let record = |(bodies, seq)| Span { first: Seq(seq), timestamp: span.timestamp, bodies };
+    span.bodies.split().zip(span.first.0..).map(record)
 }

@@ -14,8 +14,10 @@ use freshet_core::{HashSeed, Seq, Span, StreamId, StreamName, Timestamp};
 use parking_lot::Mutex;
 
 use super::error::BackupError;
-use super::reader::{BackupReader, SavedStream};
-use super::store::BackupStore;
+use super::original::Original;
+use super::reader::{BackupReader, DamagedBackups, SavedStream};
+use super::rounds::BackupSource;
+use super::store::{Backup, BackupStore};
 use crate::{ReadError, timing};
 
 const READ_BYTES: usize = 1 << 20;
@@ -55,9 +57,32 @@ impl<'a> KnownErasures<'a> {
     }
 
     /// Adds what the latest backup in the `store` tells, for a cluster that has not seen those erasures.
-    pub async fn add_later_backup(&self, store: &BackupStore) -> Result<(), BackupError> {
+    pub(super) async fn add_later_backup(
+        &self,
+        store: &BackupStore,
+        damaged: DamagedBackups,
+    ) -> Result<(), BackupError> {
         let add = |later| async move { self.add_later(&later).await };
-        self.own_log.reader.read_latest(store, add).await.map(drop)
+        self.own_log.reader.read_latest(store, damaged, add).await.map(drop)
+    }
+
+    /// Adds what a restore into the running cluster with this `seed` must know besides that cluster's own log: what the
+    /// latest backup tells, and the `original`. Without an original, a cluster with the backup's seed stands for it.
+    pub async fn add_for_running_cluster(
+        &self,
+        (store, backup): (&BackupStore, &Backup),
+        original: Option<&BackupSource>,
+        seed: HashSeed,
+    ) -> Result<(), BackupError> {
+        if let Some(source) = original {
+            let original = Original::open(source, store, backup).await?;
+            original.succession.check(None)?;
+            let add = |later| async move { self.add_later(&later).await };
+            original.read(&[erasure_log::name()], add).await?;
+        }
+        let has_answered = original.is_some() || seed == backup.seed;
+        let damaged = if has_answered { DamagedBackups::PassOver } else { DamagedBackups::Refuse };
+        self.add_later_backup(store, damaged).await
     }
 
     /// Adds what a later state of the backup's cluster tells.

@@ -81,11 +81,35 @@ pub enum BackupError {
     )]
     TrimmedErasures,
     #[error(
-        "cannot tell what has been erased or revoked since the latest backup, because the original \
-         cluster's bucket cannot be read: {0}. Give its address with --original. If it is lost, add \
-         --without-original, and repeat those erasures and revocations in the new cluster"
+        "cannot tell what has been erased or revoked since the latest backup, because the bucket \
+         that --original names cannot be used: {0}. Name the cluster that served last. If that is \
+         lost, give --without-original instead, and repeat those erasures and revocations"
     )]
     NoOriginal(String),
+    #[error(
+        "the cluster that --original names did not serve last: a restore into {bucket} has taken \
+         over, and may have had erasures and revocations. Name that cluster, or its successor. If \
+         it has never served, delete {note} of the backups, and give such restores --drill"
+    )]
+    Succeeded { bucket: String, note: String },
+    #[error(
+        "--original names a drill's cluster, which lacks the real one's erasures and revocations. \
+         If it has taken over after all, delete {0} in its bucket"
+    )]
+    OriginalIsDrill(String),
+    #[error(
+        "cannot write under backup-eras/ of the backups, so a later restore could undo this cluster's \
+         erasures and revocations. Allow that and run this again, or add --drill if the cluster \
+         will not take over"
+    )]
+    NoteRefused,
+    #[error(
+        "cannot tell what has been erased or revoked since the backup, because the later {key} is \
+         damaged: {why}. Give --original if the cluster's bucket can be read. Otherwise delete that \
+         object or add --include-erased, and repeat the erasures and revocations since the backup \
+         before it"
+    )]
+    DamagedLaterBackup { key: String, why: String },
     #[error("a prune has begun meanwhile; run this again")]
     Pruning,
     #[error(transparent)]

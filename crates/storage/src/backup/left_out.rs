@@ -8,14 +8,14 @@ use futures::{StreamExt, TryStreamExt, future};
 
 use super::ancestry::Ancestry;
 use super::carried_logs::CarriedLog;
-use super::cut::read_roots;
 use super::deletions::{UnloggedDeletion, log_in_new_epoch};
 use super::erasures::{ErasedStreams, KnownErasures};
 use super::error::BackupError;
-use super::original;
-use super::reader::{BackupReader, SavedStream};
+use super::original::Original;
+use super::reader::{BackupReader, DamagedBackups, SavedStream};
 use super::rounds::BackupSource;
 use super::store::{Backup, BackupStore};
+use super::succession::Succession;
 use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::MarkedShard;
@@ -23,8 +23,6 @@ use crate::wal::{BatchRange, old_log_folders};
 use crate::{ObjectIdAllocator, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 64;
-/// A running cluster may delete an object between the cut and its read.
-const ORIGINAL_ATTEMPTS: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct LeftOut {
@@ -34,6 +32,7 @@ pub struct LeftOut {
     pub latest_era: Era,
     /// The folders in log buckets in which the original may have left records.
     pub log_folders: BTreeSet<String>,
+    pub succession: Succession,
 }
 
 #[derive(Debug)]
@@ -44,8 +43,8 @@ struct ErasedStream {
 }
 
 impl LeftOut {
-    /// Finds what has been erased or revoked since `backup`, as the latest backup and the `original` cluster's bucket
-    /// tell. Only an operator may decide to do without that bucket.
+    /// Finds what has been erased or revoked since `backup`, as the latest backup and the `original` tell. That is
+    /// the bucket of the cluster that served last. Only an operator can name it, or decide to do without it.
     pub async fn find(
         store: &BackupStore,
         backup: &Backup,
@@ -54,49 +53,61 @@ impl LeftOut {
     ) -> Result<Self, BackupError> {
         let reader = &BackupReader::new(store, backup);
         let mut names = vec![StreamName::new(StreamName::TENANTS).expect("it is a constant")];
+        let original = match original {
+            Some(source) => Some(Original::open(source, store, backup).await?),
+            None => None,
+        };
+        let damaged = match (&original, erased) {
+            (Some(_), _) | (None, ErasedStreams::Include) => DamagedBackups::PassOver,
+            (None, ErasedStreams::LeaveOut) => DamagedBackups::Refuse,
+        };
         let mut erasures = None;
         if erased == ErasedStreams::LeaveOut {
             names.push(erasure_log::name());
-            erasures.insert(KnownErasures::read(reader).await?).add_later_backup(store).await?;
+            erasures
+                .insert(KnownErasures::read(reader).await?)
+                .add_later_backup(store, damaged)
+                .await?;
         }
         let mut logs = Vec::new();
         for name in &names {
             let (node, serial) = (NodeEpoch(backup.position.0), store.bucket.host().random());
             let log = &CarriedLog::new(name.clone(), StreamId { node, serial });
             let extend = |later| async move { log.extended(reader, &later).await };
-            logs.push(reader.read_latest(store, extend).await?.unwrap_or_else(|| log.clone()));
+            logs.push(
+                reader.read_latest(store, damaged, extend).await?.unwrap_or_else(|| log.clone()),
+            );
         }
         let era_of = |later: BackupReader| future::ok(later.latest_era());
-        let mut latest_era = reader.read_latest(store, era_of).await?.unwrap_or_default();
+        let mut latest_era = reader.read_latest(store, damaged, era_of).await?.unwrap_or_default();
         let mut log_folders = old_log_folders(&store.bucket).await;
-        if let Some(original) = original {
-            let (names, erasures, earlier) = (&names, &erasures, &logs.clone());
-            let read = || async move {
-                let later = &original::cut(original, backup, names).await?;
-                if let Some(erasures) = erasures {
-                    erasures.add_later(later).await?;
-                }
-                let logs = earlier.iter().map(|log| log.extended(reader, later));
-                Ok((future::try_join_all(logs).await?, later.latest_era()))
-            };
-            let mut attempts = 1..ORIGINAL_ATTEMPTS;
-            (logs, latest_era) = loop {
-                match read().await {
-                    Err(error @ (BackupError::TrimmedErasures | BackupError::Format(_))) => {
-                        return Err(error);
+        let succession = match original {
+            None => Succession::read(store, None).await?,
+            Some(original) => {
+                let (erasures, earlier, is_restored) = (&erasures, &logs, original.is_restored);
+                let learn = |last: BackupReader| async move {
+                    if let Some(erasures) = erasures {
+                        erasures.add_later(&last).await?;
                     }
-                    Err(_) if attempts.next().is_some() => {}
-                    read => break read.map_err(|it| BackupError::NoOriginal(it.to_string()))?,
-                }
-            };
-            let roots = read_roots(&original.bucket).await?;
-            log_folders = original.as_named_in(&roots).log_folders(&roots).await;
-        }
+                    let mut logs = Vec::new();
+                    for log in earlier {
+                        logs.push(match is_restored {
+                            true => log.merged(reader, &last).await?,
+                            false => log.extended(reader, &last).await?,
+                        });
+                    }
+                    Ok((logs, last.latest_era().max(latest_era)))
+                };
+                (logs, latest_era) = original.read(&names, learn).await?;
+                log_folders = original.log_folders().await?;
+                original.succession
+            }
+        };
         let streams = match erasures.filter(|it| !it.is_empty()) {
             Some(erasures) => Self::find_streams(reader, &erasures).await?,
             None => BTreeMap::new(),
         };
-        Ok(Self { streams, logs, latest_era, log_folders })
+        Ok(Self { streams, logs, latest_era, log_folders, succession })
     }
 
     async fn find_streams(

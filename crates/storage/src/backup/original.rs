@@ -1,6 +1,6 @@
-//! Reading a few streams as they are now, in the bucket of the cluster that was backed up.
+//! Reading a few streams as they are now, in the bucket of the cluster that served last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,36 +17,85 @@ use super::reader::BackupReader;
 use super::rounds::BackupSource;
 use super::shard::{EarlierCopies, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
+use super::succession::Succession;
 use crate::{ListedObject, ListedPage, Put, Store, StoreError, Tag, Tagged, claim, keys, timing};
 
-/// Fails unless `original` is the bucket of the cluster whose backups are in `store`, and is no older than those.
-pub async fn check_original(
-    original: &BackupSource,
-    store: &BackupStore,
-) -> Result<(), BackupError> {
-    let source = store.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?;
-    let last_claim = store.read::<BucketClaim>(keys::BACKUP_CLAIM).await?;
-    let bucket = &original.bucket;
-    let find_fault = async {
-        let Some(first) = claim::read(bucket, Generation(1)).await else {
-            return Some("it holds no cluster");
-        };
-        match last_claim {
-            _ if source.is_some_and(|it| it.first_claim != first.claim) => {
-                Some("it holds another cluster")
+/// A running cluster may delete an object between the cut and its read.
+const READ_ATTEMPTS: usize = 3;
+
+/// The cluster that an operator says has served last: the one that was backed up, or a moved or restored successor.
+pub(super) struct Original<'a> {
+    source: &'a BackupSource,
+    backup: &'a Backup,
+    /// Whether a restore has made it, so that its logs may have parted from the backups'.
+    pub is_restored: bool,
+    pub succession: Succession,
+}
+
+impl<'a> Original<'a> {
+    /// Fails if the `source` is of a cluster that is no relative of the `backup`'s, or is older than the backups.
+    pub async fn open(
+        source: &'a BackupSource,
+        store: &BackupStore,
+        backup: &'a Backup,
+    ) -> Result<Self, BackupError> {
+        let backed_up = store.read::<SourceIdentity>(keys::BACKUP_SOURCE).await?;
+        let last_claim = store.read::<BucketClaim>(keys::BACKUP_CLAIM).await?;
+        let bucket = &source.bucket;
+        let refusal = |why: &str| BackupError::NoOriginal(why.to_owned());
+        let identify = async {
+            let first = claim::read(bucket, Generation(1)).await.ok_or("it holds no cluster")?;
+            let is_restored = backed_up.is_some_and(|it| it.first_claim != first.claim);
+            match last_claim {
+                Some(last) if !is_restored && !claim::is_in(bucket, last).await => {
+                    Err("it is an earlier copy")
+                }
+                _ => Ok(is_restored),
             }
-            Some(last) if !claim::is_in(bucket, last).await => Some("it is an earlier copy"),
-            _ => None,
+        };
+        let answer = bucket.host().timeout(timing::ORIGINAL_ANSWER_TIMEOUT, identify).await;
+        let answer = answer.unwrap_or(Err("its store denies the reads, or does not answer"));
+        let is_restored = answer.map_err(refusal)?;
+        let roots = read_roots(bucket).await.map_err(as_refusal)?;
+        if roots.latest_body().seed != backup.seed {
+            return Err(refusal("it holds another cluster"));
         }
-    };
-    let fault = bucket.host().timeout(timing::ORIGINAL_ANSWER_TIMEOUT, find_fault).await;
-    let fault = fault.unwrap_or(Some("its store denies the reads, or does not answer"));
-    fault.map_or(Ok(()), |why| Err(BackupError::NoOriginal(why.to_owned())))
+        let succession = Succession::read(store, Some(bucket)).await?;
+        Ok(Self { source, backup, is_restored, succession })
+    }
+
+    /// Has `learn` read the streams with these `names` as they are now.
+    pub async fn read<T, Learn: Future<Output = Result<T, BackupError>>>(
+        &self,
+        names: &[StreamName],
+        learn: impl Fn(BackupReader) -> Learn,
+    ) -> Result<T, BackupError> {
+        let mut attempts = 1..READ_ATTEMPTS;
+        loop {
+            match async { learn(cut(self.source, self.backup, names).await?).await }.await {
+                Err(_) if attempts.next().is_some() => {}
+                learnt => return learnt.map_err(as_refusal),
+            }
+        }
+    }
+
+    /// The folders in log buckets in which it may have left records.
+    pub async fn log_folders(&self) -> Result<BTreeSet<String>, BackupError> {
+        let roots = read_roots(&self.source.bucket).await?;
+        Ok(self.source.as_named_in(&roots).log_folders(&roots).await)
+    }
+}
+
+fn as_refusal(error: BackupError) -> BackupError {
+    match error {
+        BackupError::TrimmedErasures | BackupError::Format(_) => error,
+        error => BackupError::NoOriginal(error.to_string()),
+    }
 }
 
 /// Cuts the shards with these `names`, as the next backup after `backup` would, but writes nothing. The reader is good
 /// for no other names, and only until the cluster deletes an object that it needs.
-pub(super) async fn cut(
+async fn cut(
     original: &BackupSource,
     backup: &Backup,
     names: &[StreamName],

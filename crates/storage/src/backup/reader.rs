@@ -47,6 +47,14 @@ pub struct BackupReader {
     orders: Vec<OnceCell<RunOrder>>,
 }
 
+/// What a restore does about a damaged backup that is later than its own, and may know of erasures and revocations.
+#[derive(Clone, Copy, PartialEq)]
+pub enum DamagedBackups {
+    Refuse,
+    /// The one before it counts. That is right if the cluster that served last is asked too.
+    PassOver,
+}
+
 /// A stream as a backup has it.
 pub struct SavedStream {
     pub name: StreamName,
@@ -75,11 +83,11 @@ impl BackupReader {
         Timestamp(time.saturating_sub(self.clock_lead.as_millis() as u64))
     }
 
-    /// Has `learn` read the latest backup in the `store`, if that is later than this one. If that one is damaged, which
-    /// may be why an earlier one is restored, the one before it counts.
+    /// Has `learn` read the latest backup in the `store`, if that is later than this one.
     pub(super) async fn read_latest<T, Learn: Future<Output = Result<T, BackupError>>>(
         &self,
         store: &BackupStore,
+        damaged: DamagedBackups,
         learn: impl Fn(Self) -> Learn,
     ) -> Result<Option<T>, BackupError> {
         let own = keys::backup(self.time);
@@ -100,9 +108,16 @@ impl BackupReader {
                 Err(BackupError::Format(error)) if error.needs_later_release() => {
                     return Err(error.into());
                 }
-                Err(error) => {
-                    tracing::warn!(key, %error, "passing over erasures or revocations in a backup")
+                Err(error) if damaged == DamagedBackups::Refuse => {
+                    let why = match error {
+                        BackupError::UnknownErasures(why) => why,
+                        BackupError::DamagedBackup(error) => error.to_string(),
+                        BackupError::DamagedMetadata(_) => "it fails its checksum".to_owned(),
+                        error => error.to_string(),
+                    };
+                    return Err(BackupError::DamagedLaterBackup { key, why });
                 }
+                Err(error) => tracing::warn!(key, %error, "passing over a damaged backup"),
             }
         }
         Ok(None)

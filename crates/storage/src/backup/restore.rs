@@ -36,7 +36,7 @@ pub async fn fill_bucket(
     store: &BackupStore,
     backup: &Backup,
     left_out: &LeftOut,
-    bucket: &RetryingStore,
+    (bucket, bucket_name): (&RetryingStore, &str),
     progress: BackupProgress,
 ) -> Result<(), BackupError> {
     // The first marker keeps nodes out meanwhile, and says which backup the objects are from.
@@ -56,23 +56,24 @@ pub async fn fill_bucket(
     if !is_resumed && !is_empty_but_for(bucket, &[]).await {
         return Err(BackupError::NotEmpty("--store"));
     }
+    let id = &left_out.succession.begin(store, bucket, is_resumed).await?;
     begun.save(bucket, &MarkerBody::default()).await;
     let fill = |bucket| async move {
-        copy_and_mark(store, backup, left_out, &bucket, complete, progress).await
+        copy_all(store, backup, &bucket, progress).await?;
+        left_out.succession.finish(store, (&bucket, bucket_name), id).await?;
+        mark(backup, left_out, &bucket, complete).await;
+        Ok(())
     };
     bucket.with_landmark(begun.to_string(), fill).await.ok_or(BackupError::Swapped("--store"))?
 }
 
-/// Copies the backup into `bucket`, and then saves the marker that says that it is `complete`.
-async fn copy_and_mark(
-    store: &BackupStore,
+/// Saves the marker that says that the backup's copy in `bucket` is `complete`.
+async fn mark(
     backup: &Backup,
     left_out: &LeftOut,
     bucket: &RetryingStore,
     mut complete: ProgressMarker,
-    progress: BackupProgress,
-) -> Result<(), BackupError> {
-    copy_all(store, backup, bucket, progress).await?;
+) {
     note_old_log_folders(bucket, &left_out.log_folders).await;
     if backup.time_setting.version > 0 {
         time_setting::save(bucket, &backup.time_setting).await;
@@ -95,7 +96,6 @@ async fn copy_and_mark(
     while !complete.save(bucket, &body).await {
         complete.serial += 1;
     }
-    Ok(())
 }
 
 async fn copy_all(

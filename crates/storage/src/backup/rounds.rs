@@ -27,6 +27,7 @@ use super::reader::BackupReader;
 use super::restored_copies::{CopyRepairs, RecentCopies};
 use super::shard::{EarlierCopies, ShardContents, ShardCopier};
 use super::store::{Backup, BackupStore, SourceIdentity};
+use super::succession::back_up_notes;
 use crate::markers::{
     Adoptions, DatabaseWitness, MarkedShard, MarkerBody, ProgressMarker, Roots, UnnamedRuns,
 };
@@ -34,6 +35,7 @@ use crate::wal::{GapReport, LogStores, StoreOpener, old_log_folders, replace_old
 use crate::{Put, ReadError, RetryingStore, claim, keys, time_setting, timing};
 
 /// The cluster to back up.
+#[derive(Clone)]
 pub struct BackupSource {
     /// It is only read.
     pub bucket: RetryingStore,
@@ -142,6 +144,7 @@ async fn take_from(
     store.reserve_for(&SourceIdentity { bucket_name, first_claim }).await?;
     let copy = |store: BackupStore| async move {
         replace_old_log_folders(&store.bucket, &log_folders).await;
+        back_up_notes(&source, &store).await;
         take_into(&store, source, log_stores, runs, seed, earlier_copies, progress).await
     };
     store.with_landmark(copy).await

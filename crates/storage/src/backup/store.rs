@@ -31,7 +31,7 @@ pub struct Backup {
     pub streams: u64,
     /// The size of its objects, most of which it shares with other backups.
     pub bytes: u64,
-    pub(super) seed: HashSeed,
+    pub seed: HashSeed,
     /// The latest position of the command log that any of the cluster's markers showed.
     pub position: LogPosition,
     /// In the order of their ranges, which cover all hashes.

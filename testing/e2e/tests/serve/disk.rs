@@ -159,7 +159,9 @@ async fn no_other_user_may_read_the_data_or_the_backups() {
     assert_private("freshet-data/meta.db-wal");
     assert!(node.run(&["backup", "--backups=backups"]).await.success());
     // The folder of this database exists already.
-    let restore = ["restore", "--backups=backups", "--sql=sqlite:new.db", "--store=new"];
+    let original = "--original=freshet-data/bucket";
+    let restore = ["restore", "--backups=backups", original, "--sql=sqlite:new.db", "--store=new"];
+    assert!(!node.run(&[&restore[..2], &restore[3..]].concat()).await.success());
     assert!(node.run(&restore).await.success());
     let folders = ["freshet-data", "freshet-data/bucket", "backups", "new"];
     let files = ["backups/backup-source", "new.db"];
