@@ -220,7 +220,13 @@ async fn rebuild_from(
     }
     let log_stores = LogStores::new(&bucket, open_log_store);
     log_stores.set_folder(keys::log_bucket_folder(seed, &config.bucket_name, life));
-    let runs = UnnamedRuns::read(&bucket, &roots).await;
+    let (runs, unreadable) = UnnamedRuns::read(&bucket, &roots).await;
+    match unreadable {
+        // It may have shown later numbers of any stream.
+        Some(_) if consent.accept_loss => gone_on.extend(roots.all().iter().map(|root| root.range)),
+        Some(object) => return Err(RebuildError::DamagedRun(object.into())),
+        None => {}
+    }
     if let Some(range) = Adoptions::find_stale_root(&bucket, &log_stores, &roots, &runs).await {
         return Err(RebuildError::NoRoot(range));
     }

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use freshet_core::{NodeEpoch, StreamName};
+use freshet_core::{NodeEpoch, ObjectId, StreamName};
 use freshet_node::{Node, RebuildError};
 use freshet_storage::backup::{BackupError, EarlierCopies};
 use freshet_storage::markers::{ProgressMarker, Roots};
-use freshet_storage::{Put, RetryingStore};
+use freshet_storage::{Put, RetryingStore, StoreError, keys};
 
 use crate::backups::Vault;
 use crate::faults::Faults;
-use crate::rebuild::{REPLACE, move_shard, try_rebuild};
+use crate::rebuild::{REPLACE, move_shard, rebuild_through, try_rebuild};
 use crate::rig::{Rig, append, create, name, name_at, owns};
 use crate::wal::{Harm, wal_objects};
 
@@ -248,6 +248,25 @@ async fn a_nodes_wal_or_runs_show_the_loss_of_its_marker_and_all_receipts() {
         assert!(Vault::of(&rig).try_take(EarlierCopies::Trust).await.is_err());
         assert!(try_rebuild(&rig, REPLACE).await.is_err());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_backup_or_rebuild_passes_over_a_denied_run_that_no_marker_names() {
+    let rig = Rig::new();
+    create(&rig.start(1).await[0], &name(0)).await;
+    let key = keys::run_object(ObjectId { node: NodeEpoch(99), serial: 1 });
+    rig.store.put(&key, vec!["a later owner's".into()], Put::Overwrite).await.unwrap();
+    let vault = Vault::of(&rig);
+    vault.source_faults.fail_reads(&key, StoreError::Denied("403".to_owned()));
+
+    let refusal = vault.try_take(EarlierCopies::Trust).await.unwrap_err();
+    assert!(refusal.to_string().contains(&key), "{refusal}");
+    let refusal = rebuild_through(&rig, &vault.source_faults).await.unwrap_err();
+    assert!(refusal.to_string().contains(&key), "{refusal}");
+
+    rig.store.delete(&[key]).await.unwrap();
+    vault.source_faults.mend_reads();
+    rebuild_through(&rig, &vault.source_faults).await.unwrap();
 }
 
 /// The node's marker from before it had a shard is back, as after an upload that has landed late.

@@ -52,7 +52,10 @@ impl BackupSource {
         let MarkerBody { seed, life, .. } = *roots.latest_body();
         let log_stores = LogStores::new(&self.bucket, self.open_log_store.clone());
         log_stores.set_folder(keys::log_bucket_folder(seed, &self.bucket_name, life));
-        let runs = UnnamedRuns::read(&self.bucket, roots).await;
+        let (runs, unreadable) = UnnamedRuns::read(&self.bucket, roots).await;
+        if let Some(object) = unreadable {
+            return Err(BackupError::in_cluster(object.into()));
+        }
         match Adoptions::find_stale_root(&self.bucket, &log_stores, roots, &runs).await {
             Some(range) => Err(BackupError::NoRoot(range)),
             None => Ok((log_stores, runs)),

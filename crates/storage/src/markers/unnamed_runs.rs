@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use super::database_witness::DatabaseWitness;
 use super::roots::Roots;
 use crate::lsm::RunLabel;
-use crate::{ListedObject, RetryingStore, keys};
+use crate::{ListedObject, RetryingStore, Unreadable, keys};
 
 const RUNS_PER_PAGE: usize = 10_000;
 const PARALLEL_READS: usize = 64;
@@ -25,26 +25,35 @@ pub struct UnnamedRuns {
 }
 
 impl UnnamedRuns {
-    /// Reads the labels of the run objects that the `known` roots do not name.
-    pub async fn read(bucket: &RetryingStore, known: &Roots) -> Self {
+    /// Reads the labels of the run objects that the `known` roots do not name. Also returns one that the store refuses
+    /// to give, if there is any. That may be the only sign of a loss.
+    pub async fn read(bucket: &RetryingStore, known: &Roots) -> (Self, Option<Unreadable>) {
         let read = async |ListedObject { key, bytes, .. }| {
             let object = keys::parse_run_object(&key).filter(|&it| bytes > 0 && !known.name(it))?;
             let last = bytes.saturating_sub(LABEL_BYTES)..bytes;
-            let last = bucket.try_get_range(&key, last.end - last.start, Some(last)).await;
-            Some((object.node, RunLabel::read(&last.ok()??)?))
+            match bucket.try_get_range(&key, last.end - last.start, Some(last)).await {
+                Ok(last) => Some(Ok((object.node, RunLabel::read(&last?)?))),
+                Err(unreadable) => Some(Err(unreadable)),
+            }
         };
+        let mut unreadable = None;
         let mut this = Self::default();
         let mut pages = bucket.all_pages(keys::RUNS);
         while !pages.has_ended() {
             let reads = Vec::from_iter(pages.next(RUNS_PER_PAGE).await.into_iter().map(read));
             let mut labels = stream::iter(reads).buffer_unordered(PARALLEL_READS);
             while let Some(found) = labels.next().await {
-                let Some((node, label)) = found else { continue };
-                this.wal_ends.insert(node, this.wal_end(node).max(label.wal_end));
-                this.adopted.extend(label.shards);
+                match found {
+                    Some(Ok((node, label))) => {
+                        this.wal_ends.insert(node, this.wal_end(node).max(label.wal_end));
+                        this.adopted.extend(label.shards);
+                    }
+                    Some(Err(object)) => unreadable = Some(object),
+                    None => {}
+                }
             }
         }
-        this
+        (this, unreadable)
     }
 
     /// Raises the [WALs' ends](Self::wal_end) to what the database knows.
