@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use super::copier::run_objects;
 use super::error::BackupError;
+use super::forks::LossSigns;
 use super::shard::ShardCopier;
 use super::store::BackupStore;
 use crate::lsm::TableSizes;
@@ -53,6 +54,7 @@ pub(super) struct ShardCut {
     /// A logical time after every change that was acknowledged before the cut was asked for.
     pub end: LogicalTime,
     pub outages: ShardOutages,
+    pub loss_signs: LossSigns,
 }
 
 /// How far a WAL went when its cut was asked for.
@@ -207,12 +209,13 @@ impl ShardCutter {
         let young = self.copier.objects.copy_run_objects(young);
         let (batch, outages) = (wal_end.written, Root::outages_of(&roots, &self.source));
         let (shards, outages, _) = join3(self.replay_wal(&roots, wal_end), outages, young).await;
-        let cut = |shard: MarkedShard| ShardCut {
+        let cut = |(shard, root): (MarkedShard, &Root)| ShardCut {
+            loss_signs: LossSigns::of(root),
             end: LogicalTime { epoch: shard.epoch, batch },
             outages: outages.of(shard.range.start),
             shard,
         };
-        Ok(shards?.map(|shards| shards.into_iter().map(cut).collect()))
+        Ok(shards?.map(|shards| shards.into_iter().zip(&roots).map(cut).collect()))
     }
 
     async fn replay_wal(

@@ -8,7 +8,8 @@
 //! records are sound. A fork that is older than a round, and has no reference in it, is either orphaned
 //! or was deleted during the round. The next round still has it only in the first case. Only an earlier
 //! round shows that a fork is that old, so it takes three to know an orphan, and one more whenever
-//! a round has a new suspect.
+//! a round has a new suspect. A fork that no earlier round has seen can be an orphan only if something has
+//! been lost since the round before, so the rounds also go on after each [sign of a loss](LossSigns).
 //!
 //! In the same way, a reference is narrowed only to what forks still inherit. So if an ancestor's cut has
 //! given up records that a fork can read, the fork had been deleted by the moment of that cut. If the
@@ -19,10 +20,43 @@ use std::ops::Range;
 
 use freshet_core::stream::StreamHead;
 use freshet_core::stream::fork::ForkRef;
-use freshet_core::{LogicalTime, Seq, StreamId, StreamName};
+use freshet_core::{HashRange, LogicalTime, NameHash, Seq, StreamEpoch, StreamId, StreamName};
+
+use crate::markers::Root;
+
+/// What changes in a shard's root when an operator accepts a loss. Moves and compactions can change it too.
+#[derive(Clone, Copy)]
+pub(super) struct LossSigns {
+    range: HashRange,
+    /// A shard that has lost a WAL's end goes on in a new epoch.
+    epoch: StreamEpoch,
+    /// Where the newest run ends.
+    written: LogicalTime,
+    /// A salvage raises it to `written`.
+    forgotten: LogicalTime,
+}
+
+impl LossSigns {
+    pub fn of(root: &Root) -> Self {
+        let tables = &root.shard().tables;
+        Self {
+            range: root.range,
+            epoch: root.shard().epoch,
+            written: tables.iter().map(|table| table.rank).max().unwrap_or_default(),
+            forgotten: tables.iter().map(|table| table.forgotten).max().unwrap_or_default(),
+        }
+    }
+
+    fn rule_out_loss_since(&self, earlier: &Self) -> bool {
+        self.epoch == earlier.epoch
+            && (self.forgotten == earlier.forgotten || self.forgotten < earlier.written)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct ForkGraph {
+    /// By the first hash of each shard.
+    loss_signs: BTreeMap<NameHash, LossSigns>,
     forks: BTreeMap<StreamId, ScannedFork>,
     /// The forks for which some stream holds a reference, each with that reference. Those that are kept
     /// without one, or with one that a loss has left incomplete, have `None`.
@@ -51,7 +85,10 @@ const ROUNDS_THAT_AGE_FORKS: usize = 4;
 /// What the rounds so far have shown of orphans.
 #[derive(Default)]
 pub(super) struct OrphanSearch {
+    /// How many rounds there have been since the last sign of a loss.
     rounds: usize,
+    /// Those of the last round.
+    loss_signs: BTreeMap<NameHash, LossSigns>,
     /// The forks that are older than the next round.
     old: BTreeSet<StreamId>,
     /// The forks that were suspects in a round that they are older than. If a later round has one, it is an orphan.
@@ -63,9 +100,16 @@ impl OrphanSearch {
     pub fn settle(&mut self, forks: &mut ForkGraph) -> bool {
         forks.keep(&self.suspected);
         let mut suspects = forks.suspects();
-        if self.rounds > 0 {
+        let has_lost_nothing = forks.loss_signs.values().all(|now| {
+            let earlier = self.loss_signs.range(..=now.range.start).next_back();
+            earlier.is_some_and(|(_, earlier)| now.rule_out_loss_since(earlier))
+        });
+        self.loss_signs.clone_from(&forks.loss_signs);
+        self.suspected.extend(suspects.iter().filter(|fork| self.old.contains(fork)));
+        if has_lost_nothing {
             suspects.retain(|fork| self.old.contains(fork));
-            self.suspected.extend(&suspects);
+        } else {
+            self.rounds = 0;
         }
         if self.rounds < ROUNDS_THAT_AGE_FORKS {
             self.old.extend(forks.forks.keys());
@@ -95,7 +139,8 @@ impl ForkGraph {
     }
 
     /// Notes the `end` of the cut of the one shard whose streams have been added.
-    pub fn note_cut(&mut self, end: LogicalTime) {
+    pub fn note_cut(&mut self, end: LogicalTime, signs: LossSigns) {
+        self.loss_signs.insert(signs.range.start, signs);
         self.forks.values_mut().for_each(|fork| fork.is_old = fork.since <= end);
     }
 
@@ -118,6 +163,7 @@ impl ForkGraph {
     }
 
     pub fn add(&mut self, other: Self) {
+        self.loss_signs.extend(other.loss_signs);
         self.forks.extend(other.forks);
         self.referenced.extend(other.referenced);
     }

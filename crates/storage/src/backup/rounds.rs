@@ -303,10 +303,12 @@ impl BackupJob {
                 async move { (cut, task.await) }
             };
             let mut copies = FuturesUnordered::from_iter(cuts.into_iter().map(copy));
-            while let Some((ShardCut { shard, end, outages }, copied)) = copies.next().await {
+            while let Some((ShardCut { shard, end, outages, loss_signs }, copied)) =
+                copies.next().await
+            {
                 match copied {
                     Ok(mut contents) => {
-                        contents.forks.note_cut(end);
+                        contents.forks.note_cut(end, loss_signs);
                         progress.update(|counts| counts.share_done += shard.range.share());
                         round.contents.add(contents, round.window);
                         round.outages.add(shard.range, outages.as_slice());

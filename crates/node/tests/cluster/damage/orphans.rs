@@ -9,7 +9,7 @@ use freshet_core::erasure::ErasedPage;
 use freshet_core::stream::{Append, Change, Entry, Op, Refusal, Write};
 use freshet_core::{Bodies, Era, Seq, StreamName};
 use freshet_meta::{Database, Pairing};
-use freshet_node::StreamSelection;
+use freshet_node::{Node, StreamSelection};
 use freshet_storage::Put;
 use freshet_storage::lsm::Table;
 use freshet_storage::wal::{Contents, CutSlot, SlotObject, WalHeader, decode_batch, encode_batch};
@@ -283,6 +283,40 @@ async fn a_backup_has_a_fork_that_is_orphaned_between_its_rounds() {
         buckets.push(scene.rig.copy().await);
     }
 
+    let (rig, node) = back_up_across(&buckets).await;
+    assert_eq!(Scene { rig, node, names }.history(1).await, ["old-0", "own-1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_a_fork_that_is_both_created_and_orphaned_between_its_rounds() {
+    let mut scene = Scene::before_a_fork().await;
+    create(&scene.node, &scene.names[2]).await;
+    scene.add_run(&[2], "old").await;
+    // Each of these buckets has one of the forks as an orphan, and the first lacks the other fork.
+    let mut buckets = Vec::new();
+    for source in [2, 0] {
+        scene.fork(source + 1, source).await;
+        let table = scene.add_run(&[source + 1], "own").await;
+        let Scene { rig: sound, node, names } = scene;
+        drop(node);
+        let rig = sound.copy().await;
+        let (node, faults) = rig.start_faulty().await;
+        let damaged = Scene { rig, node, names: names.clone() };
+        damaged.flip_bit(&table.object_key(), table.offset + u64::from(table.directory)).await;
+        let _wal = faults.hold("put log/");
+        damaged.node.propose(Command::AcceptLoss(damaged.shard().id())).await.unwrap();
+        damaged.rig.until("the salvage", async || damaged.node.map().ref_repair().is_some()).await;
+        damaged.rig.host.sleep(Duration::from_secs(2)).await;
+        buckets.push(damaged.rig.copy().await);
+        scene = Scene { node: sound.start(1).await.remove(0), rig: sound, names };
+    }
+
+    let (rig, node) = back_up_across(&buckets).await;
+    assert_eq!(Scene { rig, node, names: scene.names }.history(1).await, ["old-0", "own-1"]);
+}
+
+/// Restores a backup whose first round finds the first of two `buckets`, and whose later rounds find the second.
+async fn back_up_across(buckets: &[Rig]) -> (Rig, Node) {
     let vault = Vault::of(&buckets[0]);
     let first_round = vault.own_faults.hold("put backup-cuts/");
     let (backup, ()) = tokio::join!(vault.take(), async {
@@ -296,8 +330,7 @@ async fn a_backup_has_a_fork_that_is_orphaned_between_its_rounds() {
             buckets[0].store.put(&key, vec![body], Put::Overwrite).await.unwrap();
         }
     });
-    let (rig, node) = vault.restore(&backup).await;
-    assert_eq!(Scene { rig, node, names }.history(1).await, ["old-0", "own-1"]);
+    vault.restore(&backup).await
 }
 
 #[tokio::test(start_paused = true)]
