@@ -1,12 +1,15 @@
 //! `freshet adopt-copy` and `freshet adopt-database`: pair a database with a bucket on an operator's
 //! word, where a node would refuse to.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::{ClusterMap, Shard};
 use freshet_host::Host;
 use freshet_meta::{Database, Pairing, Wanted};
+use freshet_storage::lsm::Manifest;
+use freshet_storage::markers::{Root, mark_wals_unused};
 use freshet_storage::wal::{
     KnownLog, ProgressReport, StoreOpener, end_copied_wal, gap_in_copied_wal, note_old_log_folders,
 };
@@ -95,11 +98,35 @@ async fn detach_from_original(context: &NodeContext, original: &Pairing, consent
         refuse_unfinished_stop(context, consent).await;
     }
     end_copied_wals(context, consent).await;
+    leave_log_buckets(context).await;
     context.log_upgrade(original).await;
     // The nodes in the copied map are the original's. Sealing them keeps clients away from them.
     for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
         context.metadata.seal_with_retries(row.node).await;
     }
+}
+
+/// Lets a backup or a rebuild do without the original's log buckets, before any node has marked the shards anew.
+async fn leave_log_buckets(context: &NodeContext) {
+    let snapshot = context.metadata.snapshot(&Wanted::Epochs).await;
+    let map = context.map_watcher.reach_snapshot(&snapshot).await;
+    // For each shard that needs no WAL, where its last run ends.
+    let mut ends = BTreeMap::new();
+    for shards in map.shards().chunks(Wanted::SHARDS_PER_STATEMENT) {
+        let wanted = Wanted::Shards(NodeEpoch(0), shards.iter().map(Shard::id).collect());
+        let rows = context.metadata.snapshot(&wanted).await.tables;
+        for shard in shards.iter().filter(|it| it.owner().is_none() && it.deferred.is_empty()) {
+            if let Ok(manifest) = Manifest::from_rows(shard.range, &rows) {
+                ends.insert(shard.id(), manifest.tables().map(|table| table.rank).max());
+            }
+        }
+    }
+    let is_whole = |root: &Root| {
+        let marked = root.shard().tables.iter().map(|table| table.rank).max();
+        let mut parts = map.shards().iter().filter(|it| it.range.overlap(root.range).is_some());
+        parts.all(|shard| ends.get(&shard.id()).is_some_and(|&end| end <= marked))
+    };
+    mark_wals_unused(&context.bucket, is_whole).await;
 }
 
 /// A running cluster's bucket is not copied at one moment, so its reports, and the WAL objects that were copied

@@ -139,7 +139,9 @@ pub(crate) async fn rebuild_in_era(
         old_witness = old.pairing.life.zip(Some(read_witness(&host, &*database).await));
     }
     // A release that is too old to finish must not take the bucket from its database.
-    Roots::read(&bucket).await.version()?;
+    let roots = Roots::read(&bucket).await;
+    roots.version()?;
+    check_log_buckets(&bucket, &open_log_store, &roots, &config.bucket_name, consent).await?;
     report("Claiming the bucket".to_owned());
     let claim = take_bucket(&bucket).await?;
     // No node has run in a bucket that had no claim, such as a restore's.
@@ -449,6 +451,40 @@ async fn ranges_with_audited_gaps(
             Err(RebuildError::AuditedGap(report.reason.clone()))
         }
         _ => Ok(reports.into_iter().flat_map(|report| report.gone_on).collect()),
+    }
+}
+
+/// Fails if the WALs of the `roots` are not in their log buckets. That must show before the claim, which locks out a
+/// database that may be sound.
+async fn check_log_buckets(
+    bucket: &RetryingStore,
+    open_log_store: &StoreOpener,
+    roots: &Roots,
+    name: &str,
+    consent: RebuildConsent,
+) -> Result<(), RebuildError> {
+    if consent.accept_loss || roots.uncovered().is_some() {
+        return Ok(());
+    }
+    let life = life_under_name(bucket.host(), roots, name, consent)?;
+    let log_stores = LogStores::new(bucket, open_log_store.clone());
+    log_stores.set_folder(keys::log_bucket_folder(roots.latest_body().seed, name, life));
+    let in_log_buckets = roots.all().iter().filter(|root| !root.body.log_buckets.is_empty());
+    let by_node = BTreeMap::from_iter(in_log_buckets.map(|root| (root.node, root)));
+    let log_stores = &log_stores;
+    let find_lost = |root: &Root| {
+        let (buckets, wal) = (log_stores.buckets(&root.body.log_buckets), root.wal());
+        async move {
+            let (known, _) = add_stored_witnesses(bucket, &buckets, wal).await;
+            buckets.has_lost_recovery_quorum().then_some(known.log.node)
+        }
+    };
+    let looks = Vec::from_iter(by_node.into_values().map(find_lost));
+    match join_all(looks).await.into_iter().flatten().next() {
+        Some(node) => Err(RebuildError::Gap(format!(
+            "nothing has been changed, since most log buckets lack the cookie of node {node}'s WAL"
+        ))),
+        None => Ok(()),
     }
 }
 

@@ -13,8 +13,10 @@ use freshet_storage::{Put, RetryingStore, keys};
 use futures::future::join_all;
 use hyper::Request;
 
+use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::http;
+use crate::log_stores::ZONES;
 use crate::rebuild::{REPLACE, try_rebuild};
 use crate::rig::{Rig, append, create, is_behind, name, name_at, read_all, soon};
 use crate::wal::{Harm, wal_objects};
@@ -712,4 +714,47 @@ async fn a_node_outlasts_a_notice_that_takes_the_place_of_every_claim() {
     append(&node, &name(0), 0, "a").await;
     rig.until_trimmed().await;
     assert_eq!(rig.keys(keys::CLAIMS).await, claims);
+}
+
+/// A cluster with log buckets and one record, whose node has stopped, and a copy of it under another name.
+async fn stopped_with_log_buckets_and_copy() -> (Rig, Rig) {
+    let mut rig = Rig::new();
+    rig.config.log_stores = ZONES.map(String::from).to_vec();
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "kept").await;
+    node.drain().await;
+    node.leave().await;
+    let mut copy = rig.copy().await;
+    copy.config.bucket_name = COPY.to_owned();
+    (rig, copy)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_can_be_backed_up_and_rebuilt_before_its_first_start() {
+    for is_rebuilt in [false, true] {
+        let (_original, copy) = stopped_with_log_buckets_and_copy().await;
+        copy.adopt_with_database_of(&copy).await.unwrap();
+        let vault = Vault::of(&copy);
+        let (_restored, node) = vault.restore(&vault.take().await).await;
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["kept"]);
+
+        if is_rebuilt {
+            try_rebuild(&copy, REPLACE).await.unwrap();
+        }
+        let node = copy.start(1).await.remove(0);
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["kept"]);
+        assert_eq!(copy.verify().await.problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_that_finds_no_wals_in_the_log_buckets_locks_no_database_out() {
+    let (mut original, copy) = stopped_with_log_buckets_and_copy().await;
+    original.log_stores = Rig::new().log_stores;
+    for rig in [original, copy] {
+        let before = rig.keys("").await;
+        assert!(try_rebuild(&rig, REPLACE).await.is_err());
+        assert_eq!(rig.keys("").await, before);
+    }
 }

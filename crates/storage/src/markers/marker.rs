@@ -39,7 +39,7 @@ pub struct ProgressMarker {
 }
 
 /// All that a rebuild needs to know of one node.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MarkerBody {
     /// The cluster's version. Neither the node's WAL nor any of these shards' tables has a later format.
     pub version: ClusterVersion,

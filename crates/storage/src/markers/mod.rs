@@ -19,6 +19,7 @@ mod marker;
 mod receipt;
 mod roots;
 mod unnamed_runs;
+mod unused_wals;
 
 pub use adoptions::Adoptions;
 pub use database_witness::{DatabaseWitness, WitnessedWal};
@@ -26,3 +27,4 @@ pub use marker::{BucketLineage, DeferredShard, MarkedShard, MarkerBody, Progress
 pub use receipt::MarkerReceipt;
 pub use roots::{Root, Roots};
 pub use unnamed_runs::UnnamedRuns;
+pub use unused_wals::mark_wals_unused;

@@ -299,7 +299,7 @@ impl Roots {
         self.cover(range, |root| root.epoch >= epoch)
     }
 
-    fn root_of(&self, node: NodeEpoch) -> Option<&(ProgressMarker, Arc<MarkerBody>)> {
+    pub(super) fn root_of(&self, node: NodeEpoch) -> Option<&(ProgressMarker, Arc<MarkerBody>)> {
         self.markers.get(&node).filter(|_| self.include(node))
     }
 

@@ -117,7 +117,7 @@ impl WalBuckets {
     }
 
     /// Whether so many buckets are known to be lost that acknowledged objects may be in no other.
-    pub(crate) fn has_lost_recovery_quorum(&self) -> bool {
+    pub fn has_lost_recovery_quorum(&self) -> bool {
         self.remaining().count() < self.recovery_quorum()
     }
 
