@@ -98,21 +98,14 @@ pub async fn collection(cluster: &Cluster) -> Result<(), String> {
             break;
         }
         sleep(cluster.plan.config.sweep_every.max(Duration::from_secs(5))).await;
+        let bucket = cluster.audit.objects.lock();
         // A WAL's fences stay.
-        garbage.retain(|key| {
-            cluster
-                .audit
-                .objects
-                .lock()
-                .get(key)
-                .is_some_and(|body| body.len() as u64 != FENCE_BYTES)
-        });
-        // A pack is unreferenced too while its compaction runs, and is no garbage once that has been committed.
-        // One look at the end would not show that, since a later compaction may just have let go of the pack.
-        if garbage.iter().any(|key| key.starts_with(keys::PACKS)) {
-            let unreferenced = verification(cluster).await?.unreferenced;
-            garbage.retain(|key| !key.starts_with(keys::PACKS) || unreferenced.contains(key));
-        }
+        garbage.retain(|key| bucket.get(key).is_some_and(|body| body.len() as u64 != FENCE_BYTES));
+    }
+    // A pack is unreferenced too while its compaction runs, and is no garbage once that has been committed.
+    if garbage.iter().any(|key| key.starts_with(keys::PACKS)) {
+        let unreferenced = verification(cluster).await?.unreferenced;
+        garbage.retain(|key| !key.starts_with(keys::PACKS) || unreferenced.contains(key));
     }
     garbage.is_empty().then_some(()).ok_or(format!("{garbage:?} were never collected"))
 }
