@@ -12,7 +12,9 @@ A salvage fails at a denied object, with nothing lost. To give up an archived ob
 
 **The cost.** Such shards answer 503 instead of 500. If every node is denied a WAL's last object, the failover waits, as it did for one that answers 500. The skip of numbers after a resume waits for a denied run.
 
-**What is left.** A backup's or a rebuild's search for runs that no marker names (`UnnamedRuns::read`) still passes over a denied one.
+**What was left.** A backup's or a rebuild's search for runs that no marker names (`UnnamedRuns::read`) passed over a denied one, though that may be the only sign of a lost marker. Both now fail, and name the object.
+To retry for ever was weighed. But the read has been denied eight times by then, with a sound object answering in between, so an error is quicker and says more. A rebuild with `--accept-loss` goes on, and skips numbers in every shard.
+The test is `no_backup_or_rebuild_passes_over_a_denied_run_that_no_marker_names`.
 
 **The tests** are `a_node_that_is_denied_a_log_leaves_its_recovery_and_its_shards_to_another`, `an_object_that_the_store_refuses_to_give_is_given_up_only_once_it_is_deleted` and
 `a_salvage_gives_up_an_unreadable_object_only_once_it_is_deleted_and_nothing_else`. They were not run without the fix. The script gave `harm: 0` in one run.
