@@ -116,7 +116,7 @@ class TurnWriter {
     const random = crypto.getRandomValues(new Uint8Array(12));
     const tokens = Array.from(random, (byte) => byte.toString(16).padStart(2, "0")).join("");
     this.#options = options;
-    this.#client = producer.client;
+    this.#client = producer.client as Freshet;
     this.#tokenStream = tokenStream(stream, tokens);
     this.#tokenProducer = this.#client.producer({ create: true, ttlSeconds: tokenTtlSeconds });
     const turn = this.#storeMessage(asTheSdkSends(message), tokens);

@@ -3,7 +3,7 @@
 // It is a handle on a dispatcher, and keeps only which of its own records are unsettled or have failed.
 
 import { lastDeletionOf } from "./batch.js";
-import type { Freshet } from "./client.js";
+import type { Cluster } from "./cluster.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { createEarly } from "./early-creation.js";
 import { asInvalid, FreshetError, hasCode } from "./error.js";
@@ -20,6 +20,12 @@ export interface AppendOptions {
 /** A producer that has failed in this many streams halts in all, which bounds its memory. */
 const MAX_HALTED_STREAMS = 100_000;
 
+/** What a producer uses of the `Freshet` that has made it. */
+interface Maker {
+  /** @internal */
+  readonly cluster: Cluster;
+}
+
 /** The records between two flushes. */
 interface Cohort {
   unsettled: number;
@@ -28,7 +34,7 @@ interface Cohort {
 
 export class Producer<T = unknown> {
   /** @internal */
-  readonly client: Freshet;
+  readonly client: Maker;
   readonly #dispatcher: Dispatcher;
   readonly #claimed: StreamQueue | undefined;
   #cohort: Cohort | undefined;
@@ -40,7 +46,7 @@ export class Producer<T = unknown> {
   #failure: FreshetError | undefined;
 
   /** Use `Freshet.producer` instead. */
-  constructor(dispatcher: Dispatcher, client: Freshet, claimed?: StreamQueue) {
+  constructor(dispatcher: Dispatcher, client: Maker, claimed?: StreamQueue) {
     this.#claimed = claimed;
     this.client = client;
     this.#dispatcher = dispatcher;
