@@ -11,3 +11,5 @@
 **Its cost.** None.
 
 **The test** is the shared case "a receipt without an offset gives no position that a node would take".
+
+**Since removed,** with its test: the clients no longer run against nodes of 0.2.0.

@@ -2,7 +2,7 @@
 
 import { lastDeletionOf } from "./batch.js";
 import { Claim } from "./claim.js";
-import { type ClientOptions, Cluster, LAST_DELETION_HEADER, NO_DELETION } from "./cluster.js";
+import { type ClientOptions, Cluster, LAST_DELETION_HEADER } from "./cluster.js";
 import { Dispatchers, type ProducerOptions } from "./dispatcher.js";
 import { erase, type Erased, erasePrefix } from "./erasure.js";
 import { type FreshetError, hasCode } from "./error.js";
@@ -98,11 +98,7 @@ export class Freshet {
     const { source, before } = options;
     const headers: Record<string, string> = {
       "stream-forked-from": streamPath(source),
-      // On 0.2.0, a token that may only fork learns of a deletion only from a refusal.
-      [LAST_DELETION_HEADER]: await lastDeletionOf(this.#cluster, stream).catch((error) => {
-        if (hasCode(error, "forbidden", "gone")) return NO_DELETION;
-        throw error;
-      }),
+      [LAST_DELETION_HEADER]: await lastDeletionOf(this.#cluster, stream),
     };
     if (before !== undefined) {
       headers["stream-fork-offset"] =

@@ -27,9 +27,6 @@ import type { ClaimedOpening } from "./stream-queue.js";
 const MAX_APPEND_BYTES = 8 << 20;
 const MAX_APPEND_RECORDS = { json: 100_000, base64: 10_000 };
 
-/** Stands for the offset that a node of 0.2.0 leaves out. Nodes refuse it, whereas `undefined` is no condition. */
-const NO_OFFSET = "no offset; upgrade the nodes before the clients";
-
 /** What an operation's item is made with. */
 export interface Opening {
   /** The result of its look-up, if it has one. */
@@ -78,7 +75,7 @@ export interface AppendResult {
 interface AppendReply {
   first: number;
   next: number;
-  next_offset?: string;
+  next_offset: string;
 }
 
 interface Claimed extends Description {
@@ -222,7 +219,7 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
     return { stream, effect: "idempotent", json: encode(lastDeletion), correct };
   }
 
-  decode({ first, next, next_offset: nextOffset = NO_OFFSET }: AppendReply): AppendResult {
+  decode({ first, next, next_offset: nextOffset }: AppendReply): AppendResult {
     return { first, next, nextOffset };
   }
 

@@ -109,17 +109,6 @@ export const scriptingCases = {
     await assert.rejects(call("erasePrefix", { prefix }), { code: "unknown" });
     await assert.rejects(rig.direct.info(stream), { code: "not_found" });
   },
-
-  async "a receipt without an offset gives no position that a node would take"({ connect, network, direct, stream }) {
-    const call = await connect();
-    await direct.create(stream);
-    network.plan("records", async (forward) => {
-      const answer = await forward();
-      return { ...answer, body: `${answer.body}`.replace("next_offset", "left_out") };
-    });
-    const [ifNext] = await call("offsets", { items: [{ kind: "append", stream, records: [1] }] });
-    await assert.rejects(call("append", { stream, records: [2], ifNext: ifNext ?? undefined }), { code: "invalid" });
-  },
 };
 
 /** Starts an `appendAll`, and lets it look its stream up. Returns what gives it its values, and awaits its end. */

@@ -13,7 +13,7 @@ import httpx
 from . import _tail, _timing
 from ._batch import last_deletion_of
 from ._batch_items import BatchItem, BatchResult, to_operation
-from ._cluster import LAST_DELETION_HEADER, NO_DELETION, Cluster, Request, Token
+from ._cluster import LAST_DELETION_HEADER, Cluster, Request, Token
 from ._dispatcher import ProducerOptions
 from ._erasure import Erased, erase, erase_prefix
 from ._error import FreshetError
@@ -261,13 +261,10 @@ class AsyncFreshet:
         That is a `next_offset` or a record's number.
         No record is copied. It is no error if the same fork exists.
         """
-        headers = {"stream-forked-from": stream_path(source), LAST_DELETION_HEADER: NO_DELETION}
-        try:
-            headers[LAST_DELETION_HEADER] = await last_deletion_of(self._cluster, stream)
-        except FreshetError as error:
-            # On 0.2.0, a token that may only fork learns of a deletion only from a refusal.
-            if error.code not in ("forbidden", "gone"):
-                raise
+        headers = {
+            "stream-forked-from": stream_path(source),
+            LAST_DELETION_HEADER: await last_deletion_of(self._cluster, stream),
+        }
         if before is not None:
             headers["stream-fork-offset"] = (
                 before if isinstance(before, str) else offset_at(before, ANY_STREAM)

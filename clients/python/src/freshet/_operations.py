@@ -38,9 +38,6 @@ _MAX_APPEND_BYTES = 8 << 20
 _MAX_JSON_RECORDS = 100_000
 _MAX_BASE64_RECORDS = 10_000
 
-# Stands for the offset that a node of 0.2.0 leaves out. Nodes refuse it, whereas `None` is no condition.
-_NO_OFFSET = "no offset; upgrade the nodes before the clients"
-
 # Gives a producer's ID and an epoch, as JSON, which no other call to the stream is using.
 TakeStamp = Callable[[str], str]
 
@@ -242,7 +239,7 @@ class AtomicAppend(Operation[Appended]):
         return Item(self.stream, "idempotent", encode(last_deletion), correct=correct)
 
     def decode(self, reply: dict[str, Any], last_deletion: str) -> Appended:
-        return Appended(reply["first"], reply["next"], reply.get("next_offset", _NO_OFFSET))
+        return Appended(reply["first"], reply["next"], reply["next_offset"])
 
     def ends_doubt(self, refusal: FreshetError) -> bool:
         # A stream that had the append would have called it a duplicate. It cannot take it later.
