@@ -11,6 +11,7 @@
 
 use crate::listing::NameRange;
 use crate::stream::ContentType;
+use crate::stream::fork::AncestorNames;
 use crate::{HashSeed, StreamName};
 
 pub const FOLDER: &str = "_freshet/lost/";
@@ -23,7 +24,7 @@ const REST_OF_NAME: &str = "application/octet-stream;rest=";
 
 /// Takes the place of ancestors whose very names are lost. Its stand-in refers to their *untraced* forks.
 pub fn unknown_ancestor() -> StreamName {
-    StreamName::new("_freshet/untraced").expect("it is a constant")
+    StreamName::new(AncestorNames::UNKNOWN).expect("it is a constant")
 }
 
 pub fn name_for(source: &StreamName, seed: HashSeed) -> StreamName {

@@ -5,14 +5,13 @@ use super::{
     Answer, Change, Context, CopyChange, Decision, FencePage, Info, ProducerFence, Producers,
     SavedHead, StreamHead, Write,
 };
-use crate::stand_in;
 
 /// The change that follows the `import` in its batch of the WAL.
 pub(super) fn after_import(import: &Write, saved: &SavedHead, context: &Context) -> Option<Change> {
     let producer = import.stamp.as_ref()?.producer.clone();
     // An untraced stream shows in every tenant's erasures, so no import may declare one.
-    let unknown = stand_in::unknown_ancestor();
-    let names = Vec::from_iter(saved.ancestors.iter().filter(|&it| *it != unknown).cloned());
+    let known = saved.ancestors.iter().filter(|it| it.as_str() != AncestorNames::UNKNOWN);
+    let names = Vec::from_iter(known.cloned());
     let ancestors = (!names.is_empty()).then_some(AncestorNames { names, has_unnamed: false });
     let (end, closes, awaits_fences) = (saved.end, saved.closed, saved.has_more_fences);
     let goal = RestoreGoal { producer, end, closes, awaits_fences };

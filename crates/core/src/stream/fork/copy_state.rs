@@ -58,6 +58,9 @@ impl RestoreGoal {
 }
 
 impl AncestorNames {
+    /// The name of the [unknown ancestor](crate::stand_in::unknown_ancestor).
+    pub const UNKNOWN: &str = "_freshet/untraced";
+
     /// About the memory that a name takes.
     pub fn bytes_of(name: &StreamName) -> usize {
         32 + name.as_str().len()
