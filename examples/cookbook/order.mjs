@@ -49,13 +49,16 @@ assert.deepEqual([outcomes.sort(), order.items], [["done", "refused"], 4]);
 assert.ok(replayed < 5);
 
 // The events are the outbox: a worker gets each at least once, so the receiver drops repeats by their key.
+// A record keeps its key when its stream is restored from a backup, which its stream's ID does not.
 const mails = new Map();
-const changes = client.work(`${shop}/orders/`, { group: `${shop}/groups/mailer`, autoCommit: true });
+const group = `${shop}/groups/mailer`;
+const changes = client.work(`${shop}/orders/`, { group, keys: true, autoCommit: true });
 for await (const change of changes) {
-  for (const { seq, value } of change.records) {
-    if (value.type !== "added") mails.set(`${change.id}/${seq}`, `Your order is ${value.type}`);
+  for (const { key, value } of change.records) {
+    if (value.type !== "added") mails.set(key, `Your order is ${value.type}`);
   }
   if (mails.size > 0) break; // A real worker goes on for ever.
 }
+assert.ok([...mails.keys()].every(Boolean));
 assert.deepEqual([...mails.values()], [`Your order is ${order.status}`]);
 console.log(...mails.values());

@@ -26,6 +26,10 @@ export interface ChangeOptions {
   from?: "start" | "now" | (string & {});
   /** With `false`, changes come without their records. */
   records?: boolean;
+  // Off because it costs the cluster a look-up of each stream. Turn it on if a record has an effect
+  // that must not be repeated, such as a mail. See `journal/bug-537-outbox-after-a-restore.md`.
+  /** With `true`, each record has a `key`. */
+  keys?: boolean;
   // Lets a follower resume after a long absence. Off because a mirror would keep erased streams.
   // Give it if the caller can find those. See `journal/bug-242-forgotten-deletions.md`.
   /**
@@ -44,7 +48,7 @@ export interface FeedOptions extends ChangeOptions {
 }
 
 interface FeedLine {
-  change?: Omit<Change, "records" | "nextOffset"> & Partial<PageRecords>;
+  change?: Omit<Change, "records" | "nextOffset"> & Partial<PageRecords> & { keys?: string[] };
   position?: string;
   up_to_date?: boolean;
   warning?: { code: string; message: string };
@@ -132,11 +136,11 @@ export async function* feedEvents<T>(
   filter: RepeatFilter,
   limit: number | undefined,
 ): AsyncGenerator<Change<T> | string> {
-  const { records = true, live = true, signal } = options;
+  const { records = true, keys, live = true, signal } = options;
   let from = options.from;
   const request = (): NodeRequest => {
     const body = JSON.stringify({ prefix, from, records, live, limit });
-    return { method: "POST", path: "/v1/feed", body, signal };
+    return { method: "POST", path: keys ? "/v1/feed?keys=true" : "/v1/feed", body, signal };
   };
   const isProgress = ({ change, position }: FeedLine) =>
     change ? filter.hasNews(change) : position !== undefined && position !== from;
@@ -144,6 +148,7 @@ export async function* feedEvents<T>(
     if (line.error) throw new FreshetError(line.error);
     if (line.change) {
       const decoded = decodeChange<T>(line.change);
+      if (keys) addKeys(decoded, line.change.keys);
       // A repeat can have records that were first joined into the deletion. But a deleted ID never lives again.
       if (filter.outgrowsDeletion(decoded) && (await exists(cluster, decoded))) {
         throw rolledBack(decoded.stream);
@@ -175,6 +180,14 @@ async function exists(cluster: Cluster, { stream, id }: Change): Promise<boolean
 function rolledBack(stream: string): FreshetError {
   const message = `${stream} has other records than the feed gave, so the cluster has been put back to an earlier state; follow it from the start`;
   return new FreshetError({ code: "rolled_back", message });
+}
+
+function addKeys({ records }: Change, keys: string[] = []): void {
+  if (keys.length !== records.length) {
+    const message = "this node gives no keys; upgrade the cluster";
+    throw new FreshetError({ code: "invalid", message });
+  }
+  records.forEach((record, index) => (record.key = keys[index]!));
 }
 
 function decodeChange<T>(fields: NonNullable<FeedLine["change"]>): Change<T> {

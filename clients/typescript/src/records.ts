@@ -32,6 +32,8 @@ export interface StreamRecord<T = unknown> {
   /** The parsed value in a JSON stream, and a `Uint8Array` in any other. */
   value: T;
   headers: RecordHeaders;
+  /** In a feed with `keys`, a text that no other record has, and that a restore leaves as it is. */
+  key?: string;
 }
 
 /**

@@ -12,7 +12,7 @@ use freshet_core::feed::{
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
-use freshet_core::{StreamId, StreamName, StreamTag};
+use freshet_core::{Offset, StreamId, StreamName, StreamTag};
 use futures::future::try_join_all;
 
 use crate::admission::Requester;
@@ -121,6 +121,12 @@ impl<'a> Streams<'a> {
     ) -> Result<Relatives, Refusal> {
         let step = ForkStep::ListRelatives { after, limit: Relatives::MAX_FORK_REFS };
         relay::relatives(&self.relay.calls, self.requester, name, step).await
+    }
+
+    /// The streams and eras with whose records the stream with this `id` begins, for its
+    /// [records' keys](freshet_core::feed::record_keys).
+    pub async fn originals(self, name: &StreamName, id: StreamId) -> Result<Vec<Offset>, Refusal> {
+        relay::originals(&self.relay.calls, self.requester, name, id).await
     }
 
     /// Deletes the stream, and all forks that descend from it through forks that `may_delete` allows.

@@ -5,7 +5,7 @@ import json
 import math
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, TypedDict
 
 from ._cluster import Cluster, Request
@@ -46,6 +46,10 @@ class ChangeOptions(TypedDict, total=False):
     """`"start"`, the default, for every stream that exists; `"now"`; or a saved position."""
     records: bool
     """With False, changes come without their records."""
+    # Off because it costs the cluster a look-up of each stream. Turn it on if a record has an effect
+    # that must not be repeated, such as a mail. See `journal/bug-537-outbox-after-a-restore.md`.
+    keys: bool
+    """With True, each record has a `key`."""
     # Lets a follower resume after a long absence. Off because a mirror would keep erased streams.
     # Give it if the caller can find those. See `journal/bug-242-forgotten-deletions.md`.
     on_deletions_forgotten: Callable[[], object]
@@ -154,9 +158,10 @@ async def feed_events(
         "records": options.get("records", True),
         "live": live,
     } | ({"limit": limit} if limit else {})
+    with_keys = options.get("keys", False)
 
     def request() -> Request:
-        return Request("POST", "/v1/feed", json.dumps(body))
+        return Request("POST", "/v1/feed?keys=true" if with_keys else "/v1/feed", json.dumps(body))
 
     def is_progress(line: dict[str, Any]) -> bool:
         if "change" in line:
@@ -169,6 +174,8 @@ async def feed_events(
                 raise parse_error(line["error"])
             if "change" in line:
                 decoded = _decode_change(line["change"])
+                if with_keys:
+                    _add_keys(decoded, line["change"].get("keys", []))
                 # A repeat can have records that were first joined into the deletion. But a deleted
                 # ID never lives again.
                 if repeats.outgrows_deletion(decoded) and await _exists(cluster, decoded):
@@ -187,6 +194,12 @@ async def feed_events(
                     raise FreshetError("deletions_forgotten", message)
                 if inspect.isawaitable(handled := on_deletions_forgotten()):
                     await handled
+
+
+def _add_keys(change: Change, keys: list[str]) -> None:
+    if len(keys) != len(change.records):
+        raise FreshetError("invalid", "this node gives no keys; upgrade the cluster")
+    change.records[:] = [replace(it, key=key) for it, key in zip(change.records, keys)]
 
 
 def _decode_change(fields: dict[str, Any]) -> Change:

@@ -64,6 +64,8 @@ class Record:
     headers: Headers
     next_offset: str
     """The position after the record. Save this as a later `from_offset`: no other stream takes it."""
+    key: str | None = None
+    """In a feed with `keys`, a text that no other record has, and that a restore leaves as it is."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,6 +5,7 @@
 
 mod group;
 mod position;
+mod record_key;
 mod signing;
 mod status;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::group::{Group, GroupRecord, WorkerCommit};
 pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
+pub use self::record_key::record_keys;
 pub use self::signing::FeedSigner;
 pub use self::status::{GroupName, GroupStatus, WorkerStatus};
 use crate::stream::{Change, Entry, Refusal};

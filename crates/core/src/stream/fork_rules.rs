@@ -21,6 +21,10 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         ForkStep::Probe => probe(head, context),
         ForkStep::FenceName => fence_name(head, context),
         ForkStep::Flush { .. } => answer_with(ForkReply::Flushed(context.after)),
+        ForkStep::ListOriginals { id } => {
+            let ends = head.is(id).then(|| head.final_shared_ends(context.era()));
+            answer_with(ForkReply::Originals(ends.unwrap_or_default()))
+        }
         ForkStep::Erase { id, .. } if !head.is_fork(id) => refuse(Refusal::NotFound),
         ForkStep::AddRef { source, .. }
         | ForkStep::RestoreRef { source, .. }

@@ -484,6 +484,12 @@ impl StreamHead {
         self.ends_with_limits(era).filter_map(|(end, copied)| copied.and(Some(end)))
     }
 
+    /// The [shared ends](Self::shared_ends), and then those that an unfinished restore has yet to reach.
+    pub(super) fn final_shared_ends(&self, era: Era) -> Vec<Offset> {
+        let is_unfinished = self.unfinished_restore(era).is_some();
+        self.shared_ends(era).chain(self.ends_to_copy(era).filter(|_| is_unfinished)).collect()
+    }
+
     fn copy_state(&self) -> Option<&CopyState> {
         self.ancestry()?.copy.as_deref()
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_admission::cost;
 use freshet_core::StreamName;
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::{FeedError, FeedEvent, FeedQuery, FeedRequest, StreamChange};
 use freshet_core::stream::Refusal;
 use freshet_node::{Feed, FeedPage, Node, PageRest};
@@ -13,6 +14,8 @@ use futures::stream::{self, BoxStream};
 use tokio::time::{Instant, sleep_until};
 
 use super::encoding::BatchEncoding;
+use super::feed_keys::{self, FeedKeys};
+use super::json;
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::timing::{FEED_POSITION_INTERVAL, TAIL_KEEP_ALIVE_INTERVAL};
@@ -33,6 +36,7 @@ const CHANGES_PER_LONGER_STRIDE: usize = 4;
 pub async fn frames(
     request: FeedRequest,
     encoding: BatchEncoding,
+    with_keys: bool,
     access: &Access,
     node: &Node,
     context: &Arc<RequestContext>,
@@ -41,7 +45,14 @@ pub async fn frames(
     if request.records {
         access.may_read_records_under(&request.prefix)?;
     }
-    context.reserve_tails(2 + node.map().shards().len() / SHARDS_PER_TAIL).await?;
+    if with_keys && !matches!(encoding, BatchEncoding::Json) {
+        return Err(ApiError::bad_request("ask for keys in JSON"));
+    }
+    if with_keys && node.map().version() < ClusterVersion::V3 {
+        return Err(ApiError::conflict("a feed has keys once the cluster's upgrade is finalised"));
+    }
+    let for_keys = if with_keys { feed_keys::EXTRA_TAILS } else { 0 };
+    context.reserve_tails(2 + node.map().shards().len() / SHARDS_PER_TAIL + for_keys).await?;
     context.acquire_cpu(cost::LISTING).await;
     let query = FeedQuery { prefix: request.prefix, with_records: request.records };
     let response = FeedFrames {
@@ -56,6 +67,7 @@ pub async fn frames(
         changes_sent: 0,
         changes_until_position: 0,
         rest: None,
+        keys: with_keys.then(FeedKeys::default),
         last_page: Instant::now(),
         was_up_to_date: false,
         has_warned: false,
@@ -85,6 +97,7 @@ struct FeedFrames {
     changes_until_position: usize,
     /// What is left of a page that the limit has divided.
     rest: Option<PageRest>,
+    keys: Option<FeedKeys>,
     last_page: Instant,
     /// Whether the client has had a position that is up to date.
     was_up_to_date: bool,
@@ -120,6 +133,9 @@ impl FeedFrames {
                 () = sleep_until(self.position_due) => break,
             };
             self.last_page = Instant::now();
+            if let Some(keys) = &mut self.keys {
+                keys.look_up(&page.changes, &self.node, &self.context).await?;
+            }
             self.add(page, frame).await;
         }
         // A node that is cut off from the owners would otherwise repeat one position for ever.
@@ -167,7 +183,11 @@ impl FeedFrames {
         let start = frame.len();
         let era = self.node.era();
         for change in changes {
-            self.encoding.feed_frame(&Ok(FeedEvent::Change(StreamChange { era, ..change })), frame);
+            let change = StreamChange { era, ..change };
+            match &self.keys {
+                Some(keys) => json::write_change_with_keys(&change, keys.of(&change), frame),
+                None => self.encoding.feed_frame(&Ok(FeedEvent::Change(change)), frame),
+            }
         }
         self.bytes_until_position = self.bytes_until_position.saturating_sub(frame.len() - start);
     }

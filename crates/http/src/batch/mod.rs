@@ -3,6 +3,7 @@
 mod encoding;
 mod execute;
 mod feed;
+mod feed_keys;
 pub mod json;
 mod tail;
 mod tailer;
@@ -45,8 +46,8 @@ pub enum BatchCall {
     Batch(BatchEncoding, ContentCoding),
     /// `POST /v1/tail`: a live read of many streams, with its `Freshet-As-Of`.
     Tail(BatchEncoding, Option<Moment>),
-    /// `POST /v1/feed`: the changes to every stream under a prefix.
-    Feed(BatchEncoding),
+    /// `POST /v1/feed`: the changes to every stream under a prefix, and whether records come with their keys.
+    Feed(BatchEncoding, bool),
     /// `POST /v1/feed/commit`: the commit of a worker that shares a feed. The answer is always JSON.
     FeedCommit(BatchEncoding),
     /// `POST /v1/feed/status`: the lag of the workers that share a feed. The answer is always JSON.
@@ -62,7 +63,7 @@ impl BatchCall {
             ("/v1/batch", &Method::POST) => BatchEncoding::of(head)
                 .map(|encoding| Self::Batch(encoding, ContentCoding::accepted(&head.headers))),
             ("/v1/tail", &Method::POST) => Self::parse_tail(head),
-            ("/v1/feed", &Method::POST) => BatchEncoding::of(head).map(Self::Feed),
+            ("/v1/feed", &Method::POST) => Self::parse_feed(head),
             ("/v1/feed/commit", &Method::POST) => BatchEncoding::of(head).map(Self::FeedCommit),
             ("/v1/feed/status", &Method::POST) => BatchEncoding::of(head).map(Self::GroupStatus),
             ("/v1/map", &Method::GET) => Ok(Self::Map),
@@ -72,6 +73,16 @@ impl BatchCall {
             ("/v1/map", _) => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
             _ => return None,
         })
+    }
+
+    fn parse_feed(head: &Parts) -> Result<Self, ApiError> {
+        let mut parameters = head.uri.query().unwrap_or_default().split('&');
+        let with_keys = match parameters.find_map(|it| it.strip_prefix("keys=")) {
+            None | Some("false") => false,
+            Some("true") => true,
+            Some(_) => return Err(ApiError::bad_request("give keys as true or false")),
+        };
+        Ok(Self::Feed(BatchEncoding::of(head)?, with_keys))
     }
 
     fn parse_tail(head: &Parts) -> Result<Self, ApiError> {
@@ -95,7 +106,7 @@ impl BatchCall {
         used: &mut RefusedStreams,
     ) -> Result<ResponseBuilder, ApiError> {
         let limit = match self {
-            Self::Feed(_) | Self::FeedCommit(_) | Self::GroupStatus(_) => MAX_FEED_REQUEST_BYTES,
+            Self::Feed(..) | Self::FeedCommit(_) | Self::GroupStatus(_) => MAX_FEED_REQUEST_BYTES,
             _ => batch::MAX_REQUEST_BYTES,
         };
         let body = upload.receive(limit, context).await?;
@@ -138,7 +149,7 @@ impl BatchCall {
                 let follows = encoding.follows(&body.bytes).unwrap_or_default().into_iter();
                 follows.map(|it| it.name).filter(|it| access.may(Right::Read, it).is_ok()).collect()
             }
-            Self::Feed(_) | Self::FeedCommit(_) | Self::GroupStatus(_) | Self::Map => Vec::new(),
+            Self::Feed(..) | Self::FeedCommit(_) | Self::GroupStatus(_) | Self::Map => Vec::new(),
         };
         context.acquire_cpu(cost::BATCH_ITEM * names.len() as u32).await;
         RefusedStreams::Many(names)
@@ -226,8 +237,9 @@ impl BatchCall {
                     .text(FRESHET_AS_OF, notation::write_moment(beginning.moment()))
                     .content(ResponseBody::Streaming(frames))
             }
-            Self::Feed(encoding) => {
-                let frames = feed::frames(encoding.feed(&body)?, encoding, access, node, context);
+            Self::Feed(encoding, with_keys) => {
+                let frames =
+                    feed::frames(encoding.feed(&body)?, encoding, with_keys, access, node, context);
                 response(encoding.media_type(json::LINES_MEDIA_TYPE))
                     .text(FRESHET_ERA, node.era().0.to_string())
                     .content(ResponseBody::Streaming(frames.await?))

@@ -198,11 +198,11 @@ fn tail(schemas: &mut Schemas) -> Operation {
 }
 
 fn feed(schemas: &mut Schemas) -> Operation {
-    Operation::new("feed", "Follow every stream under a prefix", &[])
+    Operation::new("feed", "Follow every stream under a prefix", &["keys"])
         .takes(json!({json::MEDIA_TYPE: schemas.request::<FeedRequest>()}), true)
         .answers(200, "Lines of JSON, each as in the schema.", &["Freshet-Era"])
         .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<JsonFeedLine>()}))
-        .fails(&[408, 413, 415])
+        .fails(&[408, 409, 413, 415])
 }
 
 fn commit_feed(schemas: &mut Schemas) -> Operation {

@@ -33,6 +33,7 @@ const QUERY: &[Definition] = &[
     ("until", Time, "End the page before the first record from then on. Not with `last`."),
     ("max_bytes", Limit, "The most bytes of records in the page. It has at least one record."),
     ("backwards", Flag, "Give the newest part of the range. Its records are still oldest first."),
+    ("keys", Flag, "Give each record a key that outlasts a restore."),
     ("stream", Text, "The name of one stream."),
     ("prefix", Text, "What the names begin with. A token must cover all such names."),
     ("planned", Text, "The `planned` of the page that had the streams of the body."),

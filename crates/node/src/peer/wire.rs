@@ -152,8 +152,11 @@ impl Call {
 
     /// Whether a node of release 0.3.0 could not decode the call, or the entry that it leads to.
     pub fn needs_v3(&self) -> bool {
-        matches!(self.kind, CallKind::Do(Op::FenceProducers(_)))
-            || self.terms.saved_head().is_some()
+        match &self.kind {
+            CallKind::Do(Op::FenceProducers(_)) => true,
+            CallKind::Fork(step) => matches!(**step, ForkStep::ListOriginals { .. }),
+            _ => self.terms.saved_head().is_some(),
+        }
     }
 }
 

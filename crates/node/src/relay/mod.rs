@@ -38,7 +38,7 @@ use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;
 pub use self::feed::{Feed, FeedPage, PageRest};
 pub(crate) use self::feed::{commit, group_status};
-pub(crate) use self::forks::{Erasure, FanOut, link_restored_fork, relatives};
+pub(crate) use self::forks::{Erasure, FanOut, link_restored_fork, originals, relatives};
 use self::forks::{ForkCreator, ForkRefChecker, InheritedReader, PrefixFencer};
 use self::list::ListClient;
 use self::maintenance::Maintenance;

@@ -66,6 +66,7 @@ mod put_rate;
 mod quarantine;
 mod random_throttling;
 mod rebuild;
+mod record_keys;
 mod recovery;
 mod repeats;
 mod restore_model;

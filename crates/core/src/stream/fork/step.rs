@@ -72,6 +72,8 @@ pub enum ForkStep {
     /// Asks the name's owner, whose map must have reached `seen`, to make all that it has decided durable. The name
     /// only serves to reach that owner.
     Flush { seen: LogPosition },
+    /// Asks for the [originals](ForkReply::Originals) of the stream with this `id`. The cluster must have version 3.
+    ListOriginals { id: StreamId },
 }
 
 /// The reply to a [`ForkStep`], or to a read of a fork's inherited records.
@@ -114,6 +116,9 @@ pub enum ForkReply {
     NameFenced,
     /// All that was decided before this time is durable.
     Flushed(LogicalTime),
+    /// The end of what a stream shares with each other stream or era, nearest first, once any restore of it is finished.
+    /// There are none if the stream is gone.
+    Originals(Vec<Offset>),
 }
 
 impl ForkStep {
@@ -125,6 +130,7 @@ impl ForkStep {
                 | Self::ListRelatives { .. }
                 | Self::FindRoot
                 | Self::Flush { .. }
+                | Self::ListOriginals { .. }
         )
     }
 

@@ -54,11 +54,14 @@ struct JsonAddedRecords<'a> {
     first: Seq,
     #[serde(flatten)]
     records: JsonRecordList<'a>,
+    /// With `keys=true`, a text for each record that no other record has, and that a restore leaves as it is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    keys: Option<Vec<String>>,
 }
 
 pub fn write_feed_line(event: &Result<FeedEvent, Refusal>, bytes: &mut Vec<u8>) {
     let line = match event {
-        Ok(FeedEvent::Change(it)) => JsonFeedLine::Change { change: change(it) },
+        Ok(FeedEvent::Change(it)) => JsonFeedLine::Change { change: change(it, None) },
         Ok(FeedEvent::Position { position, up_to_date }) => {
             JsonFeedLine::Position { position, up_to_date: *up_to_date }
         }
@@ -73,10 +76,16 @@ pub fn write_feed_line(event: &Result<FeedEvent, Refusal>, bytes: &mut Vec<u8>) 
     write(bytes, |json| line.serialize(json));
 }
 
-fn change(change: &StreamChange) -> JsonChange<'_> {
+pub fn write_change_with_keys(it: &StreamChange, keys: Vec<String>, bytes: &mut Vec<u8>) {
+    let line = JsonFeedLine::Change { change: change(it, Some(keys)) };
+    write(bytes, |json| line.serialize(json));
+}
+
+fn change(change: &StreamChange, keys: Option<Vec<String>>) -> JsonChange<'_> {
     let added = (!change.spans.is_empty()).then(|| JsonAddedRecords {
         first: change.first(),
         records: JsonRecordList::of(&change.spans, change.is_json),
+        keys,
     });
     let StreamChange { name, id, next, closed, deleted, .. } = change;
     JsonChange {

@@ -5,7 +5,7 @@ mod position;
 mod request;
 mod response;
 
-pub use feed::{JsonFeedLine, write_feed_line};
+pub use feed::{JsonFeedLine, write_change_with_keys, write_feed_line};
 pub use request::{JsonItem, JsonRead, follows, items};
 pub use response::{JsonResult, JsonTailLine, write_line, write_results};
 

@@ -16,6 +16,6 @@ pub(crate) use fan_out::FanOut;
 pub(super) use inherited::InheritedReader;
 pub(super) use prefix_fence::PrefixFencer;
 pub(super) use ref_checks::{ForkRefChecker, settle_ref};
-pub(crate) use requests::relatives;
+pub(crate) use requests::{originals, relatives};
 pub(crate) use restore::link_restored_fork;
 pub(super) use restore::{restore_links, restore_refs};

@@ -2,7 +2,7 @@
 
 use freshet_core::stream::fork::{ForkRef, ForkReply, ForkStep, Relatives};
 use freshet_core::stream::{Answer, Info, Op, Refusal};
-use freshet_core::{StreamId, StreamName, stand_in};
+use freshet_core::{Offset, StreamId, StreamName, stand_in};
 use futures::future::try_join_all;
 
 use crate::admission::Requester;
@@ -31,6 +31,18 @@ pub(crate) async fn relatives(
 ) -> Result<Relatives, Refusal> {
     match fork_step(calls, requester, name, step).await? {
         ForkReply::Relatives(relatives) => Ok(relatives),
+        _ => Err(Refusal::Unavailable),
+    }
+}
+
+pub(crate) async fn originals(
+    calls: &CallTable,
+    requester: Requester,
+    name: &StreamName,
+    id: StreamId,
+) -> Result<Vec<Offset>, Refusal> {
+    match fork_step(calls, requester, name, ForkStep::ListOriginals { id }).await? {
+        ForkReply::Originals(ends) => Ok(ends),
         _ => Err(Refusal::Unavailable),
     }
 }
