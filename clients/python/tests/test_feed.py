@@ -270,6 +270,18 @@ class Plain(TestCase):
             next(work)
             self.assertIn("1", [it["position"] for it in network.commits if "busy" not in it])
 
+    def test_each_record_has_a_key_of_its_own_if_the_feed_asks_for_it(self) -> None:
+        client = self.enterContext(Freshet(URL, token=mint()))
+        client.append("keyed/1", ["same", "same"], create=True)
+
+        def keys(wanted: bool) -> list[str | None]:
+            changes = client.feed("keyed/", live=False, keys=wanted)
+            return [record.key for change in changes for record in change.records]
+
+        first = keys(True)
+        self.assertEqual((len(set(first) - {None}), keys(True)), (2, first))
+        self.assertEqual(keys(False), [None, None])
+
     def test_a_groups_status_shows_its_workers(self):
         client = self.enterContext(Freshet(URL, token=mint()))
         client.create("status/1")

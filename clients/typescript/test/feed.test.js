@@ -50,6 +50,14 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
     assert.deepEqual(Object.keys(first).sort(), ["saved/a", "saved/b"]);
     const [{ seq, value, headers }] = first["saved/a"].records;
     assert.deepEqual([seq, value, headers], [0, "one", { type: "first" }]);
+    const keys = async () => {
+      const changes = await catchUp({ keys: true });
+      return ["saved/a", "saved/b"].map((stream) => changes[stream].records[0].key);
+    };
+    const [one, other] = await keys();
+    assert.match(one, /^[0-9a-f]{32}$/);
+    assert.notEqual(one, other);
+    assert.deepEqual(await keys(), [one, other]);
 
     await producer.append("saved/a", "two");
     await client.close("saved/a");
