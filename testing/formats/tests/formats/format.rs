@@ -66,6 +66,16 @@ impl Format {
         self
     }
 
+    /// The same for a type that may [gain variants](Shape::of_growing).
+    pub fn with_growing<T: Serialize + DeserializeOwned>(mut self, name: &'static str) -> Self {
+        let shape_and_samples = || {
+            let (shape, values) = Shape::of_growing::<T>();
+            (shape, values.iter().map(encoded).collect())
+        };
+        self.values.push(Value { shape_and_samples, ..Value::plain::<T>(name) });
+        self
+    }
+
     /// All that there is to say of the format's bytes, as text.
     pub fn record(&self) -> String {
         let mut record = self.version.map_or_else(String::new, |it| format!("version {it}\n"));

@@ -77,7 +77,7 @@ fn formats() -> Vec<Format> {
             .with::<ConditionalItem>("ConditionalItem")
             .with::<Delivery>("Delivery")
             .with::<Follow>("Follow")
-            .with::<Outcome>("Outcome"),
+            .with_growing::<Outcome>("Outcome"),
     ]
 }
 

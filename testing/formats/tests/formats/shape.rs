@@ -22,8 +22,18 @@ pub struct Shape {
 impl Shape {
     /// The shape of `T`, and values that between them have every part of it.
     pub fn of<T: DeserializeOwned>() -> (Self, Vec<T>) {
+        Self::after(ATTEMPTS)
+    }
+
+    /// The same for a type that may gain variants without a version. A new variant changes every later throw of the
+    /// dice, so this tries enough values to come upon the rarest parts again.
+    pub fn of_growing<T: DeserializeOwned>() -> (Self, Vec<T>) {
+        Self::after(100 * ATTEMPTS)
+    }
+
+    fn after<T: DeserializeOwned>(attempts: usize) -> (Self, Vec<T>) {
         let (mut shape, mut dice, mut values) = (Self::default(), Dice(0), Vec::new());
-        for _ in 0..ATTEMPTS {
+        for _ in 0..attempts {
             let mut of_value = Self::default();
             let inventor = Inventor { shape: &mut of_value, dice: &mut dice, number: None };
             if let Ok(value) = T::deserialize(inventor)
