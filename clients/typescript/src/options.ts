@@ -5,7 +5,7 @@ const SETTINGS = ["contentType", ...LIFE];
 const PRODUCER = [...SETTINGS, "create", "lingerMs", "maxInFlight", "slowCallMs", "bufferBytes"];
 const START = ["from", "last", "since"];
 const RANGE = [...START, "before", "until", "limit", "backwards"];
-const CHANGES = ["from", "records", "onDeletionsForgotten", "signal"];
+const CHANGES = ["from", "records", "keys", "onDeletionsForgotten", "signal"];
 const GROUP = [...CHANGES, "group", "worker", "leaseSeconds"];
 
 const KNOWN_OPTIONS = {
