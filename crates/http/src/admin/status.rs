@@ -28,7 +28,9 @@ pub async fn ready(State(admin): State<AdminState>) -> Result<String, ApiError> 
             let reason = "the node cannot tell whether tokens have been revoked";
             timeout(APPLY_SETTINGS_TIMEOUT, catch_up)
                 .await
-                .map_err(|_| ApiError::unavailable(reason))??;
+                .ok()
+                .and_then(Result::ok)
+                .ok_or_else(|| ApiError::unavailable(reason))?;
         }
         Ok(match admin.node()?.database_silence().as_secs() {
             0 => "ready\n".to_owned(),

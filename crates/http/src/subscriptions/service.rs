@@ -62,7 +62,7 @@ impl SubscriptionService {
     /// Returns once [`Self::check`] knows every revocation that has succeeded.
     pub(super) async fn catch_up(&self) -> Result<(), Refusal> {
         let Some(keyring) = &self.keyring else { return Ok(()) };
-        keyring.tenants().catch_up().await.or(Err(Refusal::Unavailable))
+        keyring.tenants().catch_up().await
     }
 
     /// Whether the subscription is this node's, or has no dispatcher on a node that can do the work.

@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use freshet_core::Seq;
+use freshet_core::stream::Refusal;
 use freshet_host::Host;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -36,9 +37,6 @@ pub(super) struct SettingsLease {
     renewal_ended: Notify,
 }
 
-/// The node cannot rule out that it has missed a revocation.
-pub(crate) struct LapsedLease;
-
 /// An attempt to renew the lease. It must be begun before its question is asked.
 pub(super) struct LeaseRenewal<'a> {
     lease: &'a SettingsLease,
@@ -61,7 +59,7 @@ impl SettingsLease {
 
     /// Succeeds once the lease is known to cover the moment of this call. However long the renewal takes, the request
     /// that waits for it was made before any revocation that it misses had succeeded.
-    pub async fn renewed(&self) -> Result<(), LapsedLease> {
+    pub async fn renewed(&self) -> Result<(), Refusal> {
         let now = self.now();
         let is_covered = || now < self.end.load(Acquire);
         let outcome = async {
@@ -73,11 +71,11 @@ impl SettingsLease {
                 self.renewal_wanted.notify_one();
                 ended.await;
                 if !is_covered() && now < self.denied_end.load(Relaxed) {
-                    return Err(LapsedLease);
+                    return Err(Refusal::Unavailable);
                 }
             }
         };
-        timeout(SETTINGS_LEASE_TIMEOUT, outcome).await.unwrap_or(Err(LapsedLease))
+        timeout(SETTINGS_LEASE_TIMEOUT, outcome).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     pub fn required(&self) -> Seq {

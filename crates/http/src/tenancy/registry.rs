@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use freshet_core::Seq;
+use freshet_core::stream::Refusal;
 use freshet_host::{Host, RealMachine};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,6 @@ use super::account::{Account, LimitUse};
 use super::lease::SettingsLease;
 use super::revocation::{RevocationSignals, RevocationWatch};
 use super::settings::{SettingsChange, SettingsTable};
-use crate::error::ApiError;
 
 /// What is kept of a token by work that outlasts it, so that a revocation can end that work too.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -71,16 +71,12 @@ impl Tenants {
     }
 
     /// Returns once every revocation that had succeeded before this call is in force. That is usually at once.
-    pub(crate) async fn catch_up(&self) -> Result<(), ApiError> {
+    pub(crate) async fn catch_up(&self) -> Result<(), Refusal> {
         if self.lease.holds() {
             return Ok(());
         }
         // Boxed, so that the usual request carries no room for it.
-        Box::pin(self.lease.renewed()).await.map_err(|_| {
-            ApiError::unavailable(
-                "the node cannot tell whether tokens have been revoked; try another",
-            )
-        })
+        Box::pin(self.lease.renewed()).await
     }
 
     /// Whether the node has been told of changes that it lacks.

@@ -215,6 +215,9 @@ async fn a_node_that_is_cut_from_the_settings_takes_no_revoked_token_and_ends_it
         join(cluster.taken_by(relay, &token, stream.as_str()), tells_secret(events)).await;
     assert_eq!((taken, is_told), (Vec::new(), false));
     assert_eq!(ask(relay.admin, &token, "GET", "/cluster").await.status(), 503);
+    let refusal = ask(relay.clients, &cluster.token("alice"), "PUT", "/v1/stream/new").await;
+    assert_eq!(refusal.headers()["freshet-outcome"], "refused");
+    assert!(refusal.headers().contains_key("retry-after"));
 }
 
 #[tokio::test]
