@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
+use freshet_core::StreamName;
 use freshet_host::{Host, RealMachine};
 use freshet_http::{Keyring, Tenants};
 use freshet_node::Node;
@@ -25,7 +26,7 @@ use crate::http::batch;
 use crate::revocation::{ask, serve_both_ports};
 use crate::rig::{Rig, name_at, owns, soon};
 
-const ROUNDS: usize = 4;
+const ROUNDS: usize = 6;
 const SECRET: &str = "after the revocation";
 
 struct ServingNode {
@@ -122,7 +123,7 @@ impl TokenCluster {
 
     /// The owner of the settings, and another writer.
     fn keeper_and_other(&self) -> (&ServingNode, &ServingNode) {
-        let settings = freshet_core::StreamName::new(freshet_core::StreamName::TENANTS).unwrap();
+        let settings = settings_stream();
         let find = |keeps| self.nodes.iter().find(|it| owns(&it.node, &settings) == keeps).unwrap();
         (find(true), find(false))
     }
@@ -138,6 +139,18 @@ impl TokenCluster {
 
     fn roll(&self, sides: usize) -> usize {
         self.rig.host.random() as usize % sides
+    }
+
+    /// Cuts some node from the owner of the settings, so that it does not hear of the next change by itself.
+    async fn cut_from_settings(&self) {
+        let keeper = || self.nodes.iter().position(|it| owns(&it.node, &settings_stream()));
+        self.rig.until("an owner of the settings", async || keeper().is_some()).await;
+        let keeper = keeper().unwrap_or_default();
+        let victim = self.nodes[(keeper + 1 + self.roll(3)) % self.nodes.len()].address();
+        match self.roll(2) {
+            0 => self.rig.split.cut_link([victim, self.nodes[keeper].address()]),
+            _ => self.rig.split.cut_off(victim),
+        }
     }
 
     /// Begins a fault, which lasts until the network is healed and the holds are dropped.
@@ -175,6 +188,10 @@ impl TokenCluster {
         });
         join_all(taken).await.into_iter().flatten().collect()
     }
+}
+
+fn settings_stream() -> StreamName {
+    StreamName::new(StreamName::TENANTS).unwrap()
 }
 
 async fn follow(at: &ServingNode, token: &str, stream: &str) -> Incoming {
@@ -276,7 +293,12 @@ async fn no_node_takes_a_token_once_its_revocation_has_succeeded_under_any_fault
         rig.until("an append", async || append_to(&nodes[0], &stream, "before").await).await;
         let readers = join_all(nodes.iter().map(|it| follow(it, &token, &stream))).await;
 
-        let mut holds = cluster.break_something().await;
+        // Faults that are drawn evenly seldom hide a change from any node, so every other round aims one.
+        let mut holds = Vec::new();
+        match checked_rounds % 2 {
+            0 => cluster.cut_from_settings().await,
+            _ => holds = cluster.break_something().await,
+        }
         if cluster.roll(2) == 0 {
             holds.extend(cluster.break_something().await);
         }
