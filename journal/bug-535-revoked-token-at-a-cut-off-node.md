@@ -46,4 +46,5 @@ A beacon that may have lost its last record now gives no answer until the next r
 ## The tests
 
 `crates/node/tests/cluster/revocation_model.rs` gives each of four nodes a thread, so that one can be paused alone. Its model draws cut links, partitions, pauses and outages of the database, revokes, and then tries requests and live reads at every node, across the healing.
+The first model drew its faults evenly, and passed with the lease's check taken out. Now every other round cuts a node from the settings, and without the check it failed three runs of three.
 It runs on the real clock, so a seed repeats its faults and not their timing.

@@ -274,10 +274,15 @@ async fn tokens_work_and_are_revoked_without_the_database_and_work_without_the_s
 async fn a_revocation_that_some_node_could_miss_does_not_succeed() {
     let cluster = TokenCluster::start().await;
     let (keeper, _) = cluster.keeper_and_other();
+    assert_eq!(cluster.order(keeper, "eve", "revoke").await, 204);
+    let beacons = keeper.node.list("_freshet/revocations/", None, 100).await.unwrap().streams;
+    let has_beacon = |it: &ServingNode| beacons.iter().any(|beacon| owns(&it.node, &beacon.name));
+    let mut others = cluster.nodes.iter().filter(|it| it.address() != keeper.address());
+    let cut = others.find(|it| has_beacon(it)).unwrap();
+
+    // Without the database that writer keeps its shards, and its beacon goes on renewing leases.
     let _outage = cluster.database_outage();
-    // Without the database the other writers keep their shards, and could vouch for each other.
-    let others = cluster.nodes[..3].iter().filter(|it| it.address() != keeper.address());
-    others.for_each(|it| cluster.rig.split.cut_off(it.address()));
+    cluster.rig.split.cut_link([keeper.address(), cut.address()]);
     assert_eq!(cluster.order(keeper, "mallory", "revoke").await, 409);
 }
 
