@@ -1,11 +1,14 @@
 //! `--memory` bounds the whole process, even when every pool is attacked at once.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use h2::RecvStream;
 use http::Response;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{Instant, timeout_at};
 
 use crate::expect::Expect;
 use crate::hoarders::post;
@@ -111,10 +114,14 @@ async fn a_node_stays_within_its_memory_when_every_pool_is_attacked_at_once() {
 
     let tails = async {
         let (sender, mut tails) = (http2(&node, 0).await, Vec::new());
+        // Tails beyond the connection's limit of streams wait in the client, and the node ends none for being idle.
+        let deadline = Instant::now() + Duration::from_secs(135);
         for _ in 0..20 {
             let tail = async |_| {
                 let request = get("/v1/stream/long?offset=now&live=sse");
-                sender.clone().ready().await?.send_request(request, true)?.0.await
+                let ask =
+                    async { sender.clone().ready().await?.send_request(request, true)?.0.await };
+                timeout_at(deadline, ask).await
             };
             tails.extend(join_all((0..1000).map(tail)).await);
         }
