@@ -22,5 +22,7 @@ After a handoff, each stalled reader costs one read without records.
 
 **A wrong guess.** At first every response of events had `Connection: close`, since any might leave a stand-in. But the drills demand that a connection can be used again after events. So only a known TTL announces the close.
 
+**What it broke.** The test that attacks every pool of memory never ended. Its client had asked for more tails than a connection may have, and relied on the idle timeout to free the rest. It now gives those up after the same 135 s.
+
 **Tests.** `a_stalled_reader_keeps_its_response_and_its_stream_whenever_that_gets_a_ttl` tries events and `/v1/tail`, both versions of HTTP, a full and an empty socket, and four times for the TTL.
 Its neighbours have feeds and long-polls. The cut is in `a_stalled_reader_at_a_node_that_is_cut_off_keeps_a_stream_whose_ttl_it_does_not_know_of`.
