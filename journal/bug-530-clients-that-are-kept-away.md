@@ -55,3 +55,5 @@ Each client must find its stream, and each stream must expire once its client ha
 `outlives_a_cut` in `ttl.rs` had cut a node off for 40 s, and expected a stream without a reader to expire in that time. That is bug 531 itself. Its cut now lasts five minutes longer.
 
 The review's three scripts give 0, in one run each on a development build and a busy machine. In that of 530, all 1,000 producers were refused, and the longest pause was 275 s.
+
+The new tests fail if `Refusals::note` does nothing (five), if a silent node does not count (three), or if a new owner cuts a pause short (one).

@@ -247,9 +247,13 @@ async fn a_refusal_delays_other_streams_only_if_a_renewal_cannot_keep_its_own() 
 async fn a_node_that_has_died_or_left_delays_no_ttl() {
     for (is_orderly, is_database_down) in [(true, false), (false, false), (false, true)] {
         let Cluster { rig, nodes: [owner, relay], databases } = Cluster::start().await;
+        // Without the database, the owner can log the expiry only while it has a witness.
+        let (_witness, witnesses_database) = rig.start_faulty().await;
+        rig.host.sleep(SECOND * 5).await;
         let stream = create_abandoned(&owner).await;
         let lapse = rig.host.sleep(TTL + SECOND * 2);
-        let _silence = is_database_down.then(|| databases[0].hold("sql"));
+        let silence = || [&databases[0], &witnesses_database].map(|it| it.hold("sql"));
+        let _silence = is_database_down.then(silence);
         if is_orderly {
             relay.drain().await;
             relay.leave().await;
