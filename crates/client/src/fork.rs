@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, ContentType, Expiry, Info, Op, Refusal, Retention, Settings};
-use freshet_core::{LogicalTime, NodeEpoch, Offset, StreamEpoch, StreamId, StreamName, rfc3339};
+use freshet_core::{
+    LogicalTime, NodeEpoch, Offset, SaltStretch, Salts, Seq, StreamEpoch, StreamId, StreamName,
+    rfc3339,
+};
 use http::{HeaderMap, Method};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
@@ -84,7 +87,7 @@ async fn last_deletion_of(
 fn described(answer: &HeaderMap) -> Option<Info> {
     let text = |name| answer.get(name)?.to_str().ok();
     let number = |name| text(name)?.parse().ok();
-    let offset = |name| text(name)?.parse().ok().map(|offset: Offset| offset.seq);
+    let offset = |name| text(name)?.parse::<Offset>().ok();
     let expiry = match (number("stream-ttl"), text("stream-expires-at")) {
         (Some(seconds), _) => Expiry::Idle { seconds },
         (_, Some(time)) => Expiry::At(rfc3339::parse(time)?),
@@ -93,17 +96,23 @@ fn described(answer: &HeaderMap) -> Option<Info> {
     let retention = number("freshet-retention").map(Retention::from_secs).transpose().ok()?;
     let keep_last = number("freshet-keep-last").unwrap_or(0).try_into().ok()?;
     let (node, serial) = text("freshet-stream-id")?.split_once('.')?;
-    Some(Info {
+    let end = offset("stream-next-offset")?;
+    let mut info = Info {
         id: StreamId { node: NodeEpoch(node.parse().ok()?), serial: serial.parse().ok()? },
         settings: Settings {
             content_type: ContentType::new(text("content-type")?).ok()?,
             expiry,
             retention: retention.map(|it| it.keeping_last(keep_last)),
         },
-        first: offset("freshet-first-offset")?,
-        next: offset("stream-next-offset")?,
+        first: offset("freshet-first-offset")?.seq,
+        next: end.seq,
         closed: answer.contains_key("stream-closed"),
         epoch: StreamEpoch(number("freshet-stream-epoch")?),
         activity: None,
-    })
+        salts: Salts::default(),
+    };
+    let salt = end.tag.salt_over(info.tag());
+    info.salts =
+        salt.map(|salt| SaltStretch { first: Seq(0), last: end.seq, salt }).into_iter().collect();
+    Some(info)
 }

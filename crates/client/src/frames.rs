@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use freshet_core::batch;
 use freshet_core::stream::Refusal;
+use freshet_core::{Salted, batch};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Method};
 use serde::Serialize;
@@ -30,14 +30,14 @@ impl FrameReader {
         let mut bytes = Vec::new();
         batch::encode(request, &mut bytes);
         let content_type = (CONTENT_TYPE.as_str(), batch::MEDIA_TYPE);
-        let headers = Vec::from_iter(header.into_iter().chain([content_type]));
+        let headers = Vec::from_iter(header.into_iter().chain([content_type, batch::SALTS_HEADER]));
         let response = node.send(Method::POST, path, &headers, bytes.into(), None).await;
         let (headers, body) = response.map_err(|failure| failure.error)?;
         Ok(Self { node, headers, body, arrived: Vec::new(), taken: 0 })
     }
 
     /// The next message. The end of the response counts as the node's becoming unavailable.
-    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+    pub async fn next<T: DeserializeOwned + Salted>(&mut self) -> Result<T, Error> {
         loop {
             let mut rest = &self.arrived[self.taken..];
             let message =

@@ -113,7 +113,7 @@ impl Stream {
     /// Ends the stream for good, and returns the offset that follows its last record.
     pub async fn close(&self) -> Result<Offset, Error> {
         let closed = self.append_with(Append { close: true, ..Append::default() }).await?;
-        closed.closed_at.map(|end| closed.tag.at(end)).ok_or(Error::UNKNOWN)
+        closed.closed_at.map(|end| closed.offset(end)).ok_or(Error::UNKNOWN)
     }
 
     /// Drops the records `before` a record's number, or an [`Offset`], which no later stream of the name accepts.

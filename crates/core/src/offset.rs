@@ -9,7 +9,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Era, OffsetMark, Seq, StreamId};
+use crate::salt::SaltEnd;
+use crate::{Era, OffsetMark, Salt, Seq, StreamId};
 
 /// Digits in each half of an offset's text.
 const DIGITS: usize = 16;
@@ -21,6 +22,8 @@ const TAGS: Range<u64> = 100_000_000_000..900_000_000_000;
 /// The first two of those four digits hold the [`OffsetMark`].
 const MARK_PLACE: usize = 2 * DIGITS - 3;
 const PENDING: u64 = 1_000_000_000_000;
+/// A list of offsets can hold a [`SaltEnd`] too, with this plus the salt for a tag. No text has such a tag.
+const SALT_END: u64 = 2;
 
 /// A hash of a stream's ID that fits in an offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,8 +66,26 @@ impl StreamTag {
         Self(TAGS.start + hash % (TAGS.end - TAGS.start))
     }
 
+    /// The offset with this very tag. A stream's tag is valid for all of its numbers, but the tag of one of its offsets
+    /// may have a salt, and is then valid only up to that offset.
     pub fn at(self, seq: Seq) -> Offset {
         Offset { seq, tag: self }
+    }
+
+    /// The tag of the stream's offsets that have this salt.
+    pub fn salted(self, salt: Option<Salt>) -> Self {
+        let Some(salt) = salt.filter(|_| self.names_a_stream()) else { return self };
+        let place = self.0 - TAGS.start + u64::from(u32::from(salt));
+        Self(TAGS.start + place % (TAGS.end - TAGS.start))
+    }
+
+    /// The salt that makes this tag of a `stream`'s, if one does.
+    pub fn salt_over(self, stream: Self) -> Option<Salt> {
+        if !(self.names_a_stream() && stream.names_a_stream()) {
+            return None;
+        }
+        let count = TAGS.end - TAGS.start;
+        u32::try_from((self.0 + count - stream.0) % count).ok()?.try_into().ok()
     }
 }
 
@@ -115,13 +136,22 @@ impl Offset {
         self.tag.names_a_stream().then(|| self.to_string())
     }
 
-    /// Whether `other` is a position in the same stream, and no later one.
+    /// Whether `other` has the same tag, and is no later.
     pub fn reaches(self, other: Self) -> bool {
         self.tag == other.tag && other.seq <= self.seq
     }
 
     pub fn at_most(self, end: Seq) -> Self {
         self.tag.at(self.seq.min(end))
+    }
+
+    pub(crate) fn of_salt_end(SaltEnd { salt, last }: SaltEnd) -> Self {
+        StreamTag(SALT_END + u64::from(salt.map_or(0, u32::from))).at(last)
+    }
+
+    pub(crate) fn as_salt_end(self) -> Option<SaltEnd> {
+        let number = u32::try_from(self.tag.0.checked_sub(SALT_END)?).ok()?;
+        (number < Salt::LIMIT).then(|| SaltEnd { salt: number.try_into().ok(), last: self.seq })
     }
 }
 

@@ -239,6 +239,7 @@ pub mod testing {
             let id = StreamId { node: NodeEpoch(u64::MAX), serial: u64::MAX };
             let epoch = StreamEpoch(u64::MAX);
             let info = Info {
+                salts: Default::default(),
                 id,
                 settings,
                 first: start,

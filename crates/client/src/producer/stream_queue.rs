@@ -211,9 +211,11 @@ impl StreamQueue {
         append.in_doubt |= attempts.in_doubt;
         append.state = match attempts.last {
             Ok(Answer::Appended(ack)) => {
-                let first = ack.records.map(|records| records.start).ok_or(Error::UNKNOWN);
+                // With the tag of the append's end, the offset after each record is valid too.
+                let first =
+                    ack.offsets().map(|it| it.end.tag.at(it.start.seq)).ok_or(Error::UNKNOWN);
                 for (waiter, place) in append.waiters.drain(..).zip(0..) {
-                    waiter.settle(first.clone().map(|first| ack.tag.at(first + place)));
+                    waiter.settle(first.clone().map(|first| first.tag.at(first.seq + place)));
                 }
                 if let OpeningState::LookedUp { .. } = self.opening {
                     news = OpeningNews::WorthRemembering(self.last_deletion.expect("it was sent"));
@@ -320,6 +322,7 @@ mod tests {
             closed_at: None,
             epoch,
             tag: tag(),
+            salts: Default::default(),
         };
         ItemAttempts { last: Ok(Answer::Appended(ack)), in_doubt: false }
     }

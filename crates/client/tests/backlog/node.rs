@@ -173,6 +173,7 @@ impl Call {
     pub fn acknowledge(self) {
         let answer = |item: &Item| match &item.op {
             Op::Append(append) => Answer::Appended(Ack {
+                salts: Default::default(),
                 records: Some(Seq(0)..Seq(append.bodies.count())),
                 duplicate: false,
                 highest_counter: None,

@@ -173,6 +173,7 @@ async fn a_later_stream_of_one_name_does_not_end_a_tail_of_others() {
 
 fn empty_stream() -> Info {
     Info {
+        salts: Default::default(),
         id: Default::default(),
         settings: ContentType::JSON.into(),
         first: Seq(0),

@@ -12,15 +12,19 @@ use std::marker::PhantomData;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op, check_record};
-pub use self::results::{TAGGED_MEDIA_TYPE, decode_results, encode_tagged_results};
+pub use self::results::{
+    TAGGED_MEDIA_TYPE, decode_results, encode_salted_results, encode_tagged_results,
+};
 pub use self::routes::{Routes, ShardRoute};
 use crate::codec::{self, DecodeError};
 use crate::feed::{CommitRequest, FeedRequest};
 use crate::stream::{Chunk, OffsetTerm, Op, Refusal, Start, Terms};
-use crate::{LogicalTime, Offset, StreamName};
+use crate::{LogicalTime, Offset, Salted, Salts, StreamName};
 
 /// The `Content-Type` of the binary encoding.
 pub const MEDIA_TYPE: &str = "application/vnd.freshet.batch";
+/// The header of a request whose client wants the [salts](Salted) in its answer. Release 0.3.0's nodes ignore it.
+pub const SALTS_HEADER: (&str, &str) = ("freshet-salts", "true");
 const VERSION: u8 = 2;
 /// The version of a list of [`ConditionalItem`]s. A list of plain items has [`VERSION`].
 const CONDITIONAL_VERSION: u8 = 3;
@@ -83,6 +87,16 @@ pub struct Follow {
 pub struct Delivery {
     pub index: usize,
     pub chunk: Result<Chunk, Refusal>,
+}
+
+impl Salted for Delivery {
+    fn salts(&self) -> Option<&Salts> {
+        Some(&self.chunk.as_ref().ok()?.info.salts)
+    }
+
+    fn salts_mut(&mut self) -> Option<&mut Salts> {
+        Some(&mut self.chunk.as_mut().ok()?.info.salts)
+    }
 }
 
 /// A list that fails to decode if it has more than [`MAX_ITEMS`] items. An item takes far more room
@@ -184,15 +198,31 @@ pub fn frame(message: &impl Serialize, bytes: &mut Vec<u8>) {
     length.copy_from_slice(&(message.len() as u32).to_le_bytes());
 }
 
+/// Like [`frame`], for a client that [wants salts](SALTS_HEADER). They follow the message, if it has any.
+pub fn frame_salted(message: &(impl Serialize + Salted), bytes: &mut Vec<u8>) {
+    match message.salts().filter(|salts| !salts.is_empty()) {
+        Some(salts) => frame(&(message, salts), bytes),
+        None => frame(message, bytes),
+    }
+}
+
 /// Takes the first message off the front of `bytes`, if all of its frame has arrived.
-pub fn unframe<T: de::DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, DecodeError> {
+pub fn unframe<T: de::DeserializeOwned + Salted>(
+    bytes: &mut &[u8],
+) -> Result<Option<T>, DecodeError> {
     while let Some((&length, rest)) = bytes.split_first_chunk() {
         let length = u32::from_le_bytes(length) as usize;
         let Some((message, rest)) = rest.split_at_checked(length) else { break };
         *bytes = rest;
-        if !message.is_empty() {
-            return decode(message).map(Some);
+        let Some((&version, mut body)) = message.split_first() else { continue };
+        if version != VERSION {
+            return Err(DecodeError::Version(version));
         }
+        let mut message: T = codec::take(&mut body)?;
+        if !body.is_empty() {
+            message.restore_salts(codec::decode(body)?);
+        }
+        return Ok(Some(message));
     }
     Ok(None)
 }

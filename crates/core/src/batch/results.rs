@@ -1,28 +1,50 @@
 //! The binary answer to a batch: its outcomes, and for a client that asks, the tags of the acknowledgements.
 
 use super::decode;
-use crate::StreamTag;
 use crate::codec::{self, DecodeError};
 use crate::stream::{Answer, Outcome};
+use crate::{Salted, Salts, StreamTag};
 
 /// The `Accept` of a client that wants the tags. Release 0.2.0's clients send none, and its nodes ignore it.
 pub const TAGGED_MEDIA_TYPE: &str = "application/vnd.freshet.batch;version=3";
 /// The version of a list of outcomes that is followed by a list with the tag of each acknowledgement.
 const TAGGED_VERSION: u8 = 3;
+/// The version in which a third list follows, with the salts of each outcome that can have some.
+const SALTED_VERSION: u8 = 4;
 
 /// Adds the answer to the end of `bytes`.
 pub fn encode_tagged_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
-    let tags = outcomes.iter().filter_map(|outcome| match outcome {
+    codec::encode(&(TAGGED_VERSION, outcomes, tags(outcomes)), bytes);
+}
+
+/// Adds the answer for a client that [wants salts](super::SALTS_HEADER) to the end of `bytes`.
+pub fn encode_salted_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
+    let salts = Vec::from_iter(outcomes.iter().filter_map(Salted::salts));
+    codec::encode(&(SALTED_VERSION, outcomes, tags(outcomes), salts), bytes);
+}
+
+fn tags(outcomes: &[Outcome]) -> Vec<StreamTag> {
+    let tag = |outcome: &Outcome| match outcome {
         Ok(Answer::Appended(ack)) => Some(ack.tag),
         _ => None,
-    });
-    codec::encode(&(TAGGED_VERSION, outcomes, Vec::from_iter(tags)), bytes);
+    };
+    outcomes.iter().filter_map(tag).collect()
 }
 
 /// Decodes the answer. If it has no tags, those of its acknowledgements are [unknown](StreamTag::unknown).
 pub fn decode_results(bytes: &[u8]) -> Result<Vec<Outcome>, DecodeError> {
-    let Some(lists) = bytes.strip_prefix(&[TAGGED_VERSION]) else { return decode(bytes) };
-    let (mut outcomes, tags): (Vec<Outcome>, Vec<StreamTag>) = codec::decode(lists)?;
+    let Some((&version @ (TAGGED_VERSION | SALTED_VERSION), mut lists)) = bytes.split_first()
+    else {
+        return decode(bytes);
+    };
+    let mut outcomes: Vec<Outcome> = codec::take(&mut lists)?;
+    let (tags, salts): (Vec<StreamTag>, Vec<Salts>) = match version {
+        SALTED_VERSION => codec::decode(lists)?,
+        _ => (codec::decode(lists)?, Vec::new()),
+    };
+    for (own, salts) in outcomes.iter_mut().filter_map(Salted::salts_mut).zip(salts) {
+        *own = salts;
+    }
     let mut tags = tags.into_iter();
     for ack in outcomes.iter_mut().flatten().filter(|it| matches!(it, Answer::Appended(_))) {
         ack.restore_tag(tags.next().ok_or(DecodeError::Malformed)?);
@@ -46,6 +68,7 @@ mod tests {
             closed_at: None,
             epoch: StreamEpoch(1),
             tag,
+            salts: Salts::default(),
         };
         let outcomes = vec![Ok(Answer::Deleted), Ok(Answer::Appended(ack))];
         let (mut tagged, mut untagged) = (Vec::new(), Vec::new());

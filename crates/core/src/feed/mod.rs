@@ -19,7 +19,7 @@ pub use self::record_key::record_keys;
 pub use self::signing::FeedSigner;
 pub use self::status::{GroupName, GroupStatus, WorkerStatus};
 use crate::stream::{Change, Entry, Refusal};
-use crate::{Era, Offset, Record, Seq, Span, StreamId, StreamName, StreamTag};
+use crate::{Era, Offset, Record, Salted, Salts, Seq, Span, StreamId, StreamName, StreamTag};
 
 /// Which streams a feed follows, and what it shows of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,12 +77,20 @@ pub struct StreamChange {
     /// The cluster's. Whoever hands the change to a user sets it, since it is sent only once for a whole feed.
     #[serde(skip)]
     pub era: Era,
+    /// Those of the offsets that the changes have created.
+    #[serde(skip)]
+    pub salts: Salts,
 }
 
 impl StreamChange {
     /// [`Self::next`] as an offset, with which a read or a trim reaches no later stream of the name.
     pub fn next_offset(&self) -> Offset {
-        StreamTag::in_era(self.id, self.era).at(self.next)
+        self.offset(self.next)
+    }
+
+    /// The position before the stream's record `seq`.
+    pub fn offset(&self, seq: Seq) -> Offset {
+        StreamTag::in_era(self.id, self.era).salted(self.salts.at(seq)).at(seq)
     }
 
     /// About the size of a change without its name and its records, in memory or as JSON.
@@ -97,6 +105,7 @@ impl StreamChange {
             name: entry.name.clone(),
             id: entry.stream,
             era: Era::default(),
+            salts: Salts::from_iter(entry.salt_stretch()),
             next: write.map_or(Seq(0), |write| write.span.end()),
             closed: write.is_some_and(|write| write.close),
             deleted: write.is_none(),
@@ -161,6 +170,16 @@ pub enum FeedEvent {
     },
     /// The feed began at a position so old that some deletions since are no longer known.
     DeletionsForgotten,
+}
+
+impl Salted for FeedEvent {
+    fn salts(&self) -> Option<&Salts> {
+        if let Self::Change(change) = self { Some(&change.salts) } else { None }
+    }
+
+    fn salts_mut(&mut self) -> Option<&mut Salts> {
+        if let Self::Change(change) = self { Some(&mut change.salts) } else { None }
+    }
 }
 
 impl FeedEvent {

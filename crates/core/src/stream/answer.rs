@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
 use super::{ContentType, Info};
-use crate::{LogicalTime, Offset, Record, Seq, Span, StreamEpoch, StreamId, StreamTag, Timestamp};
+use crate::{
+    LogicalTime, Offset, Record, Salted, Salts, Seq, Span, StreamEpoch, StreamId, StreamTag,
+    Timestamp,
+};
 
 /// The result of an [`Op`](super::Op).
 pub type Outcome = Result<Answer, Refusal>;
@@ -54,6 +57,62 @@ impl Answer {
     }
 }
 
+/// The salts in an answer, by a reference of either kind.
+macro_rules! salts_in {
+    ($answer:expr, $($reference:tt)+) => {
+        match $answer {
+            Answer::Appended(ack) => Some($($reference)+ ack.salts),
+            Answer::Created(info)
+            | Answer::Found(info)
+            | Answer::Claimed { info, .. }
+            | Answer::Read(Chunk { info, .. }) => Some($($reference)+ info.salts),
+            Answer::Page(page) => Some($($reference)+ page.chunk.info.salts),
+            Answer::Fork(reply) => match $($reference)+ **reply {
+                ForkReply::Taken(info, _) | ForkReply::Inherited { info, .. } => {
+                    Some($($reference)+ info.salts)
+                }
+                _ => None,
+            },
+            Answer::Deleted | Answer::LookedUp { .. } => None,
+        }
+    };
+}
+
+impl Salted for Answer {
+    fn salts(&self) -> Option<&Salts> {
+        salts_in!(self, &)
+    }
+
+    fn salts_mut(&mut self) -> Option<&mut Salts> {
+        salts_in!(self, &mut)
+    }
+}
+
+/// Gives an outcome the `salts` of the stream with this `tag`, as they are after the op. Returns the tag that goes beside
+/// the outcome: the stream's own for an acknowledgement, and otherwise one that makes offsets of a refusal's numbers.
+pub fn add_salts(outcome: &mut Outcome, tag: StreamTag, salts: &Salts) -> StreamTag {
+    let number = match outcome {
+        Ok(Answer::Appended(ack)) => {
+            let numbers = ack.records.clone().unwrap_or_default();
+            ack.salts = salts.within(numbers.start, ack.closed_at.unwrap_or(numbers.end));
+            return tag;
+        }
+        Ok(answer) => {
+            answer.restore_salts(salts.clone());
+            None
+        }
+        Err(
+            Refusal::Closed { next: number }
+            | Refusal::NotNext { next: number }
+            | Refusal::BeyondTail { next: number }
+            | Refusal::Lost { next: number, .. }
+            | Refusal::Trimmed { first: number },
+        ) => Some(*number),
+        Err(_) => None,
+    };
+    tag.salted(number.map_or(salts.latest(), |number| salts.at(number)))
+}
+
 impl From<ForkReply> for Answer {
     fn from(reply: ForkReply) -> Self {
         Self::Fork(Box::new(reply))
@@ -77,12 +136,19 @@ pub struct Ack {
     /// [put it back](Answer::restore_tag).
     #[serde(skip, default = "StreamTag::unknown")]
     pub tag: StreamTag,
+    #[serde(skip)]
+    pub salts: Salts,
 }
 
 impl Ack {
     /// [`Self::records`], in the form to save: no later stream of the name accepts them.
     pub fn offsets(&self) -> Option<Range<Offset>> {
-        self.records.as_ref().map(|records| self.tag.at(records.start)..self.tag.at(records.end))
+        self.records.as_ref().map(|records| self.offset(records.start)..self.offset(records.end))
+    }
+
+    /// One of the acknowledgement's numbers as an offset.
+    pub fn offset(&self, seq: Seq) -> Offset {
+        self.tag.salted(self.salts.at(seq)).at(seq)
     }
 }
 

@@ -6,7 +6,7 @@ use super::{
     AgeBound, Answer, Append, Change, ClockSteps, Info, OffsetTerm, Outcome, ProducerState, Read,
     Refusal, StreamHead,
 };
-use crate::{BatchNo, Era, LogPosition, LogicalTime, Offset, StreamId, Timestamp};
+use crate::{BatchNo, Era, LogPosition, LogicalTime, Offset, Salt, StreamId, Timestamp};
 
 /// Everything that a decision depends on besides the head and the op.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,6 +20,8 @@ pub struct Context<'a> {
     pub floor: Timestamp,
     /// The first logical time after any change that is decided now.
     pub after: LogicalTime,
+    /// The owner's, if its WAL can hold one.
+    pub salt: Option<Salt>,
     /// A logical time after every deletion whose tombstone compaction has dropped from the shard.
     pub forgotten: LogicalTime,
     /// The time of the name's latest [prefix fence](crate::cluster::PrefixFences). It matters only if the name is

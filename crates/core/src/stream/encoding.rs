@@ -1,4 +1,4 @@
-//! The stored form of a fork's links and of WAL entries, which have gained fields since they were first stored.
+//! The stored form of a fork's links, which have gained fields since they were first stored.
 //!
 //! A row has no version of its own. But each of these begins with a stream's name, which is never empty. So an
 //! empty string before that name marks one that has the later fields.
@@ -62,6 +62,8 @@ impl<'de, First: Deserialize<'de>, Later: Deserialize<'de> + Default> Visitor<'d
     }
 }
 
-fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+pub(super) fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
     fields.next_element()?.ok_or_else(|| de::Error::custom("a field is missing"))
 }

@@ -4,18 +4,20 @@
 //! LSM tree. That is why any node can turn a dead node's WAL into a checkpoint without loading a
 //! stream.
 
+use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::encoding::NamedFields;
+use super::encoding::next;
 use super::fork::{CopyState, ForkRef, Lineage, StreamAncestry};
 use super::{
     CohortChoice, Cohorts, ProducerFence, ProducerId, ProducerState, Retention, Settings, Stamp,
     TailState,
 };
-use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
+use crate::{LogicalTime, Salt, SaltStretch, Seq, Span, StreamId, StreamName, Timestamp};
 
 /// The owner keeps a producer's row in memory for as long as the entry that has changed it.
 const PRODUCER_ROW_BYTES: usize = 2 * size_of::<(ProducerId, ProducerState)>();
@@ -29,21 +31,48 @@ pub struct Entry {
     /// A copy of the time in the stream's [creation](Creation::cleared), or else zero. It puts that time
     /// in each of the stream's rows, so that it outlasts the loss of the first.
     pub cleared: LogicalTime,
+    /// For a write, the salt of the offset at its end. That is the writer's own, unless the write creates no offset.
+    pub salt: Option<Salt>,
 }
 
+/// A name is never empty. So each empty string before it marks one more of the fields that entries have gained.
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { name, stream, change, cleared } = self;
-        NamedFields { name: name.clone(), first: (stream, change), later: *cleared }
-            .serialize(serializer)
+        let Self { name, stream, change, cleared, salt } = self;
+        let first = (stream, change);
+        match salt {
+            Some(salt) => ("", "", name, first, cleared, salt).serialize(serializer),
+            None if *cleared == LogicalTime::default() => (name, first).serialize(serializer),
+            None => ("", name, first, cleared).serialize(serializer),
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for Entry {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let NamedFields { name, first: (stream, change), later } =
-            NamedFields::deserialize(deserializer)?;
-        Ok(Self { name, stream, change, cleared: later })
+        deserializer.deserialize_tuple(6, EntryVisitor)
+    }
+}
+
+struct EntryVisitor;
+
+impl<'de> Visitor<'de> for EntryVisitor {
+    type Value = Entry;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an entry of a WAL")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Entry, A::Error> {
+        let (mut name, mut marks): (&str, _) = (next(&mut fields)?, 0);
+        while name.is_empty() && marks < 2 {
+            (name, marks) = (next(&mut fields)?, marks + 1);
+        }
+        let name = StreamName::new(name).map_err(de::Error::custom)?;
+        let (stream, change) = next(&mut fields)?;
+        let cleared = if marks > 0 { next(&mut fields)? } else { LogicalTime::default() };
+        let salt = if marks > 1 { Some(next(&mut fields)?) } else { None };
+        Ok(Entry { name, stream, change, cleared, salt })
     }
 }
 
@@ -244,7 +273,15 @@ impl Change {
 impl Entry {
     /// An entry without a copy of its stream's [`cleared`](Self::cleared).
     pub fn new(name: StreamName, stream: StreamId, change: Change) -> Self {
-        Self { name, stream, change, cleared: LogicalTime::default() }
+        Self { name, stream, change, cleared: LogicalTime::default(), salt: None }
+    }
+
+    /// The offsets that have the entry's salt. A creation also creates those of the records that it inherits.
+    pub fn salt_stretch(&self) -> Option<SaltStretch> {
+        let Change::Write(write) = &self.change else { return None };
+        let (salt, last) = (self.salt?, write.span.end());
+        let first = if write.creation.is_some() { Seq(0) } else { last.min(write.span.first + 1) };
+        Some(SaltStretch { first, last, salt })
     }
 
     /// The entry's approximate size in memory, including everything that it points to.

@@ -12,7 +12,7 @@ use super::{
     Answer, Change, CohortChoice, ContentType, Context, Create, Creation, Decision, Info, Op, Read,
     Refusal, Settings, Start, StreamHead, Write,
 };
-use crate::{LogPosition, LogicalTime, Offset, Seq, Span, StreamId, StreamName, Timestamp};
+use crate::{LogPosition, LogicalTime, Offset, Salts, Seq, Span, StreamId, StreamName, Timestamp};
 
 /// Decides one step of creating, reading or cleaning up after a fork, as [`decide`]
 /// does for a client's op.
@@ -117,7 +117,9 @@ fn add_ref(
     let ref_added = |fork_ref: ForkRef| {
         let distant = head.lineage().map(Lineage::ancestors_to_pass_on).unwrap_or_default();
         let unnamed = head.shared_ends(context.era()).skip(distant.len());
-        let originals = unnamed.map(|end| end.at_most(fork_ref.records.end)).collect();
+        let point = fork_ref.records.end;
+        let originals =
+            unnamed.map(|end| end.at_most(point)).chain(head.salts_to_pass_on(point)).collect();
         ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched }
     };
     if head.unfinished_restore(context.era()).is_some() {
@@ -158,7 +160,16 @@ fn create_fork(
     let (inherited, epoch) = (lineage.fork_ref.records.clone(), context.after.epoch);
     let span = Span { first: inherited.end, timestamp: context.timestamp(head).max(at), bodies };
     let (first, next) = (inherited.start, span.end());
-    let info = Info { id, settings: settings.clone(), first, next, closed, epoch, activity: None };
+    let info = Info {
+        id,
+        settings: settings.clone(),
+        first,
+        next,
+        closed,
+        epoch,
+        activity: None,
+        salts: Salts::default(),
+    };
     if head.is(id) {
         Decision::Answer(Ok(Answer::Created(info)))
     } else if may_have_been_deleted_since_sent(head, context) {

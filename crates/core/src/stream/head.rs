@@ -15,8 +15,10 @@ use super::{
     Activity, Change, CohortChoice, Cohorts, CopyChange, Entry, Expiry, Info, ProducerId,
     ProducerState, Producers, Read, Settings, Stamp, Start, TailState, Ttl,
 };
+use crate::salt::SaltEnd;
 use crate::{
-    Era, LogicalTime, Offset, Seq, StreamEpoch, StreamId, StreamName, StreamTag, Timestamp,
+    Era, LogicalTime, Offset, Salt, Salts, Seq, StreamEpoch, StreamId, StreamName, StreamTag,
+    Timestamp,
 };
 
 /// A stream's state, or a *delta* to it: the effect of some consecutive entries under one name.
@@ -54,6 +56,9 @@ pub struct StreamHead {
     pub fork_links: Option<Box<ForkLinks>>,
     /// The state in the delta's last [`Change::Tailed`], if it has one.
     pub tailed: TailState,
+    /// The salts of the offsets that the delta's writes have created. Only rows from before salts are read with serde.
+    #[serde(skip)]
+    pub salts: Salts,
 }
 
 /// The last creation or deletion in a delta. `cleared` is a logical time after every deletion of
@@ -106,6 +111,10 @@ impl StreamHead {
                     }
                 }
                 self.next = write.span.end();
+                if let Some(stretch) = entry.salt_stretch() {
+                    self.salts.add(stretch);
+                    self.salts.trim(self.first);
+                }
                 self.closed |= write.close;
                 self.appended_bytes = self.appended_bytes.saturating_add(write.span.bodies.bytes());
                 self.is_json |= write.is_json;
@@ -130,6 +139,7 @@ impl StreamHead {
                 self.first = self.first.max(before);
                 self.changed = self.changed.max(at);
                 self.cohorts.trim(self.first);
+                self.salts.trim(self.first);
                 at
             }
             &Change::Touch { at } => at,
@@ -212,6 +222,8 @@ impl StreamHead {
         }
         self.first = self.first.max(newer.first);
         self.next = self.next.max(newer.next);
+        self.salts.absorb(&newer.salts);
+        self.salts.trim(self.first);
         self.closed |= newer.closed;
         self.appended_bytes = self.appended_bytes.saturating_add(newer.appended_bytes);
         self.touched = self.touched.max(newer.touched);
@@ -320,7 +332,16 @@ impl StreamHead {
     pub fn stored_info(&self, epoch: StreamEpoch) -> Option<Info> {
         let Self { id, first, next, closed, .. } = *self;
         let settings = self.stored_settings()?.clone();
-        Some(Info { id, settings, first, next, closed, epoch, activity: None })
+        Some(Info {
+            id,
+            settings,
+            first,
+            next,
+            closed,
+            epoch,
+            activity: None,
+            salts: self.salts.clone(),
+        })
     }
 
     pub fn activity(&self) -> Activity {
@@ -433,14 +454,48 @@ impl StreamHead {
 impl StreamHead {
     /// Whether a reader at this offset has had the same records as a reader of this stream at that number.
     pub fn accepts(&self, offset: Offset, era: Era) -> bool {
-        [StreamTag::ANY, StreamTag::in_era(self.id, era)].contains(&offset.tag)
-            || self.shared_ends(era).any(|end| end.reaches(offset))
+        offset.tag == StreamTag::ANY
+            || self.reaches(StreamTag::in_era(self.id, era).at(Seq(u64::MAX)), offset)
+            || self.shared_ends(era).any(|end| self.reaches(end, offset))
+    }
+
+    /// Whether the offset is of the stream that has this `end`, is no later, and has no salt of another history.
+    fn reaches(&self, end: Offset, offset: Offset) -> bool {
+        let is_valid = |salt| self.salt_ends().any(|it| it.covers(salt, offset.seq));
+        end.reaches(offset)
+            || offset.seq <= end.seq && offset.tag.salt_over(end.tag).is_some_and(is_valid)
+    }
+
+    /// How far each salt is valid, of the stream's own and of its ancestry's.
+    fn salt_ends(&self) -> impl Iterator<Item = SaltEnd> {
+        let own = self.salts.ends(self.next, self.next.0 >= SKIPPED_NUMBERS);
+        own.chain(self.ancestry().into_iter().flat_map(StreamAncestry::salt_ends))
+    }
+
+    /// The end of the [originals](StreamAncestry::originals) of a stream that begins with this one's records before `end`.
+    /// A stream that has never had a salt passes nothing on, so nothing is written that release 0.3.0 does not know.
+    pub(super) fn salts_to_pass_on(&self, end: Seq) -> impl Iterator<Item = Offset> + use<> {
+        let inherited = self.ancestry().into_iter().flat_map(StreamAncestry::salt_ends);
+        let ends = self.salts.ends(self.next, false).chain(inherited);
+        let shared = ends.map(|it| SaltEnd { last: it.last.min(end), ..it });
+        SaltEnd::summarize(shared).into_iter().map(Offset::of_salt_end)
+    }
+
+    /// The [salt](Entry::salt) of the entry in which an owner with the salt `own` logs this change.
+    pub fn salt_for(&self, change: &Change, own: Option<Salt>) -> Option<Salt> {
+        match change {
+            Change::Write(write) if write.creation.is_none() && write.span.bodies.is_empty() => {
+                own.and(self.salts.at(self.next))
+            }
+            Change::Write(_) => own,
+            _ => None,
+        }
     }
 
     /// Whether the stream is being restored, and accepts this offset once that is finished.
     pub(super) fn will_accept(&self, offset: Offset, era: Era) -> bool {
         self.unfinished_restore(era).is_some()
-            && self.ends_to_copy(era).any(|end| end.reaches(offset))
+            && self.ends_to_copy(era).any(|end| self.reaches(end, offset))
     }
 
     /// Whether the stream is being restored, and has yet to reach this number of its original's.
@@ -526,10 +581,12 @@ impl StreamHead {
 
     /// The delta with which the stream goes on accepting, in a later era, the offsets that it has had in this `era`.
     pub fn at_end_of(&self, era: Era) -> Self {
-        let mut originals = self.originals_of_copy(era);
+        let mut originals = Vec::from_iter(self.own_and_shared_ends(era));
         if self.unfinished_restore(era).is_some() {
             originals.extend(self.ends_to_copy(era).map(|end| end.tag.pending().at(end.seq)));
         }
+        let inherited_salts = self.ancestry().into_iter().flat_map(StreamAncestry::salt_ends);
+        originals.extend(inherited_salts.map(Offset::of_salt_end));
         self.with_originals(originals)
     }
 
@@ -544,8 +601,12 @@ impl StreamHead {
 
     /// The [originals](StreamAncestry::originals) of a copy of all of this stream's records.
     pub fn originals_of_copy(&self, era: Era) -> Vec<Offset> {
-        let own_end = StreamTag::in_era(self.id, era).at(self.next);
-        [own_end].into_iter().chain(self.shared_ends(era)).collect()
+        let room = StreamAncestry::MAX_ORIGINALS - (Salts::MAX_STRETCHES + 1);
+        self.own_and_shared_ends(era).take(room).chain(self.salts_to_pass_on(self.next)).collect()
+    }
+
+    fn own_and_shared_ends(&self, era: Era) -> impl Iterator<Item = Offset> {
+        [StreamTag::in_era(self.id, era).at(self.next)].into_iter().chain(self.shared_ends(era))
     }
 }
 

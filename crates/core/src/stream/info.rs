@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
-use crate::{Offset, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
+use crate::{Offset, Salts, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
 
 /// A stream's identity, settings and extent at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,14 +18,17 @@ pub struct Info {
     pub epoch: StreamEpoch,
     /// Only the answer to an inspection has this, so that reads need not carry it.
     pub activity: Option<Box<Activity>>,
+    #[serde(skip)]
+    pub salts: Salts,
 }
 
 impl Info {
     /// The position before this stream's record `seq`.
     pub fn offset(&self, seq: Seq) -> Offset {
-        self.tag().at(seq)
+        self.tag().salted(self.salts.at(seq)).at(seq)
     }
 
+    /// The stream's tag, without a salt. [`Self::offset`] also names the stream's history.
     pub fn tag(&self) -> StreamTag {
         StreamTag::in_era(self.id, self.epoch.era())
     }

@@ -37,7 +37,7 @@ pub mod skips;
 mod terms;
 mod ttl;
 
-pub use answer::{Ack, Answer, Chunk, Outcome, Page, Refusal, Shortage};
+pub use answer::{Ack, Answer, Chunk, Outcome, Page, Refusal, Shortage, add_salts};
 pub use configure::shortened_retention;
 pub use decision::{Context, Decision};
 pub use entry::{Change, CopyChange, Creation, Entry, Reconfiguration, Write};

@@ -63,7 +63,7 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
             | Change::ExtendLineage(_)
             | Change::Copy(_) => {}
         }
-        let of_stream = |change| Entry { name: entry.name.clone(), change, ..entry };
+        let of_stream = |change| Entry { name: entry.name.clone(), change, salt: None, ..entry };
         let renewals = renewals.map(|change| change.map(of_stream));
         renewed.push(entry);
         renewed.extend(renewals.into_iter().flatten());

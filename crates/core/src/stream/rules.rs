@@ -15,7 +15,7 @@ use super::{
     Ack, Answer, Append, Change, CohortChoice, Context, Create, Creation, Decision, Expiry, Info,
     OffsetTerm, Op, Read, Refusal, Retention, Settings, Start, StreamHead, Write,
 };
-use crate::{LogicalTime, Seq, Span, StreamTag, Timestamp};
+use crate::{LogicalTime, Offset, Salts, Seq, Span, StreamTag, Timestamp};
 
 /// The trim that the stream's retention calls for now, to be logged after
 /// [`due_expiry_change`](super::due_expiry_change).
@@ -104,7 +104,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (_, None) if offset.is_some() => refuse(Refusal::NotFound),
         (_, Some(_))
             if let Some(other) =
-                offset.into_iter().chain(end).find(|&it| !head.accepts(it, context.era())) =>
+                offset.into_iter().chain(end).find(|&it| is_foreign(it, head, context)) =>
         {
             match head.will_accept(other, context.era()) {
                 true => refuse(Refusal::Unavailable),
@@ -178,6 +178,13 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             }
         }
     }
+}
+
+/// Whether the offset is of another stream, or of another history of this one. One with the owner's own salt is neither,
+/// even if it lies beyond the stream's end.
+fn is_foreign(offset: Offset, head: &StreamHead, context: &Context) -> bool {
+    let era = context.era();
+    offset.tag != StreamTag::in_era(head.id, era).salted(context.salt) && !head.accepts(offset, era)
 }
 
 /// Creates an imported stream under a name that is free, or that an [`Op::Replace`] has just freed.
@@ -261,8 +268,16 @@ fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     let (id, epoch) = (context.call, context.after.epoch);
     let creation = Some(Box::new(creation));
     let write = Write { creation, close: closed, cohort, ..Write::of(span, &settings, id) };
-    let info =
-        Info { id, settings, first: Seq(0), next: write.span.end(), closed, epoch, activity: None };
+    let info = Info {
+        id,
+        settings,
+        first: Seq(0),
+        next: write.span.end(),
+        closed,
+        epoch,
+        activity: None,
+        salts: Salts::default(),
+    };
     Decision::Log(id, Change::Write(write), Answer::Created(info))
 }
 
@@ -293,7 +308,15 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     let tag = StreamTag::in_era(head.id, context.era());
     let duplicate = |records, highest_counter| {
         let closed_at = head.closed.then_some(next);
-        let ack = Ack { records, duplicate: true, highest_counter, closed_at, epoch, tag };
+        let ack = Ack {
+            records,
+            duplicate: true,
+            highest_counter,
+            closed_at,
+            epoch,
+            tag,
+            salts: Salts::default(),
+        };
         Decision::Answer(Ok(Answer::Appended(ack)))
     };
     let producer = append.stamp.as_ref().map(|stamp| &stamp.producer);
@@ -361,6 +384,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         closed_at: close.then(|| span.end()),
         epoch,
         tag,
+        salts: Salts::default(),
     };
     // A stream without records starts a new cohort, since the runs no longer say when the last is
     // due.

@@ -5,6 +5,7 @@ mod configuring;
 mod copies;
 mod folding;
 mod forks;
+mod histories;
 mod lifetime;
 mod owner;
 mod producers;

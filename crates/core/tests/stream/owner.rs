@@ -115,6 +115,7 @@ impl Owner {
             floor: Timestamp(0),
             now: Timestamp(self.now_ms),
             after: LogicalTime { batch: moment.batch + 1, ..moment },
+            salt: None,
             forgotten: self.forgotten,
             call: StreamId { node: NodeEpoch(1), serial: moment.batch.0 },
             first_sent,

@@ -122,7 +122,9 @@ impl ReadFlags {
                 }
                 (wanted, room) = (wanted - 1, room.saturating_sub(bytes));
                 match (self.stream.format.json, json) {
-                    (true, _) => record.write_described(&mut out, "", chunk.info.tag(), json)?,
+                    (true, _) => {
+                        record.write_described(&mut out, "", |seq| chunk.info.offset(seq), json)?
+                    }
                     (false, true) => record.write_value(&mut out).and_then(|()| writeln!(out))?,
                     (false, false) => {
                         out.write_all(record.body)?;

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use freshet_client::{Headers, Record, Seq, Span, StreamChange, StreamTag, Timestamp};
+use freshet_client::{Headers, Offset, Record, Seq, Span, StreamChange, Timestamp};
 use serde_json::Value;
 
 pub struct PrintedRecord<'a> {
@@ -29,7 +29,7 @@ pub fn records(spans: &[Span]) -> impl Iterator<Item = PrintedRecord<'_>> {
 pub fn write_records(change: &StreamChange, out: &mut impl Write) -> io::Result<()> {
     let fields = format!(r#""stream":{},"id":"{}","#, Value::from(change.name.as_str()), change.id);
     records(&change.spans).try_for_each(|record| {
-        record.write_described(out, &fields, change.next_offset().tag, change.is_json)
+        record.write_described(out, &fields, |seq| change.offset(seq), change.is_json)
     })
 }
 
@@ -46,7 +46,7 @@ impl PrintedRecord<'_> {
         &self,
         out: &mut impl Write,
         fields: &str,
-        tag: StreamTag,
+        offset: impl Fn(Seq) -> Offset,
         json: bool,
     ) -> io::Result<()> {
         write!(out, r#"{{{fields}"seq":{},"timestamp_ms":{},"#, self.number, self.timestamp.0)?;
@@ -58,6 +58,6 @@ impl PrintedRecord<'_> {
             Ok(text) => write!(out, r#""text":{}"#, Value::from(text))?,
             Err(_) => write!(out, r#""base64":"{}""#, BASE64_STANDARD.encode(self.body))?,
         }
-        writeln!(out, r#","next_offset":"{}"}}"#, tag.at(Seq(self.number + 1)))
+        writeln!(out, r#","next_offset":"{}"}}"#, offset(Seq(self.number + 1)))
     }
 }

@@ -25,9 +25,10 @@ const BINARY_SPAN_BYTES: usize = 24;
 #[derive(Clone, Copy)]
 pub enum BatchEncoding {
     Json,
-    /// `tagged` says that the client wants the tags of its acknowledgements.
+    /// `tagged` says that the client wants the tags of its acknowledgements, and `salted` that it also wants salts.
     Binary {
         tagged: bool,
+        salted: bool,
     },
 }
 
@@ -37,7 +38,10 @@ impl BatchEncoding {
         let essence = given.and_then(|given| given.split(';').next()).unwrap_or_default().trim();
         if essence.eq_ignore_ascii_case(batch::MEDIA_TYPE) {
             let accepted = head.headers.get(ACCEPT);
-            Ok(Self::Binary { tagged: accepted.is_some_and(|it| it == batch::TAGGED_MEDIA_TYPE) })
+            Ok(Self::Binary {
+                tagged: accepted.is_some_and(|it| it == batch::TAGGED_MEDIA_TYPE),
+                salted: head.headers.contains_key(batch::SALTS_HEADER.0),
+            })
         } else if essence.eq_ignore_ascii_case(json::MEDIA_TYPE) {
             Ok(Self::Json)
         } else {
@@ -97,8 +101,9 @@ impl BatchEncoding {
         let mut bytes = Vec::with_capacity(16 * outcomes.len());
         match self {
             Self::Json => json::write_results(outcomes, &mut bytes),
-            Self::Binary { tagged: true } => batch::encode_tagged_results(outcomes, &mut bytes),
-            Self::Binary { tagged: false } => batch::encode(outcomes, &mut bytes),
+            Self::Binary { salted: true, .. } => batch::encode_salted_results(outcomes, &mut bytes),
+            Self::Binary { tagged: true, .. } => batch::encode_tagged_results(outcomes, &mut bytes),
+            Self::Binary { tagged: false, .. } => batch::encode(outcomes, &mut bytes),
         }
         // Only the length is charged to the client, so the buffer must have no spare capacity.
         bytes.shrink_to_fit();
@@ -138,6 +143,7 @@ impl BatchEncoding {
     pub fn frame(self, name: &StreamName, delivery: &Delivery, bytes: &mut Vec<u8>) {
         match self {
             Self::Json => json::write_line(name, &delivery.chunk, bytes),
+            Self::Binary { salted: true, .. } => batch::frame_salted(delivery, bytes),
             Self::Binary { .. } => batch::frame(delivery, bytes),
         }
     }
@@ -146,6 +152,7 @@ impl BatchEncoding {
     pub fn feed_frame(self, event: &Result<FeedEvent, Refusal>, bytes: &mut Vec<u8>) {
         match self {
             Self::Json => json::write_feed_line(event, bytes),
+            Self::Binary { salted: true, .. } => batch::frame_salted(event, bytes),
             Self::Binary { .. } => batch::frame(event, bytes),
         }
     }
@@ -192,7 +199,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_records_add_more_to_a_result_than_they_are_charged(mut chunk in awkward_chunk()) {
-            for encoding in [BatchEncoding::Json, BatchEncoding::Binary { tagged: true }] {
+            for encoding in [BatchEncoding::Json, BatchEncoding::Binary { tagged: true, salted: false }] {
                 let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))]).len();
                 let (charged, bare) = (encoding.fit(&mut chunk), Chunk { spans: vec![], ..chunk.clone() });
                 prop_assert!(size(bare.clone()) <= RESULT_BYTES);

@@ -157,9 +157,9 @@ fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
     let mut response = ResponseBuilder::new(status)
         .number(FRESHET_STREAM_EPOCH, ack.epoch.0)
         .flag(STREAM_CLOSED, ack.closed_at.is_some());
-    if let Some(records) = ack.records {
+    if let Some(records) = &ack.records {
         response = response
-            .offset(STREAM_NEXT_OFFSET, ack.tag.at(records.end))
+            .offset(STREAM_NEXT_OFFSET, ack.offset(records.end))
             .number(FRESHET_FIRST_SEQ, records.start.0)
             .number(FRESHET_RECORD_COUNT, records.end - records.start);
     }

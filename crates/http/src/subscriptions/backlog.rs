@@ -48,6 +48,7 @@ impl ChangeBacklog {
             stream: (!change.deleted).then_some(change.id),
             first: change.first(),
             tail: if change.deleted { Default::default() } else { change.next },
+            salts: change.salts.clone(),
         }));
         let bytes =
             |it: &TailObservation| 2 * size_of::<TailObservation>() + it.name.as_str().len();

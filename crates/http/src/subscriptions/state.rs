@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::{Era, NodeEpoch, Offset, Seq, StreamId, StreamName, StreamTag, Timestamp};
+use freshet_core::{
+    Era, NodeEpoch, Offset, Salts, Seq, StreamId, StreamName, StreamTag, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -87,6 +89,9 @@ pub struct StreamLink {
     /// The tail that the current wake shows. Only a link that has one can be acknowledged, so that an
     /// offset of a deleted stream cannot skip the records of the next one with its name.
     pub offered: Option<Seq>,
+    /// Those of the offsets from `acked` to `tail`, as far as they are known.
+    #[serde(default, skip_serializing_if = "Salts::is_empty")]
+    pub salts: Salts,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -108,6 +113,7 @@ pub struct TailObservation {
     /// Where the cursor starts if the stream has no link yet.
     pub first: Seq,
     pub tail: Seq,
+    pub salts: Salts,
 }
 
 impl StreamLink {
@@ -119,8 +125,22 @@ impl StreamLink {
         self.stream.map_or(StreamTag::ANY, |id| StreamTag::in_era(id, era))
     }
 
+    /// Whether the offset is of the link's stream. A worker may have read further than the link knows, and clients give
+    /// the records of a page the salt of its end, so any salt will do.
+    fn has_tag(&self, tag: StreamTag, era: Era) -> bool {
+        [StreamTag::ANY, self.tag(era)].contains(&tag) || tag.salt_over(self.tag(era)).is_some()
+    }
+
+    fn extend_to(&mut self, seen: &TailObservation) {
+        if seen.tail >= self.tail {
+            self.tail = seen.tail;
+            self.salts.absorb(&seen.salts.within(self.acked.min(seen.tail), seen.tail));
+            self.salts.trim(self.acked);
+        }
+    }
+
     pub fn to_json(&self, name: &StreamName, tail: Seq, era: Era) -> Value {
-        let text = |seq| self.tag(era).at(seq).to_string();
+        let text = |seq| self.tag(era).salted(self.salts.at(seq)).at(seq).to_string();
         json!({
             "path": name,
             "link_type": if self.is_explicit { "explicit" } else { "glob" },
@@ -142,20 +162,23 @@ impl SubscriptionState {
 
     /// Brings a stream's link up to date. Returns false if the stream needs a link and there is no room.
     pub fn observe(&mut self, seen: &TailObservation) -> bool {
-        let TailObservation { ref name, stream, first, tail } = *seen;
+        let TailObservation { ref name, stream, first, tail, .. } = *seen;
         match self.links.get_mut(name) {
-            Some(link) if link.stream == stream => link.tail = link.tail.max(tail),
+            Some(link) if link.stream == stream => link.extend_to(seen),
             Some(link) if stream.is_some() || link.is_explicit => {
                 let is_explicit = link.is_explicit;
                 let acked = if link.stream.is_none() { link.acked.min(first) } else { Seq(0) };
-                *link = StreamLink { stream, is_explicit, acked, tail, offered: None };
+                let salts = seen.salts.within(acked.min(tail), tail);
+                *link = StreamLink { stream, is_explicit, acked, tail, offered: None, salts };
             }
             _ if stream.is_none() => drop(self.links.remove(name)),
             _ => {
                 if !self.make_room() {
                     return false;
                 }
-                let link = StreamLink { stream, acked: first, tail, ..StreamLink::default() };
+                let salts = seen.salts.within(first.min(tail), tail);
+                let link =
+                    StreamLink { stream, acked: first, tail, salts, ..StreamLink::default() };
                 self.links.insert(name.clone(), link);
             }
         }
@@ -188,7 +211,8 @@ impl SubscriptionState {
     /// cannot refuse it.
     pub fn link_explicitly(&mut self, seen: &TailObservation) {
         let TailObservation { ref name, stream, tail, .. } = *seen;
-        let at_tail = StreamLink { stream, acked: tail, tail, ..StreamLink::default() };
+        let salts = seen.salts.within(tail, tail);
+        let at_tail = StreamLink { stream, acked: tail, tail, salts, ..StreamLink::default() };
         self.links.entry(name.clone()).or_insert(at_tail).is_explicit = true;
     }
 
@@ -197,6 +221,7 @@ impl SubscriptionState {
         if let Some(link) = self.links.get_mut(&seen.name).filter(|it| it.stream == seen.stream) {
             link.acked = link.acked.min(seen.first);
             link.tail = link.tail.min(seen.tail);
+            link.salts = seen.salts.within(link.acked.min(link.tail), link.tail);
         }
     }
 
@@ -252,7 +277,7 @@ impl SubscriptionState {
         let Some(offered) = link.offered else { return };
         let known = match link.stream {
             None => seq.min(offered),
-            Some(_) if [StreamTag::ANY, link.tag(era)].contains(&tag) => seq,
+            Some(_) if link.has_tag(tag, era) => seq,
             Some(_) => return,
         };
         link.acked = link.acked.max(known);
@@ -345,7 +370,13 @@ mod tests {
     fn an_offset_of_a_stream_that_was_never_seen_hides_no_records_of_the_next() {
         let mut state = new_state();
         let name = StreamName::new("named").unwrap();
-        let seen = |stream, tail| TailObservation { name: name.clone(), stream, first: tail, tail };
+        let seen = |stream, tail| TailObservation {
+            salts: Salts::default(),
+            name: name.clone(),
+            stream,
+            first: tail,
+            tail,
+        };
         state.link_explicitly(&seen(None, Seq(0)));
         state.begin_wake();
         state.acknowledge(&name, Seq(3).into(), Era(0));
@@ -360,7 +391,13 @@ mod tests {
         let name = StreamName::new("s/1").unwrap();
         let offered = |state: &mut SubscriptionState, serial, tail| {
             let stream = Some(StreamId { serial, ..StreamId::default() });
-            state.observe(&TailObservation { name: name.clone(), stream, first: Seq(0), tail });
+            state.observe(&TailObservation {
+                salts: Salts::default(),
+                name: name.clone(),
+                stream,
+                first: Seq(0),
+                tail,
+            });
             state.begin_wake();
             state.offered_streams(Era(0))[0]["tail_offset"].as_str().unwrap().parse().unwrap()
         };
@@ -392,6 +429,7 @@ mod tests {
         let mut state = new_state();
         let name = StreamName::new("s/1").unwrap();
         let seen = |stream, first, tail| TailObservation {
+            salts: Salts::default(),
             name: name.clone(),
             stream,
             first: Seq(first),

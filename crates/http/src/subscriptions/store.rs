@@ -2,7 +2,7 @@
 
 use freshet_core::listing::ListedStream;
 use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start};
-use freshet_core::{Bodies, Seq, Span, StreamId, StreamName, Timestamp};
+use freshet_core::{Bodies, Salts, Seq, Span, StreamId, StreamName, Timestamp};
 use freshet_node::{RESTORED_HEADER, Streams};
 use futures::future::try_join_all;
 
@@ -238,13 +238,13 @@ pub async fn inspect_tails(
     names: Vec<StreamName>,
 ) -> Result<Vec<TailObservation>, Refusal> {
     let inspect = |name: StreamName| async move {
-        let (stream, tail) = match streams.call(name.clone(), Op::Inspect).await {
-            Ok(Answer::Found(info)) => (Some(info.id), info.next),
+        let (stream, tail, salts) = match streams.call(name.clone(), Op::Inspect).await {
+            Ok(Answer::Found(info)) => (Some(info.id), info.next, info.salts),
             Ok(_) => return Err(Refusal::Unavailable),
-            Err(Refusal::NotFound | Refusal::Gone) => (None, Seq(0)),
+            Err(Refusal::NotFound | Refusal::Gone) => (None, Seq(0), Salts::default()),
             Err(refusal) => return Err(refusal),
         };
-        Ok(TailObservation { name, stream, first: tail, tail })
+        Ok(TailObservation { name, stream, first: tail, tail, salts })
     };
     try_join_all(names.into_iter().map(inspect)).await
 }

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, MemoryPool};
 use freshet_core::stream::fork::{Ancestor, ForkReply, Lineage, SourceRange};
-use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
-use freshet_core::{Span, StreamTag};
+use freshet_core::stream::{Answer, Outcome, Refusal, Shortage, add_salts};
+use freshet_core::{Salts, Span, StreamTag};
 use freshet_host::{Event, Host};
 
 use crate::admission::TrafficClass;
 use crate::peer::Caller;
-use crate::peer::wire::{CallKey, PeerResponse};
+use crate::peer::wire::{CallAnswer, CallKey, PeerResponse};
 use crate::waits::CallWaits;
 
 /// Sends the one answer to a call.
@@ -19,6 +19,8 @@ pub(crate) struct Responder {
     pub key: CallKey,
     /// The tag of the stream against which the call was decided.
     pub tag: StreamTag,
+    /// That stream's salts, after any change that the call has made.
+    pub salts: Salts,
     pub class: TrafficClass,
     /// Whether the call is a tail's. Its records go ahead of other reads', in chunks that suit the
     /// link.
@@ -50,19 +52,25 @@ impl Responder {
         outcome.as_ref().is_ok_and(|answer| bulk_bytes(answer) > 0)
     }
 
+    pub fn answer(&self, mut outcome: Outcome) -> CallAnswer {
+        let tag = add_salts(&mut outcome, self.tag, &self.salts);
+        (self.key, outcome, tag, self.waits)
+    }
+
     /// Sends the answer. If the link has become congested, a tenant that holds much memory gets a
     /// refusal in place of its records.
     pub fn send(self, outcome: Outcome) {
-        let Self { caller, key, tag, is_tail, memory, waits, .. } = self;
+        let (key, outcome, tag, waits) = self.answer(outcome);
+        let Self { caller, is_tail, memory, .. } = self;
         if !Self::is_large(&outcome) {
-            return caller.send(PeerResponse::Answer(key, outcome, tag, waits));
+            return caller.send(PeerResponse::answer((key, outcome, tag, waits)));
         }
         let memory = memory.expect("a large answer is sent only with its memory reserved");
         if outcome.as_ref().is_ok_and(|it| it.chunk().is_some()) && !caller.has_room_for(&memory) {
             let refusal = Refusal::Overloaded(Shortage::Memory);
             return caller.send(PeerResponse::Answer(key, Err(refusal), tag, waits));
         }
-        let answer = PeerResponse::Answer(key, outcome, tag, waits);
+        let answer = PeerResponse::answer((key, outcome, tag, waits));
         let unsent = if is_tail { caller.try_send(answer, memory.bytes()) } else { Some(answer) };
         if let Some(answer) = unsent {
             caller.send_bulk(answer, memory);

@@ -91,15 +91,14 @@ impl Caller {
 
     /// Sends many small answers at once, in their order. No lock of the owner may be held.
     pub fn send_answers(&self, answers: Vec<CallAnswer>) {
-        let response = |(key, outcome, tag, waits)| PeerResponse::Answer(key, outcome, tag, waits);
         match self {
             Self::Own(relay) if relay.queued_refusals.load(SeqCst) == 0 => {
                 (relay.on_answers)(answers)
             }
             Self::Remote(buffer) => {
-                buffer.send_all(answers.into_iter().map(|it| (response(it), false)))
+                buffer.send_all(answers.into_iter().map(|it| (PeerResponse::answer(it), false)))
             }
-            _ => answers.into_iter().for_each(|answer| self.send(response(answer))),
+            _ => answers.into_iter().for_each(|answer| self.send(PeerResponse::answer(answer))),
         }
     }
 

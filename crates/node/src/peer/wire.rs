@@ -8,8 +8,8 @@ use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use};
 use freshet_core::{
-    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, Span, StreamEpoch, StreamId,
-    StreamName, StreamTag,
+    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, SaltStretch, Salted, Salts,
+    Span, StreamEpoch, StreamId, StreamName, StreamTag,
 };
 use serde::{Deserialize, Serialize};
 
@@ -269,9 +269,45 @@ pub enum PeerResponse {
     /// The owner is reading the link, but has waited in vain for this many ticks. It is in every packet
     /// for as long as that lasts.
     Unheard(u32),
+    /// An [`Answer`](Self::Answer), and the salts that its outcome's bytes leave out. Only a cluster of version 3 has any.
+    SaltedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts),
+    /// A [`Feed`](Self::Feed), and the salts of each of its changes.
+    SaltedFeed(u64, FeedResponse, Vec<Salts>),
 }
 
 impl PeerResponse {
+    pub(crate) fn answer((key, outcome, tag, waits): CallAnswer) -> Self {
+        match outcome.salts().filter(|salts| !salts.is_empty()).cloned() {
+            Some(salts) => Self::SaltedAnswer(key, outcome, tag, waits, salts),
+            None => Self::Answer(key, outcome, tag, waits),
+        }
+    }
+
+    pub(crate) fn feed(serial: u64, result: Result<FeedResponse, Refusal>) -> Self {
+        match result {
+            Ok(response) if response.changes.iter().any(|change| !change.salts.is_empty()) => {
+                let salts = response.changes.iter().map(|change| change.salts.clone()).collect();
+                Self::SaltedFeed(serial, response, salts)
+            }
+            result => Self::Feed(serial, result),
+        }
+    }
+
+    /// The response with its salts back in their places.
+    pub(crate) fn unpacked(self) -> Self {
+        match self {
+            Self::SaltedAnswer(key, mut outcome, tag, waits, salts) => {
+                outcome.restore_salts(salts);
+                Self::Answer(key, outcome, tag, waits)
+            }
+            Self::SaltedFeed(serial, mut response, salts) => {
+                response.changes.iter_mut().zip(salts).for_each(|(it, salts)| it.salts = salts);
+                Self::Feed(serial, Ok(response))
+            }
+            response => response,
+        }
+    }
+
     /// Whether the relay may send the call again that this is the response to.
     pub(crate) fn turns_call_away(&self) -> bool {
         matches!(self, Self::NotOwner(_) | Self::Answer(_, Err(Refusal::Overloaded(_)), ..))
@@ -294,11 +330,39 @@ pub enum Update {
     /// The stream was deleted or has moved, or the link had no room for its records. No more updates
     /// follow until the relay subscribes again, with a read that will tell which.
     Ended,
+    /// Like [`Written`](Self::Written), with the salts of the offsets that the write has created.
+    WrittenWithSalts {
+        stream: StreamId,
+        span: Span,
+        closed: bool,
+        salts: Salts,
+    },
 }
 
 impl Update {
+    pub(crate) fn written(
+        stream: StreamId,
+        span: Span,
+        closed: bool,
+        stretch: Option<SaltStretch>,
+    ) -> Self {
+        match stretch {
+            Some(_) => {
+                Self::WrittenWithSalts { stream, span, closed, salts: Salts::from_iter(stretch) }
+            }
+            None => Self::Written { stream, span, closed },
+        }
+    }
+
+    pub(crate) fn span(&self) -> Option<&Span> {
+        match self {
+            Self::Written { span, .. } | Self::WrittenWithSalts { span, .. } => Some(span),
+            Self::Ended => None,
+        }
+    }
+
     /// Roughly the memory that the update takes.
     pub(crate) fn bytes(&self) -> usize {
-        128 + if let Self::Written { span, .. } = self { span.bytes() } else { 0 }
+        128 + self.span().map_or(0, Span::bytes)
     }
 }

@@ -173,6 +173,8 @@ impl LinkObserver for Relay {
             PeerResponse::Feed(serial, response) => self.feeds.receive(serial, response),
             // The link's own task deals with these.
             PeerResponse::Answer(..)
+            | PeerResponse::SaltedAnswer(..)
+            | PeerResponse::SaltedFeed(..)
             | PeerResponse::Update(..)
             | PeerResponse::Wal { .. }
             | PeerResponse::Map(_)

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::copy_state::CopyState;
 use super::lineage::Lineage;
+use crate::salt::SaltEnd;
 use crate::{Era, Offset, Seq, StreamTag};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +15,8 @@ pub struct StreamAncestry {
     /// The streams that the lineage does not name, nearest first, each as the last offset that it shares
     /// with this one: a restored stream's original, and whatever that or a fork's source began with.
     /// After a whole restore, they are the stream itself and all of its ancestry in the earlier [eras](Era).
+    ///
+    /// None of those offsets has a salt. The list ends with how far each [salt](crate::Salt) of those streams is valid.
     pub originals: Vec<Offset>,
     /// Only a cluster of version 3 or later has this.
     pub copy: Option<Box<CopyState>>,
@@ -31,7 +34,11 @@ impl StreamAncestry {
             *end = ancestor.fork_point.min(*end);
             Some(StreamTag::in_era(ancestor.id, era).at(*end))
         });
-        named.chain(self.originals.iter().copied())
+        named.chain(self.originals.iter().copied().filter(|it| it.as_salt_end().is_none()))
+    }
+
+    pub(crate) fn salt_ends(&self) -> impl Iterator<Item = SaltEnd> {
+        self.originals.iter().filter_map(|it| it.as_salt_end())
     }
 
     /// About the memory that it points to, beyond the source's name.

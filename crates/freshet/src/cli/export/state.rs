@@ -226,6 +226,7 @@ mod tests {
         let (timestamp, bodies) = (Timestamp(stored_ms), Bodies::one(b"1").unwrap());
         let mut change = StreamChange {
             era: Default::default(),
+            salts: Default::default(),
             name: StreamName::new("orders/1").unwrap(),
             id: StreamId { serial, ..StreamId::default() },
             next: Seq(1),

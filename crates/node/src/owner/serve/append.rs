@@ -132,6 +132,7 @@ impl Sequencer {
         let decision = self.apply_rules(stream, kind, &context);
         pending.responder.tag =
             StreamTag::in_era(decision.stream(&stream.head, context.call), context.era());
+        pending.responder.salts = stream.head.salts.clone();
         if !self.reserve_memory(stream, &mut pending.responder, &decision) {
             pending.responder.send_overloaded(Shortage::Memory, &self.context.host);
             return None;
@@ -170,6 +171,7 @@ impl Sequencer {
             }
         };
         batch.charge(pending.tenant(), &stream.name, entry_bytes, traits.cost);
+        pending.responder.salts = stream.head.salts.clone();
         batch.add_answer(pending.responder, Ok(answer));
         None
     }
@@ -220,6 +222,7 @@ impl Sequencer {
             clock_lag,
             floor: batch.floor(now),
             after: LogicalTime { epoch: call.epoch, batch: batch.number() + 1 },
+            salt: self.wal.salt(),
             forgotten: shard.manifest.forgotten(),
             fenced: LogicalTime::default(),
             last_loss: None,
@@ -434,15 +437,18 @@ impl Sequencer {
         }
         let cleared =
             stream.head.cleared().filter(|_| !change.is_fresh_start()).unwrap_or_default();
-        let entry = Entry { name: stream.name.clone(), stream: id, change, cleared };
+        let salt = stream.head.salt_for(&change, self.wal.salt());
+        let entry = Entry { name: stream.name.clone(), stream: id, change, cleared, salt };
         // A run begins with a batch, so this puts the ancestors in each row of a fork or a restored copy. An erasure of
         // any of them then finds the stream, whichever rows are lost.
         if stream.entries_end <= batch.number()
             && !entry.change.is_fresh_start()
             && let Some(change) = stream.head.repeat_of_ancestors()
         {
-            bytes +=
-                batch.add_entry(stream.key, Entry { name: stream.name.clone(), change, ..entry });
+            bytes += batch.add_entry(
+                stream.key,
+                Entry { name: stream.name.clone(), change, salt: None, ..entry },
+            );
         }
         let period_start = batch.number().0 / BATCHES_PER_HEAD_NOTE * BATCHES_PER_HEAD_NOTE;
         let needs_note = stream.entries_end.0 <= period_start && !entry.change.is_fresh_start();

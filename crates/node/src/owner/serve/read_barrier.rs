@@ -7,9 +7,9 @@
 
 use std::sync::Arc;
 
-use freshet_core::NodeEpoch;
 use freshet_core::StreamTag;
 use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
+use freshet_core::{NodeEpoch, Salts};
 use freshet_host::Event;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
@@ -75,6 +75,7 @@ impl ReadBarrier {
             caller: Caller::Local(sender),
             key: CallKey::default(),
             tag: StreamTag::unknown(),
+            salts: Salts::default(),
             class: TrafficClass::default(),
             is_tail: false,
             is_change: false,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, MemoryPool, Tenant};
 use freshet_core::stream::{Op, ProducerId, Refusal, Shortage};
-use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamName, StreamTag};
+use freshet_core::{NameHash, NodeEpoch, Salts, StreamEpoch, StreamName, StreamTag};
 use freshet_host::Event;
 use freshet_storage::lsm::StreamRef;
 use futures::FutureExt;
@@ -150,6 +150,7 @@ impl StreamServer {
             caller: caller.clone(),
             key: CallKey { hash, serial: call.id.serial },
             tag: StreamTag::unknown(),
+            salts: Salts::default(),
             class: call.class,
             is_tail: matches!(call.kind, CallKind::Subscribe(..)),
             is_change: call.kind.is_change(),

@@ -243,10 +243,8 @@ impl ResidentStream {
             return;
         }
         match &entry.change {
-            Change::Write(write) => self.notify_subscribers(outbox, || Update::Written {
-                stream: entry.stream,
-                span: write.span.clone(),
-                closed: write.close,
+            Change::Write(write) => self.notify_subscribers(outbox, || {
+                Update::written(entry.stream, write.span.clone(), write.close, entry.salt_stretch())
             }),
             Change::Delete { .. } | Change::SoftDelete { .. } => {
                 self.notify_subscribers(outbox, || Update::Ended);

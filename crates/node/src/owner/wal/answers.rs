@@ -35,7 +35,7 @@ impl HeldAnswers {
         if Responder::is_large(&outcome) {
             return self.groups.push(AnswerGroup::Large(Box::new((responder, outcome))));
         }
-        let answer = (responder.key, outcome, responder.tag, responder.waits);
+        let answer = responder.answer(outcome);
         match self.groups.last_mut() {
             Some(AnswerGroup::Small(caller, answers)) if *caller == responder.caller => {
                 answers.push(answer);

@@ -2,12 +2,12 @@
 //! checkpoint.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_core::cluster::LogBuckets;
-use freshet_core::{BatchNo, NameHash, NodeEpoch, Timestamp};
+use freshet_core::{BatchNo, NameHash, NodeEpoch, Salt, Timestamp};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::{WalBuckets, WriterProtocol};
@@ -30,6 +30,7 @@ pub(crate) struct WalBuffer {
     host: Host,
     /// Where this epoch's WAL objects are in the bucket.
     pub keys: WalKeys,
+    pub(super) salt: OnceLock<Salt>,
     pub buckets: WalBuckets,
     pub rings: Arc<WalRings>,
     pub witnesses: WalWitnesses,
@@ -68,6 +69,7 @@ impl WalBuffer {
         Arc::new(Self {
             host: context.host.clone(),
             keys,
+            salt: OnceLock::new(),
             rings: WalRings::new(context, keys, &buckets),
             buckets,
             witnesses: WalWitnesses::new(&context.host),
@@ -81,6 +83,11 @@ impl WalBuffer {
             steady_schedule: Mutex::default(),
             backlog: watch::Sender::default(),
         })
+    }
+
+    /// The salt of this epoch's writes. A WAL keeps the format with which it began, so one of version 2 has none.
+    pub fn salt(&self) -> Option<Salt> {
+        self.salt.get().copied()
     }
 
     /// Locks the part of the open batch that belongs to the lane of `hash`. The thread must hold no other part.

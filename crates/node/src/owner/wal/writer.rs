@@ -1,11 +1,13 @@
 //! The task that cuts batches, writes them to the bucket, and passes them on once they are
 //! stored. [`WriterProtocol`] says what is safe. This decides when it is worth a request.
 
+use freshet_core::cluster::ClusterVersion;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_core::Salt;
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Event, Instant};
 use freshet_storage::LogCapacity;
@@ -43,22 +45,18 @@ pub(crate) async fn run_writer(
     stored: StoredQueue,
 ) {
     let now = context.host.now();
+    let (version, random) = (context.map().version(), context.host.random());
+    if version >= ClusterVersion::V3 {
+        wal.salt.get_or_init(|| Salt::new(random >> 32));
+    }
     let writer = WalWriter {
         context: &context,
         wal: &wal,
         stored,
-        window: WalWindow::new(
-            wal.keys.node,
-            context.map().version(),
-            context.config.tuning.carry_bytes,
-        ),
+        window: WalWindow::new(wal.keys.node, version, context.config.tuning.carry_bytes),
         in_flight: VecDeque::new(),
         landed: VecDeque::new(),
-        schedule: CutSchedule {
-            next_cut: now,
-            interval: Duration::ZERO,
-            seed: context.host.random() as u32,
-        },
+        schedule: CutSchedule { next_cut: now, interval: Duration::ZERO, seed: random as u32 },
         rate: CutRate::new(&context.config, now),
         busy_cuts: 0,
         last_cut: now,

@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, FinishedLog};
 use freshet_core::stream::{Ack, Change, Entry, Op, Refusal};
-use freshet_core::{BatchNo, LogicalTime, NodeEpoch, Seq, StreamId, StreamName, StreamTag};
+use freshet_core::{BatchNo, LogicalTime, NodeEpoch, Salts, Seq, StreamId, StreamName, StreamTag};
 use freshet_host::{Task, ThreadPool};
 use freshet_storage::wal::{KnownLog, ReadPurpose, WalReader};
 
@@ -78,6 +78,7 @@ struct LoggedWrite {
     stream: StreamId,
     records: Range<Seq>,
     closed: bool,
+    salts: Salts,
 }
 
 impl InDoubtWrites {
@@ -186,11 +187,13 @@ impl WalSuffix {
     }
 
     fn add(&mut self, batch: BatchNo, entries: Vec<Entry>) {
-        for Entry { name, stream, change, .. } in entries {
+        for entry in entries {
+            let salts = Salts::from_iter(entry.salt_stretch());
+            let Entry { name, stream, change, .. } = entry;
             match change {
                 Change::Write(write) => {
                     let records = write.span.first..write.span.end();
-                    let logged = LoggedWrite { stream, records, closed: write.close };
+                    let logged = LoggedWrite { stream, records, closed: write.close, salts };
                     self.writes.insert((name, write.call), logged);
                 }
                 Change::Trim { .. }
@@ -214,7 +217,7 @@ impl WalSuffix {
         let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
         let is_removal = matches!(&call.kind, CallKind::Do(op) if op.logs_anonymously());
         match self.writes.range(key(call.id)..=key(last_call)).next() {
-            Some(((_, id), LoggedWrite { stream, records, closed })) if *id == call.id => {
+            Some(((_, id), LoggedWrite { stream, records, closed, salts })) if *id == call.id => {
                 WriteResolution::Stored(Ack {
                     records: Some(records.clone()),
                     duplicate: false,
@@ -222,6 +225,7 @@ impl WalSuffix {
                     closed_at: closed.then_some(records.end),
                     epoch: sent.epoch,
                     tag: StreamTag::in_era(*stream, sent.epoch.era()),
+                    salts: salts.clone(),
                 })
             }
             _ if self.first_batch > sent.batch || was_removed && is_removal => {

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use freshet_admission::Patience;
 use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
-use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start, Terms};
+use freshet_core::stream::{
+    Answer, Create, Info, Op, Outcome, Read, Refusal, Start, Terms, add_salts,
+};
 use freshet_core::{Bodies, LogicalTime, Record, Seq, StreamName, StreamTag};
 
 use super::requests::fork_step;
@@ -99,8 +101,11 @@ impl ForkCreator {
         match *probed {
             ForkReply::Vacant(since) => {
                 let Answer::Found(source) = source? else { return Err(Refusal::Unavailable) };
-                *source_tag = source.tag();
-                self.add_ref_and_create(requester, name, fork, source, since).await
+                let (tag, salts) = (source.tag(), source.salts.clone());
+                let created = self.add_ref_and_create(requester, name, fork, source, since).await;
+                created.inspect_err(|refusal| {
+                    *source_tag = add_salts(&mut Err(refusal.clone()), tag, &salts)
+                })
             }
             ForkReply::Taken(info, lineage) if fork.describes(&info, &lineage) => {
                 Ok(Some(Answer::Found(info)))

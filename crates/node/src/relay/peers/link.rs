@@ -60,7 +60,7 @@ impl<'a> ResponseRelay<'a> {
     }
 
     pub fn pass(&mut self, response: PeerResponse) {
-        match response {
+        match response.unpacked() {
             PeerResponse::Answer(key, mut outcome, tag, waits) => {
                 outcome.iter_mut().for_each(|answer| answer.restore_tag(tag));
                 self.answers.push((key, outcome, tag, waits))

@@ -156,7 +156,7 @@ impl UpdateBuffer {
 
     /// Starts to fetch the first update's records.
     pub fn prefetch_records(&self) {
-        if let Some(Update::Written { span, .. }) = self.0.lock().updates.first().map(|it| &**it) {
+        if let Some(span) = self.0.lock().updates.first().and_then(|it| it.span()) {
             prefetch(&span.bodies.packed()[..]);
         }
     }

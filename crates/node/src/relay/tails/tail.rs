@@ -15,7 +15,7 @@ use freshet_core::cluster::Moment;
 use freshet_core::stream::{
     Answer, Chunk, Expiry, Info, Op, Outcome, Paging, Read, Refusal, Start, Terms, skips,
 };
-use freshet_core::{NameHash, Offset, Seq, StreamName, StreamTag, Timestamp};
+use freshet_core::{NameHash, Offset, Salts, Seq, StreamName, StreamTag, Timestamp};
 
 use super::buffer::UpdateBuffer;
 use super::memory::Refund;
@@ -401,17 +401,27 @@ impl Tail {
         let updates = updates?;
         let mut chunk = Chunk { info, start, spans: Vec::with_capacity(updates.len()) };
         for update in updates {
-            match refund.unwrap(update) {
-                Update::Written { stream, span, closed }
-                    if self.is_caught_up
-                        && stream == chunk.info.id
-                        && span.first <= chunk.end() =>
-                {
-                    chunk.spans.extend(span.starting_at(chunk.end()));
-                    chunk.info.next = chunk.end();
-                    chunk.info.closed |= closed;
+            let (stream, span, closed, salts) = match refund.unwrap(update) {
+                Update::Written { stream, span, closed } => {
+                    (stream, span, closed, Salts::default())
                 }
-                Update::Written { .. } | Update::Ended => self.is_caught_up = false,
+                Update::WrittenWithSalts { stream, span, closed, salts } => {
+                    (stream, span, closed, salts)
+                }
+                Update::Ended => {
+                    self.is_caught_up = false;
+                    continue;
+                }
+            };
+            self.is_caught_up &= stream == chunk.info.id && span.first <= chunk.end();
+            if self.is_caught_up {
+                // An update that the last read has overtaken must not undo that read's later salts.
+                if span.end() > chunk.end() {
+                    chunk.info.salts.absorb(&salts);
+                }
+                chunk.spans.extend(span.starting_at(chunk.end()));
+                chunk.info.next = chunk.end();
+                chunk.info.closed |= closed;
             }
         }
         chunk.skip_before(self.since);

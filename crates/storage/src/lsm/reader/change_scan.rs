@@ -131,6 +131,7 @@ impl ChangeQuery<'_> {
     ) -> Result<(Option<StreamChange>, Option<ScanPoint>), ReadError> {
         let mut change = StreamChange {
             era: Default::default(),
+            salts: head.salts.clone(),
             name: name.clone(),
             id: head.id,
             next: head.next,

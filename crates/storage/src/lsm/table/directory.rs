@@ -352,7 +352,7 @@ mod tests {
     use bytes::Bytes;
     use freshet_core::stream::fork::ForkLinks;
     use freshet_core::stream::{Origin, TailState};
-    use freshet_core::{BatchNo, LogicalTime};
+    use freshet_core::{BatchNo, LogicalTime, Salt, SaltStretch};
 
     use super::*;
     use crate::lsm::upgrade_directory_block;
@@ -371,6 +371,14 @@ mod tests {
         );
         let (producers, cohorts) = codec::decode(&stored).unwrap();
         let head = StreamHead {
+            salts: [(2, 3, 7), (5, 5, 8)]
+                .map(|(first, last, salt)| SaltStretch {
+                    first: Seq(first),
+                    last: Seq(last),
+                    salt: Salt::new(salt),
+                })
+                .into_iter()
+                .collect(),
             id: StreamId { node: NodeEpoch(3), serial: number << 40 },
             origin: if has(3) { Origin::Continued { cleared } } else { Origin::Earlier },
             first: Seq(number),

@@ -7,7 +7,7 @@ use freshet_core::codec::{self, DecodeError};
 use freshet_core::stream::{
     Cohorts, Origin, ProducerId, ProducerState, Producers, StreamHead, TailState,
 };
-use freshet_core::{Seq, StreamId, Timestamp};
+use freshet_core::{Salt, SaltStretch, Salts, Seq, StreamId, Timestamp};
 
 use super::fields::{Fields, put_bytes, put_near, put_number, put_with};
 
@@ -16,6 +16,7 @@ const IS_JSON: u64 = 2;
 const OVERFLOWED: u64 = 4;
 const HAS_ORIGIN: u64 = 8;
 const HAS_RARE_FIELDS: u64 = 16;
+const HAS_SALTS: u64 = 64;
 
 /// It has no numbers if there is no state.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +47,7 @@ impl<'a> RowState<'a> {
             cohorts,
             fork_links,
             tailed,
+            salts,
         } = head;
         let (first_producer, other_producers) = producers.parts();
         let has_origin = !matches!(origin, Origin::Earlier);
@@ -60,6 +62,7 @@ impl<'a> RowState<'a> {
             (*overflowed, OVERFLOWED),
             (has_origin, HAS_ORIGIN),
             (has_rare_fields, HAS_RARE_FIELDS),
+            (!salts.is_empty(), HAS_SALTS),
         ];
         put_with(out, |out| {
             put_number(flags.iter().map(|&(is_set, flag)| u64::from(is_set) * flag).sum(), out);
@@ -68,12 +71,23 @@ impl<'a> RowState<'a> {
             put_number(*appended_bytes, out);
             put_near(touched.0, base.0, out);
             put_near(changed.0, touched.0, out);
+            if !salts.is_empty() {
+                put_number(salts.stretches().count() as u64, out);
+                let mut end = Seq(0);
+                for SaltStretch { first, last, .. } in salts.stretches() {
+                    put_number(first - end, out);
+                    put_near(last.0, next.0, out);
+                    end = last;
+                }
+            }
             if let Some((_, state)) = first_producer {
                 codec::encode(state, out);
             }
         });
         put_bytes(first_producer.map_or("", |(id, _)| id.as_str()).as_bytes(), out);
         put_with(out, |out| {
+            // Streams that have had the same owners have the same salts.
+            salts.stretches().for_each(|stretch| codec::encode(&stretch.salt, out));
             if has_origin {
                 codec::encode(origin, out);
             }
@@ -114,6 +128,12 @@ impl<'a> RowState<'a> {
         let appended_bytes = numbers.number()?;
         let touched = Timestamp(numbers.near(base.0)?);
         let changed = Timestamp(numbers.near(touched.0)?);
+        let (mut salts, mut end) = (Salts::default(), Seq(0));
+        for _ in 0..if flags & HAS_SALTS == 0 { 0 } else { numbers.number()? } {
+            let first = end + numbers.number()?;
+            end = Seq(numbers.near(next.0)?).max(first);
+            salts.add(SaltStretch { first, last: end, salt: rest.value::<Salt>()? });
+        }
         let mut first_producer = None;
         if !numbers.is_empty() {
             let id = str::from_utf8(self.producer).map_err(|_| DecodeError::Malformed)?;
@@ -138,6 +158,7 @@ impl<'a> RowState<'a> {
             cohorts,
             fork_links,
             tailed,
+            salts,
         })
     }
 

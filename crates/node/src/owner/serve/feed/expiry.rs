@@ -107,7 +107,9 @@ impl ExpiryFilter<'_> {
         let memory = self.server.waiting_memory.charge(self.tenant, 0);
         self.server.submit_with_memory(Call { class, ..call }, &Caller::Local(sender), memory);
         match responses.recv().await {
-            Some(PeerResponse::Answer(_, outcome, ..)) => match outcome {
+            Some(
+                PeerResponse::Answer(_, outcome, ..) | PeerResponse::SaltedAnswer(_, outcome, ..),
+            ) => match outcome {
                 Ok(Answer::Found(info)) if info.id == id => Ok(info.first),
                 Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(Seq(u64::MAX)),
                 Err(refusal) => Err(refusal),

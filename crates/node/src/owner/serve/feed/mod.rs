@@ -100,7 +100,7 @@ impl FeedServer {
                 this.barrier.wait().await.and(result)
             };
             let result = this.context.host.timeout(FEED_POLL_TIMEOUT, serving).await;
-            let response = PeerResponse::Feed(serial, result.unwrap_or(Err(Refusal::Unavailable)));
+            let response = PeerResponse::feed(serial, result.unwrap_or(Err(Refusal::Unavailable)));
             caller.send_bulk(response, memory);
         });
     }
