@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{LogBuckets, Member, SupportedVersions};
+use freshet_core::cluster::{ClusterVersion, Command, LogBuckets, Member, SupportedVersions};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Network, Task, ThreadPool, watch};
@@ -241,6 +241,11 @@ impl Supervisor {
         }
         begin_era_of_upgrade(host, metadata, map_watcher).await;
         context.log_upgrade(&context.claims.pairing()).await;
+        let map = context.map();
+        if map.version() >= ClusterVersion::V3 && map.shards().iter().any(|it| it.owner().is_none())
+        {
+            metadata.propose_with_retries(&Command::Branch(host.random())).await;
+        }
         let epoch = context.metadata.join(member).await;
         self.relay.peers.set_own_epoch(epoch);
         context.quarantine.set_epoch(epoch);

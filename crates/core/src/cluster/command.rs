@@ -4,6 +4,7 @@
 //! it lands. Applying a stale command changes nothing. Commands carry decisions, such as each shard's
 //! new owner, and not requests to decide, so that releases with different policies agree on the map.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::member::{Member, UnversionedMember};
@@ -103,10 +104,17 @@ pub enum Command {
     FencePrefix(PrefixFence),
     /// The owner has [ended the earlier era](super::ClusterMap::unended_era) of these shards.
     EraEnded(Vec<NameHash>),
+    /// A random number, which changes only the log's fingerprint. A node proposes it before it joins a cluster in which
+    /// it could get a shard without a recovery. So two histories that go on from one snapshot differ before either serves.
+    Branch(u64),
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 10;
+    const VERSION: u8 = 11;
+
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        codec::with_added_variants(self, cluster)
+    }
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         const JOIN: u8 = 0;
@@ -117,7 +125,7 @@ impl Versioned for Command {
             }
             // The setting is its last field, and lacks the time before a step back.
             (9, [SET_TIME, ..]) => codec::decode(&[bytes, &[0]].concat()),
-            (9, _) => codec::decode(bytes),
+            (9 | 10, _) => codec::decode(bytes),
             _ => Err(DecodeError::Version(version)),
         }
     }

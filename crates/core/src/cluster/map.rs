@@ -407,6 +407,7 @@ impl ClusterMap {
             Command::NameRings { node, rings } => self.name_rings(node, rings),
             Command::FencePrefix(fence) => self.prefix_fences.add(fence),
             Command::EraEnded(shards) => self.unended_eras.retain(|id, _| !shards.contains(id)),
+            Command::Branch(_) => {}
             Command::SetWeight { node, weight } => self.set_weight(node, weight),
             Command::Drain(node) => {
                 if self.live().any(|(other, member)| other != node && member.weight > 0) {

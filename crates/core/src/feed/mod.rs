@@ -4,6 +4,7 @@
 //! what clients and nodes send each other. `journal/change-feed.md` explains the design.
 
 mod group;
+mod history;
 mod position;
 mod record_key;
 mod signing;
@@ -14,9 +15,10 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 pub use self::group::{Group, GroupRecord, WorkerCommit};
+pub use self::history::{HistoryVerdict, SeenHistory};
 pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
 pub use self::record_key::record_keys;
-pub use self::signing::FeedSigner;
+pub use self::signing::{FeedSigner, PositionInHistory};
 pub use self::status::{GroupName, GroupStatus, WorkerStatus};
 use crate::stream::{Change, Entry, Refusal};
 use crate::{Era, Offset, Record, Salted, Salts, Seq, Span, StreamId, StreamName, StreamTag};

@@ -292,7 +292,7 @@ mod tests {
     #[test]
     fn a_position_is_read_only_for_its_own_cluster_and_prefix() {
         let text = SIGNER.write_position(&FeedPosition::start());
-        assert_eq!(SIGNER.read_position(&text), Some(FeedPosition::start()));
+        assert_eq!(SIGNER.read_position(&text).unwrap().position, FeedPosition::start());
         assert_eq!(FeedSigner { prefix: "orders", ..SIGNER }.read_position(&text), None);
         assert_eq!(FeedSigner { seed: HashSeed(8), ..SIGNER }.read_position(&text), None);
     }
@@ -302,7 +302,7 @@ mod tests {
         let in_life = |number| FeedSigner { life: Some(ClusterLife::new(|| number)), ..SIGNER };
         let start = FeedPosition::start();
         let text = in_life(1).write_position(&start);
-        assert_eq!(in_life(1).read_position(&text), Some(start.clone()));
+        assert_eq!(in_life(1).read_position(&text).unwrap().position, start);
         assert_eq!(in_life(2).read_position(&text), None);
         assert_eq!(in_life(1).read_position(&SIGNER.write_position(&start)), None);
     }

@@ -1,13 +1,34 @@
 //! Signs what a feed gives to its clients to keep.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{FeedPosition, GroupRecord};
-use crate::codec::Versioned;
+use super::{FeedPosition, GroupRecord, SeenHistory};
+use crate::codec::{self, DecodeError, Versioned};
 use crate::{ClusterLife, HashSeed};
 
 const SIGNATURE_BYTES: usize = 8;
+
+/// A position as a client keeps it. The cluster's own copies of positions need no history, since a snapshot puts
+/// them back too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PositionInHistory {
+    pub position: FeedPosition,
+    pub history: SeenHistory,
+}
+
+/// Its version 1 is a bare [`FeedPosition`].
+impl Versioned for PositionInHistory {
+    const VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
+        if version != FeedPosition::VERSION {
+            return Err(DecodeError::Version(version));
+        }
+        Ok(Self { position: codec::decode(bytes)?, history: SeenHistory::default() })
+    }
+}
 
 /// Ties a value to one cluster and one prefix. A position that was used with another would silently
 /// skip changes, and one with ranges of a client's choosing would reveal the hashes of names.
@@ -34,9 +55,18 @@ impl FeedSigner<'_> {
         BASE64_URL_SAFE_NO_PAD.encode(self.sign(position))
     }
 
-    pub fn read_position(self, text: &str) -> Option<FeedPosition> {
+    /// Only a cluster of version 3 may have a `history` that is not blank.
+    pub fn write_position_in(self, position: FeedPosition, history: &SeenHistory) -> String {
+        if history.is_blank() {
+            return self.write_position(&position);
+        }
+        let history = history.clone();
+        BASE64_URL_SAFE_NO_PAD.encode(self.sign(&PositionInHistory { position, history }))
+    }
+
+    pub fn read_position(self, text: &str) -> Option<PositionInHistory> {
         let signed = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-        self.verify(&signed).filter(FeedPosition::is_valid_from_client)
+        self.verify::<PositionInHistory>(&signed).filter(|it| it.position.is_valid_from_client())
     }
 
     fn sign(self, value: &impl Versioned) -> Vec<u8> {

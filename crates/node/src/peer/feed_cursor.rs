@@ -28,6 +28,9 @@ pub struct FeedResponse {
     /// The highest epoch of the shards that were read.
     pub newest_epoch: StreamEpoch,
     pub has_forgotten_deletions: bool,
+    /// A durable prefix of the owner's WAL that has all of the changes. It is sent beside the response, like their salts.
+    #[serde(skip)]
+    pub durable: BatchNo,
 }
 
 /// A feed's place in one range of hashes.

@@ -271,8 +271,8 @@ pub enum PeerResponse {
     Unheard(u32),
     /// An [`Answer`](Self::Answer), and the salts that its outcome's bytes leave out. Only a cluster of version 3 has any.
     SaltedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts),
-    /// A [`Feed`](Self::Feed), and the salts of each of its changes.
-    SaltedFeed(u64, FeedResponse, Vec<Salts>),
+    /// A [`Feed`](Self::Feed), the salts of each of its changes, and its [durable prefix](FeedResponse::durable).
+    SaltedFeed(u64, FeedResponse, Vec<Salts>, BatchNo),
 }
 
 impl PeerResponse {
@@ -285,9 +285,13 @@ impl PeerResponse {
 
     pub(crate) fn feed(serial: u64, result: Result<FeedResponse, Refusal>) -> Self {
         match result {
-            Ok(response) if response.changes.iter().any(|change| !change.salts.is_empty()) => {
+            Ok(response)
+                if response.durable > BatchNo(0)
+                    || response.changes.iter().any(|change| !change.salts.is_empty()) =>
+            {
                 let salts = response.changes.iter().map(|change| change.salts.clone()).collect();
-                Self::SaltedFeed(serial, response, salts)
+                let durable = response.durable;
+                Self::SaltedFeed(serial, response, salts, durable)
             }
             result => Self::Feed(serial, result),
         }
@@ -300,7 +304,8 @@ impl PeerResponse {
                 outcome.restore_salts(salts);
                 Self::Answer(key, outcome, tag, waits)
             }
-            Self::SaltedFeed(serial, mut response, salts) => {
+            Self::SaltedFeed(serial, mut response, salts, durable) => {
+                response.durable = durable;
                 response.changes.iter_mut().zip(salts).for_each(|(it, salts)| it.salts = salts);
                 Self::Feed(serial, Ok(response))
             }

@@ -1,11 +1,10 @@
 //! A copy of a cluster accepts the offsets from before it was taken, and none that its original gave out later.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::Offset;
-use freshet_core::cluster::{ClusterMap, Command};
+use freshet_core::cluster::Command;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings};
 use freshet_node::{Adoption, Fatal, LazyLineage, Mismatch, Node, RebuildError};
@@ -20,6 +19,7 @@ use crate::log_stores::ZONES;
 use crate::rebuild::{REPLACE, lose_and_rebuild, try_rebuild};
 use crate::restored_streams::{end_of, restore, select};
 use crate::rig::{Rig, append, create, name, read_all};
+use crate::snapshots::snapshot;
 
 const STREAMS: usize = 20;
 
@@ -319,11 +319,19 @@ async fn a_restore_begins_a_later_era_than_its_original_has_reached_by_moves() {
     assert!(other.start(1).await[0].era() > node.era());
 }
 
-#[test]
-#[should_panic(expected = "bug 463")]
-fn no_two_copies_of_one_original_begin_the_same_era() {
-    let eras = (0..5000).map(|random| ClusterMap::default().in_later_era(random).position.era());
-    assert_eq!(BTreeSet::from_iter(eras).len(), 5000, "bug 463");
+#[tokio::test(start_paused = true)]
+async fn two_copies_that_draw_the_same_era_refuse_each_others_offsets_and_positions() {
+    let mut parted = Parted::with_another_name().await;
+    // Both copies go on from the moment at which the era was drawn.
+    parted.copy.adopt_with_database_of(&parted.copy).await.unwrap();
+    let twin = snapshot(&parted.copy).await;
+    let node = twin.start(1).await.remove(0);
+    parted.later = append_to_all(&node, 1, "the twin's").await;
+    parted.later_position = last_position(&node).await;
+    let era = node.era();
+    drop(node);
+    parted.assert_told_apart().await;
+    assert_eq!(parted.copy.start(1).await[0].era(), era);
 }
 
 async fn moved(rig: &Rig, moves: u32) -> (Rig, Node) {

@@ -480,9 +480,8 @@ async fn an_adopted_database_in_one_folder_with_its_bucket_keeps_the_positions()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 208")]
 async fn a_snapshot_of_a_volume_refuses_the_originals_later_positions() {
-    assert!(copied_folder_refuses_later_position(true).await, "bug 208");
+    assert!(copied_folder_refuses_later_position(true).await);
 }
 
 /// Appends records to the group's stream, as any client may that may commit.

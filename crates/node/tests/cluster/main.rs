@@ -87,6 +87,7 @@ mod skipped_numbers;
 mod slow_partition;
 mod slow_replays;
 mod slow_runs;
+mod snapshots;
 mod spills;
 mod split_network;
 mod stress;

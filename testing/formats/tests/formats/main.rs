@@ -14,7 +14,7 @@ use freshet_core::batch::{ConditionalItem, Delivery, Follow};
 use freshet_core::cluster::{
     ClusterMap, ClusterVersion, Command, NodeReport, SupportedVersions, TimeSetting,
 };
-use freshet_core::feed::{CommitRequest, FeedPosition, GroupRecord};
+use freshet_core::feed::{CommitRequest, FeedPosition, GroupRecord, PositionInHistory};
 use freshet_core::stream::{Entry, OutageRow, Outcome, StreamHead};
 use freshet_meta::{BucketClaim, Pairing};
 use freshet_node::ClusterIdentity;
@@ -51,6 +51,7 @@ fn formats() -> Vec<Format> {
         Format::versioned::<MarkerBody>("MarkerBody"),
         Format::versioned::<NodeReport>("NodeReport"),
         Format::versioned::<Pairing>("Pairing"),
+        Format::versioned::<PositionInHistory>("PositionInHistory"),
         Format::versioned::<ProgressReport>("ProgressReport"),
         Format::versioned::<PruneNote>("PruneNote"),
         Format::versioned::<RunLabel>("RunLabel"),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, Priority, Tenant};
 use freshet_core::cluster::Command;
-use freshet_core::feed::{FeedSigner, StreamChange};
+use freshet_core::feed::{FeedError, FeedSigner, HistoryVerdict, SeenHistory, StreamChange};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::Instant;
@@ -17,7 +17,7 @@ use super::lags::GroupLags;
 use crate::context::NodeContext;
 use crate::peer::feed_cursor::FeedResponse;
 use crate::relay::calls::CallTable;
-use crate::timing::relay::TOMBSTONE_CLAIM_RETRY_PAUSE;
+use crate::timing::relay::{FEED_CHECK_INTERVAL, TOMBSTONE_CLAIM_RETRY_PAUSE};
 
 /// The priority of changes that wait for their reader. It leaves room for the responses that they become.
 const READ_AHEAD: Priority = Priority::fraction(1, 3).beside_transfers();
@@ -66,6 +66,39 @@ impl FeedClient {
 
     pub(super) fn signer<'a>(&self, prefix: &'a str) -> FeedSigner<'a> {
         FeedSigner { seed: self.context.identity.seed, life: self.context.life(), prefix }
+    }
+
+    pub(super) fn verdict_on(&self, history: &SeenHistory) -> HistoryVerdict {
+        history.verdict(&self.context.map(), self.calls.pool.table.own_epoch())
+    }
+
+    /// Refuses a position from a history that has been discarded. After a full stop, it waits for the recovery that tells.
+    pub(super) async fn check_history(&self, history: &SeenHistory) -> Result<(), FeedError> {
+        let NodeContext { host, map_watcher, .. } = &*self.context;
+        let mut is_map_current = false;
+        loop {
+            let seen = map_watcher.peek(|map| map.position);
+            let is_running = |&owner: &NodeEpoch| self.calls.pool.ready_link(owner).is_some();
+            match self.verdict_on(history) {
+                HistoryVerdict::BeyondMap if !is_map_current => {
+                    is_map_current = map_watcher.current().await.is_some();
+                    if !is_map_current {
+                        host.sleep(FEED_CHECK_INTERVAL).await;
+                    }
+                }
+                HistoryVerdict::BeyondMap | HistoryVerdict::Discarded => {
+                    return Err(FeedError::BadPosition);
+                }
+                HistoryVerdict::KeptIfRunning(owners) if owners.iter().all(is_running) => {
+                    return Ok(());
+                }
+                HistoryVerdict::KeptIfRunning(_) => {
+                    map_watcher.refresh_soon();
+                    let has_changed = map_watcher.wait_for(|map| map.position > seen);
+                    host.timeout(FEED_CHECK_INTERVAL, has_changed).await;
+                }
+            }
+        }
     }
 
     /// Takes an owner's response to the poll with this serial. If the tenant has no memory for it, it is

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use freshet_admission::{MemoryPermit, cost};
 use freshet_core::feed::{
     Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, FeedStart, Group, GroupName,
-    GroupRecord, GroupStatus, WorkerCommit,
+    GroupRecord, GroupStatus, HistoryVerdict, PositionInHistory, WorkerCommit,
 };
 use freshet_core::stream::{
     Answer, Append, Chunk, ContentType, Create, Op, Outcome, Refusal, Settings, Shortage, Start,
@@ -75,7 +75,7 @@ pub(crate) async fn commit(
     let name = GroupName { group: request.group.clone(), prefix: request.prefix.clone() };
     let stream = GroupStream::new(client, requester, &name);
     let signer = stream.signer;
-    let record = GroupRecord::Commit(check(request, signer)?);
+    let record = GroupRecord::Commit(check(client, request, signer)?);
     let mut trigger = SnapshotTrigger { stream: &stream, is_armed: true };
     let number = match stream.append(&record).await {
         Err(FeedError::Refused(Refusal::NotFound)) => {
@@ -144,14 +144,27 @@ async fn refresh_lags(client: Arc<FeedClient>) {
     }
 }
 
-fn check(request: &CommitRequest, signer: FeedSigner) -> Result<WorkerCommit, FeedError> {
+fn check(
+    client: &FeedClient,
+    request: &CommitRequest,
+    signer: FeedSigner,
+) -> Result<WorkerCommit, FeedError> {
     let lease_s = request.lease.unwrap_or(DEFAULT_WORKER_LEASE_S);
     if !(1..=Group::MAX_NAME_BYTES).contains(&request.worker.len())
         || !(1..=MAX_WORKER_LEASE_S).contains(&lease_s)
     {
         return Err(FeedError::BadWorker);
     }
-    let read = |text| signer.read_position(text).ok_or(FeedError::BadPosition);
+    // A commit must not wait. The worker's feed finds out what the map cannot tell yet.
+    let is_kept =
+        |it: &PositionInHistory| client.verdict_on(&it.history) != HistoryVerdict::Discarded;
+    let read = |text| {
+        signer
+            .read_position(text)
+            .filter(is_kept)
+            .map(|it| it.position)
+            .ok_or(FeedError::BadPosition)
+    };
     Ok(WorkerCommit {
         worker: request.worker.clone(),
         generation: request.generation,

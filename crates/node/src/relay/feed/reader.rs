@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
-use freshet_core::cluster::ClusterMap;
-use freshet_core::feed::{FeedError, FeedPosition, FeedQuery, FeedStart, Segment};
+use freshet_core::cluster::{ClusterMap, ClusterVersion};
+use freshet_core::feed::{
+    FeedError, FeedPosition, FeedQuery, FeedStart, PositionInHistory, SeenHistory, Segment,
+};
 use freshet_core::stream::Refusal;
-use freshet_core::{HashRange, LogPosition, NodeEpoch, StreamEpoch};
+use freshet_core::{BatchNo, HashRange, LogPosition, NodeEpoch, StreamEpoch};
 use freshet_host::Instant;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -41,6 +43,8 @@ pub struct Feed {
     outcomes: UnboundedReceiver<PollOutcome>,
     /// The highest stream epoch that is known to be in use.
     newest_epoch: StreamEpoch,
+    hashes: HashRange,
+    history: SeenHistory,
     /// The map with which the polls were last checked, and when that is due again.
     checked: (LogPosition, Instant),
     /// Whether the feed is to begin now, and some owner has yet to say when that is.
@@ -67,12 +71,18 @@ impl Feed {
     ) -> Result<Self, FeedError> {
         let host = client.context.host.clone();
         let signer = client.signer(&query.prefix);
-        let mut position = match &start {
-            FeedStart::Start | FeedStart::Now => FeedPosition::start(),
+        let PositionInHistory { mut position, history } = match &start {
+            FeedStart::Start | FeedStart::Now => PositionInHistory {
+                position: FeedPosition::start(),
+                history: SeenHistory::default(),
+            },
             FeedStart::Position(text) => {
                 signer.read_position(text).ok_or(FeedError::BadPosition)?
             }
         };
+        let now = host.now();
+        let checking = host.timeout(requester.deadline(now) - now, client.check_history(&history));
+        checking.await.ok_or(Refusal::Unavailable)??;
         let is_finding_start = start == FeedStart::Now;
         // A reader may deal with a stream and die before it saves a position. It must then hear of that stream's deletion.
         if !is_finding_start && position.is_partly_blank() {
@@ -104,6 +114,8 @@ impl Feed {
                 .filter_map(newest_epoch)
                 .max()
                 .unwrap_or_default(),
+            hashes: position.hashes(),
+            history,
             checked: Default::default(),
             is_finding_start,
             waits_out_outages: false,
@@ -166,12 +178,14 @@ impl Feed {
 
     /// The position after all pages so far.
     pub fn position(&self) -> String {
-        self.client.signer(&self.query.prefix).write_position(&self.summary())
+        self.client.signer(&self.query.prefix).write_position_in(self.summary(), &self.history)
     }
 
     /// The position after all pages so far, but for the `rest` of the last.
     pub fn position_before(&self, rest: &PageRest) -> String {
-        self.client.signer(&self.query.prefix).write_position(&self.summary_before(Some(rest)))
+        self.client
+            .signer(&self.query.prefix)
+            .write_position_in(self.summary_before(Some(rest)), &self.history)
     }
 
     /// Whether the pages so far hold every change that was acknowledged before the feed was opened.
@@ -215,6 +229,13 @@ impl Feed {
                 self.turns.note_answer(owner, !response.changes.is_empty());
                 self.idle.extend(response.cursors);
                 self.newest_epoch = self.newest_epoch.max(response.newest_epoch);
+                let map = map_watcher.map();
+                if map.version() >= ClusterVersion::V3 {
+                    if response.durable > BatchNo(0) {
+                        self.history.note_changes(owner, response.durable);
+                    }
+                    self.history.note_epoch(self.newest_epoch, self.hashes, &map);
+                }
                 Ok(Some(FeedPage {
                     changes: response.changes,
                     has_forgotten_deletions: response.has_forgotten_deletions,

@@ -170,6 +170,10 @@ impl FeedServer {
             let has_news =
                 has_scanned || !response.changes.is_empty() || response.has_forgotten_deletions;
             if has_news || count_behind(&poll.cursors) < behind || host.now() >= deadline {
+                // Only in version 3 does an owner have a salt, and can every relay read the durable prefix.
+                if self.wal.salt().is_some() && !response.changes.is_empty() {
+                    response.durable = self.wal.durable();
+                }
                 return Ok(FeedResponse { cursors: poll.cursors, ..response });
             }
             tokio::select! {
