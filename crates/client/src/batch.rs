@@ -197,11 +197,8 @@ async fn exchange(
 ) -> Result<Vec<Outcome>, RequestFailure> {
     let mut request = Vec::with_capacity(items.iter().map(|it| 96 + it.item.op.bytes()).sum());
     batch::encode_items(items, &mut request);
-    let headers = [
-        ("content-type", batch::MEDIA_TYPE),
-        ("accept", batch::TAGGED_MEDIA_TYPE),
-        batch::SALTS_HEADER,
-    ];
+    let headers =
+        [("content-type", batch::SALTED_MEDIA_TYPE), ("accept", batch::TAGGED_MEDIA_TYPE)];
     let (headers, body) =
         node.send(Method::POST, "/v1/batch", &headers, request.into(), Some(backoff)).await?;
     let response = node.read_to_end(body).await?;

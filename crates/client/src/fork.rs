@@ -4,7 +4,7 @@ use bytes::Bytes;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, ContentType, Expiry, Info, Op, Refusal, Retention, Settings};
 use freshet_core::{
-    LogicalTime, NodeEpoch, Offset, SaltStretch, Salts, Seq, StreamEpoch, StreamId, StreamName,
+    LogicalTime, NodeEpoch, Offset, SaltRange, Salts, Seq, StreamEpoch, StreamId, StreamName,
     rfc3339,
 };
 use http::{HeaderMap, Method};
@@ -113,6 +113,6 @@ fn described(answer: &HeaderMap) -> Option<Info> {
     };
     let salt = end.tag.salt_over(info.tag());
     info.salts =
-        salt.map(|salt| SaltStretch { first: Seq(0), last: end.seq, salt }).into_iter().collect();
+        salt.map(|salt| SaltRange { first: Seq(0), last: end.seq, salt }).into_iter().collect();
     Some(info)
 }

@@ -29,8 +29,8 @@ impl FrameReader {
     ) -> Result<Self, Error> {
         let mut bytes = Vec::new();
         batch::encode(request, &mut bytes);
-        let content_type = (CONTENT_TYPE.as_str(), batch::MEDIA_TYPE);
-        let headers = Vec::from_iter(header.into_iter().chain([content_type, batch::SALTS_HEADER]));
+        let content_type = (CONTENT_TYPE.as_str(), batch::SALTED_MEDIA_TYPE);
+        let headers = Vec::from_iter(header.into_iter().chain([content_type]));
         let response = node.send(Method::POST, path, &headers, bytes.into(), None).await;
         let (headers, body) = response.map_err(|failure| failure.error)?;
         Ok(Self { node, headers, body, arrived: Vec::new(), taken: 0 })

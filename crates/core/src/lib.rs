@@ -40,4 +40,4 @@ pub use offset::{BadOffset, MarkedOffset, Offset, StreamTag};
 pub use offset_mark::{MAX_HELD_BYTES, OffsetMark};
 pub use portion::portion;
 pub use record::{Bodies, Record, RecordTooLarge, Span};
-pub use salt::{Salt, SaltStretch, Salted, Salts};
+pub use salt::{Salt, SaltRange, Salted, Salts};

@@ -9,7 +9,7 @@
 //!
 //! | The offset has | It is valid |
 //! |---|---|
-//! | A salt that the stream knows | Up to the end of that salt's last stretch |
+//! | A salt that the stream knows | Up to the end of that salt's last range |
 //! | Any other salt | Only as far as the stream has forgotten or lost some of its salts |
 //! | No salt | Always. Release 0.3.0's Rust client makes such offsets by itself. |
 
@@ -53,38 +53,38 @@ impl TryFrom<u32> for Salt {
 
 /// The offsets with the numbers from `first` to `last`, both included, which all have one salt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SaltStretch {
+pub struct SaltRange {
     pub first: Seq,
     pub last: Seq,
     pub salt: Salt,
 }
 
-/// The salts of some of a stream's offsets, as stretches in the order of their numbers. An offset outside the
-/// stretches is given out without a salt.
+/// The salts of some of a stream's offsets, as ranges in the order of their numbers. An offset outside the
+/// ranges is given out without a salt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedSalts", into = "EncodedSalts")]
 pub struct Salts {
     /// Shared, since every answer takes a copy and only a new owner adds to these. It is never empty.
-    earlier: Option<Arc<Vec<SaltStretch>>>,
-    latest: Option<SaltStretch>,
+    earlier: Option<Arc<Vec<SaltRange>>>,
+    latest: Option<SaltRange>,
 }
 
 impl Salts {
-    /// A stream forgets a stretch once this many others have followed it.
-    pub const MAX_STRETCHES: usize = 64;
+    /// A stream forgets a range once this many others have followed it.
+    pub const MAX_RANGES: usize = 64;
 
     pub fn is_empty(&self) -> bool {
         self.latest.is_none()
     }
 
-    pub fn stretches(&self) -> impl DoubleEndedIterator<Item = SaltStretch> {
+    pub fn ranges(&self) -> impl DoubleEndedIterator<Item = SaltRange> {
         self.earlier.iter().flat_map(|earlier| earlier.iter().copied()).chain(self.latest)
     }
 
     /// The salt of the offset with this number.
     pub fn at(&self, seq: Seq) -> Option<Salt> {
-        let stretch = self.stretches().rfind(|it| it.first <= seq)?;
-        (seq <= stretch.last).then_some(stretch.salt)
+        let range = self.ranges().rfind(|it| it.first <= seq)?;
+        (seq <= range.last).then_some(range.salt)
     }
 
     /// A salt that is valid for every number that the stream has reached.
@@ -92,8 +92,8 @@ impl Salts {
         self.latest.map(|it| it.salt)
     }
 
-    /// Adds a stretch, in place of whatever was known from its beginning on.
-    pub fn add(&mut self, mut newer: SaltStretch) {
+    /// Adds a range, in place of whatever was known from its beginning on.
+    pub fn add(&mut self, mut newer: SaltRange) {
         while let Some(mut latest) = self.latest {
             if latest.salt == newer.salt && newer.first <= latest.last + 1 {
                 newer.first = newer.first.min(latest.first);
@@ -104,7 +104,7 @@ impl Salts {
                 latest.last = latest.last.min(Seq(newer.first.0 - 1));
                 let earlier = Arc::make_mut(self.earlier.get_or_insert_default());
                 earlier.push(latest);
-                if earlier.len() == Self::MAX_STRETCHES {
+                if earlier.len() == Self::MAX_RANGES {
                     earlier.remove(0);
                 }
                 break;
@@ -116,10 +116,10 @@ impl Salts {
     }
 
     pub fn absorb(&mut self, newer: &Self) {
-        newer.stretches().for_each(|stretch| self.add(stretch));
+        newer.ranges().for_each(|range| self.add(range));
     }
 
-    /// Forgets the stretches that end before `first`, but for the latest.
+    /// Forgets the ranges that end before `first`, but for the latest.
     pub fn trim(&mut self, first: Seq) {
         if let Some(earlier) = self.earlier.as_mut().filter(|earlier| earlier[0].last < first) {
             Arc::make_mut(earlier).retain(|it| first <= it.last);
@@ -129,60 +129,60 @@ impl Salts {
 
     /// The salts of the offsets from `first` to `last`.
     pub fn within(&self, first: Seq, last: Seq) -> Self {
-        let reaching = self.stretches().rev().take_while(|it| first <= it.last).count();
+        let reaching = self.ranges().rev().take_while(|it| first <= it.last).count();
         let skipped = self.earlier.as_ref().map_or(0, |earlier| earlier.len()) + 1 - reaching;
-        let overlapping = self.stretches().skip(skipped).take_while(|it| it.first <= last);
+        let overlapping = self.ranges().skip(skipped).take_while(|it| it.first <= last);
         overlapping
-            .map(|it| SaltStretch { first: it.first.max(first), last: it.last.min(last), ..it })
+            .map(|it| SaltRange { first: it.first.max(first), last: it.last.min(last), ..it })
             .collect()
     }
 
     /// What a stream that has these salts, and ends at `next`, accepts. Without any salt it has given none out, unless it
     /// `has_lost_changes`.
     pub(crate) fn ends(&self, next: Seq, has_lost_changes: bool) -> impl Iterator<Item = SaltEnd> {
-        // The last number that no stretch covers.
+        // The last number that no range covers.
         let mut uncovered = (!self.is_empty() || has_lost_changes).then_some(next);
-        for stretch in self.stretches().rev() {
-            if uncovered.is_some_and(|seq| seq <= stretch.last) {
-                uncovered = stretch.first.0.checked_sub(1).map(Seq);
+        for range in self.ranges().rev() {
+            if uncovered.is_some_and(|seq| seq <= range.last) {
+                uncovered = range.first.0.checked_sub(1).map(Seq);
             }
         }
-        let known = self.stretches().rev().map(|it| SaltEnd { salt: Some(it.salt), last: it.last });
+        let known = self.ranges().rev().map(|it| SaltEnd { salt: Some(it.salt), last: it.last });
         known.chain(uncovered.map(|last| SaltEnd { salt: None, last }))
     }
 }
 
-impl FromIterator<SaltStretch> for Salts {
-    fn from_iter<T: IntoIterator<Item = SaltStretch>>(stretches: T) -> Self {
+impl FromIterator<SaltRange> for Salts {
+    fn from_iter<T: IntoIterator<Item = SaltRange>>(ranges: T) -> Self {
         let mut salts = Self::default();
-        stretches.into_iter().for_each(|stretch| salts.add(stretch));
+        ranges.into_iter().for_each(|range| salts.add(range));
         salts
     }
 }
 
-/// For each stretch, how far it begins after the end of the one before, how much later it ends, and its salt.
+/// For each range, how far it begins after the end of the one before, how much later it ends, and its salt.
 #[derive(Serialize, Deserialize)]
 struct EncodedSalts(Vec<(u64, u64, Salt)>);
 
 impl From<Salts> for EncodedSalts {
     fn from(salts: Salts) -> Self {
         let mut end = Seq(0);
-        let relative = |SaltStretch { first, last, salt }| {
+        let relative = |SaltRange { first, last, salt }| {
             (first - std::mem::replace(&mut end, last), last - first, salt)
         };
-        Self(salts.stretches().map(relative).collect())
+        Self(salts.ranges().map(relative).collect())
     }
 }
 
 impl From<EncodedSalts> for Salts {
-    fn from(EncodedSalts(stretches): EncodedSalts) -> Self {
+    fn from(EncodedSalts(ranges): EncodedSalts) -> Self {
         let mut last = Seq(0);
         let absolute = |(gap, length, salt)| {
             let first = last + gap;
             last = first + length;
-            SaltStretch { first, last, salt }
+            SaltRange { first, last, salt }
         };
-        stretches.into_iter().map(absolute).collect()
+        ranges.into_iter().map(absolute).collect()
     }
 }
 
@@ -207,7 +207,7 @@ impl SaltEnd {
         let mut any = by_salt.remove(&None);
         let mut known = Vec::from_iter(by_salt.into_iter().map(|(salt, last)| Self { salt, last }));
         known.sort_by_key(|end| std::cmp::Reverse(end.last));
-        any = any.max(known.get(Salts::MAX_STRETCHES).map(|forgotten| forgotten.last));
+        any = any.max(known.get(Salts::MAX_RANGES).map(|forgotten| forgotten.last));
         known.retain(|end| any < Some(end.last));
         known.extend(any.map(|last| Self { salt: None, last }));
         known
@@ -254,7 +254,7 @@ mod tests {
             let (mut salts, mut plain) = (Salts::default(), Vec::new());
             for (first, length, salt) in added {
                 let salt = Salt::new(salt);
-                salts.add(SaltStretch { first: Seq(first), last: Seq(first + length), salt });
+                salts.add(SaltRange { first: Seq(first), last: Seq(first + length), salt });
                 plain.resize(first as usize, None);
                 plain.extend((0..=length).map(|_| Some(salt)));
             }

@@ -23,8 +23,9 @@ use crate::{LogicalTime, Offset, Salted, Salts, StreamName};
 
 /// The `Content-Type` of the binary encoding.
 pub const MEDIA_TYPE: &str = "application/vnd.freshet.batch";
-/// The header of a request whose client wants the [salts](Salted) in its answer. Release 0.3.0's nodes ignore it.
-pub const SALTS_HEADER: (&str, &str) = ("freshet-salts", "true");
+/// The `Content-Type` of a client that wants the [salts](Salted) in its answers. Release 0.3.0's nodes ignore the parameter,
+/// whereas they would refuse a new header.
+pub const SALTED_MEDIA_TYPE: &str = "application/vnd.freshet.batch;salts=true";
 const VERSION: u8 = 2;
 /// The version of a list of [`ConditionalItem`]s. A list of plain items has [`VERSION`].
 const CONDITIONAL_VERSION: u8 = 3;
@@ -198,7 +199,7 @@ pub fn frame(message: &impl Serialize, bytes: &mut Vec<u8>) {
     length.copy_from_slice(&(message.len() as u32).to_le_bytes());
 }
 
-/// Like [`frame`], for a client that [wants salts](SALTS_HEADER). They follow the message, if it has any.
+/// Like [`frame`], for a client that [wants salts](SALTED_MEDIA_TYPE). They follow the message, if it has any.
 pub fn frame_salted(message: &(impl Serialize + Salted), bytes: &mut Vec<u8>) {
     match message.salts().filter(|salts| !salts.is_empty()) {
         Some(salts) => frame(&(message, salts), bytes),

@@ -17,7 +17,7 @@ pub fn encode_tagged_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
     codec::encode(&(TAGGED_VERSION, outcomes, tags(outcomes)), bytes);
 }
 
-/// Adds the answer for a client that [wants salts](super::SALTS_HEADER) to the end of `bytes`.
+/// Adds the answer for a client that [wants salts](super::SALTED_MEDIA_TYPE) to the end of `bytes`.
 pub fn encode_salted_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
     let salts = Vec::from_iter(outcomes.iter().filter_map(Salted::salts));
     codec::encode(&(SALTED_VERSION, outcomes, tags(outcomes), salts), bytes);

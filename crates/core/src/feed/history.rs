@@ -31,7 +31,7 @@ pub struct SeenHistory {
 
 /// What a map shows of a [`SeenHistory`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum HistoryVerdict {
+pub enum HistoryFate {
     /// It has been discarded.
     Discarded,
     /// The map ends before it. If that map is current, it has been discarded.
@@ -75,25 +75,25 @@ impl SeenHistory {
     }
 
     /// Judges the history by the `map` of a process that has been running since the epoch `joined`.
-    pub fn verdict(&self, map: &ClusterMap, joined: NodeEpoch) -> HistoryVerdict {
+    pub fn fate(&self, map: &ClusterMap, joined: NodeEpoch) -> HistoryFate {
         let position = self.position();
         if map.position < position {
-            return HistoryVerdict::BeyondMap;
+            return HistoryFate::BeyondMap;
         }
         if self.log.is_some_and(|(position, had)| map.has_diverged_from(position, had)) {
-            return HistoryVerdict::Discarded;
+            return HistoryFate::Discarded;
         }
         // After an accepted loss the streams skip the lost numbers, so their readers may go on.
         if map.last_loss().is_some_and(|loss| loss >= position) {
-            return HistoryVerdict::KeptIfRunning(Vec::new());
+            return HistoryFate::KeptIfRunning(Vec::new());
         }
         let ends_early = |(&node, &had)| map.finished_log(node).is_some_and(|wal| wal.end < had);
         if self.wals.iter().any(ends_early) {
-            return HistoryVerdict::Discarded;
+            return HistoryFate::Discarded;
         }
         // No process outlives the putting back of a snapshot.
         if (1..=position.0).contains(&joined.0) {
-            return HistoryVerdict::KeptIfRunning(Vec::new());
+            return HistoryFate::KeptIfRunning(Vec::new());
         }
         // A stopped shard's recovery waits for an operator, and the feed reports that instead.
         let awaited = map.shards().iter().filter(|it| it.epoch.0 <= position.0);
@@ -101,6 +101,6 @@ impl SeenHistory {
         let mut owners = Vec::from_iter(owners.filter(|owner| self.wals.contains_key(owner)));
         owners.sort();
         owners.dedup();
-        HistoryVerdict::KeptIfRunning(owners)
+        HistoryFate::KeptIfRunning(owners)
     }
 }

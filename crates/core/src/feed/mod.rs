@@ -15,7 +15,7 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 pub use self::group::{Group, GroupRecord, WorkerCommit};
-pub use self::history::{HistoryVerdict, SeenHistory};
+pub use self::history::{HistoryFate, SeenHistory};
 pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
 pub use self::record_key::record_keys;
 pub use self::signing::{FeedSigner, PositionInHistory};
@@ -107,7 +107,7 @@ impl StreamChange {
             name: entry.name.clone(),
             id: entry.stream,
             era: Era::default(),
-            salts: Salts::from_iter(entry.salt_stretch()),
+            salts: Salts::from_iter(entry.salt_range()),
             next: write.map_or(Seq(0), |write| write.span.end()),
             closed: write.is_some_and(|write| write.close),
             deleted: write.is_none(),

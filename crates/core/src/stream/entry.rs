@@ -17,7 +17,7 @@ use super::{
     CohortChoice, Cohorts, ProducerFence, ProducerId, ProducerState, Retention, Settings, Stamp,
     TailState,
 };
-use crate::{LogicalTime, Salt, SaltStretch, Seq, Span, StreamId, StreamName, Timestamp};
+use crate::{LogicalTime, Salt, SaltRange, Seq, Span, StreamId, StreamName, Timestamp};
 
 /// The owner keeps a producer's row in memory for as long as the entry that has changed it.
 const PRODUCER_ROW_BYTES: usize = 2 * size_of::<(ProducerId, ProducerState)>();
@@ -277,11 +277,11 @@ impl Entry {
     }
 
     /// The offsets that have the entry's salt. A creation also creates those of the records that it inherits.
-    pub fn salt_stretch(&self) -> Option<SaltStretch> {
+    pub fn salt_range(&self) -> Option<SaltRange> {
         let Change::Write(write) = &self.change else { return None };
         let (salt, last) = (self.salt?, write.span.end());
         let first = if write.creation.is_some() { Seq(0) } else { last.min(write.span.first + 1) };
-        Some(SaltStretch { first, last, salt })
+        Some(SaltRange { first, last, salt })
     }
 
     /// The entry's approximate size in memory, including everything that it points to.

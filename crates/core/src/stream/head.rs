@@ -111,8 +111,8 @@ impl StreamHead {
                     }
                 }
                 self.next = write.span.end();
-                if let Some(stretch) = entry.salt_stretch() {
-                    self.salts.add(stretch);
+                if let Some(range) = entry.salt_range() {
+                    self.salts.add(range);
                     self.salts.trim(self.first);
                 }
                 self.closed |= write.close;
@@ -601,7 +601,7 @@ impl StreamHead {
 
     /// The [originals](StreamAncestry::originals) of a copy of all of this stream's records.
     pub fn originals_of_copy(&self, era: Era) -> Vec<Offset> {
-        let room = StreamAncestry::MAX_ORIGINALS - (Salts::MAX_STRETCHES + 1);
+        let room = StreamAncestry::MAX_ORIGINALS - (Salts::MAX_RANGES + 1);
         self.own_and_shared_ends(era).take(room).chain(self.salts_to_pass_on(self.next)).collect()
     }
 

@@ -351,12 +351,12 @@ fn a_thousand_restarts_leave_the_head_bounded_and_every_offset_valid() {
     world.restore(1);
     world.check_good_offsets().unwrap();
     for Stream { head, .. } in &world.stored.streams {
-        assert!(head.salts.stretches().count() <= Salts::MAX_STRETCHES);
-        assert!(head.ancestry().map_or(0, |it| it.originals.len()) <= Salts::MAX_STRETCHES + 3);
+        assert!(head.salts.ranges().count() <= Salts::MAX_RANGES);
+        assert!(head.ancestry().map_or(0, |it| it.originals.len()) <= Salts::MAX_RANGES + 3);
     }
     let head = &world.stored.streams[0].head;
     let foreign = |seq| StreamTag::of(head.id).salted(Some(Salt::new(5000))).at(Seq(seq));
-    assert!(!head.accepts(foreign(1001 - Salts::MAX_STRETCHES as u64), Era(0)));
+    assert!(!head.accepts(foreign(1001 - Salts::MAX_RANGES as u64), Era(0)));
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl BatchEncoding {
             let accepted = head.headers.get(ACCEPT);
             Ok(Self::Binary {
                 tagged: accepted.is_some_and(|it| it == batch::TAGGED_MEDIA_TYPE),
-                salted: head.headers.contains_key(batch::SALTS_HEADER.0),
+                salted: given == Some(batch::SALTED_MEDIA_TYPE),
             })
         } else if essence.eq_ignore_ascii_case(json::MEDIA_TYPE) {
             Ok(Self::Json)

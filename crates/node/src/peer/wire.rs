@@ -8,7 +8,7 @@ use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use};
 use freshet_core::{
-    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, SaltStretch, Salted, Salts,
+    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, SaltRange, Salted, Salts,
     Span, StreamEpoch, StreamId, StreamName, StreamTag,
 };
 use serde::{Deserialize, Serialize};
@@ -349,11 +349,11 @@ impl Update {
         stream: StreamId,
         span: Span,
         closed: bool,
-        stretch: Option<SaltStretch>,
+        range: Option<SaltRange>,
     ) -> Self {
-        match stretch {
+        match range {
             Some(_) => {
-                Self::WrittenWithSalts { stream, span, closed, salts: Salts::from_iter(stretch) }
+                Self::WrittenWithSalts { stream, span, closed, salts: Salts::from_iter(range) }
             }
             None => Self::Written { stream, span, closed },
         }

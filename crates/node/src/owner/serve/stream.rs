@@ -244,7 +244,7 @@ impl ResidentStream {
         }
         match &entry.change {
             Change::Write(write) => self.notify_subscribers(outbox, || {
-                Update::written(entry.stream, write.span.clone(), write.close, entry.salt_stretch())
+                Update::written(entry.stream, write.span.clone(), write.close, entry.salt_range())
             }),
             Change::Delete { .. } | Change::SoftDelete { .. } => {
                 self.notify_subscribers(outbox, || Update::Ended);

@@ -188,7 +188,7 @@ impl WalSuffix {
 
     fn add(&mut self, batch: BatchNo, entries: Vec<Entry>) {
         for entry in entries {
-            let salts = Salts::from_iter(entry.salt_stretch());
+            let salts = Salts::from_iter(entry.salt_range());
             let Entry { name, stream, change, .. } = entry;
             match change {
                 Change::Write(write) => {

@@ -352,7 +352,7 @@ mod tests {
     use bytes::Bytes;
     use freshet_core::stream::fork::ForkLinks;
     use freshet_core::stream::{Origin, TailState};
-    use freshet_core::{BatchNo, LogicalTime, Salt, SaltStretch};
+    use freshet_core::{BatchNo, LogicalTime, Salt, SaltRange};
 
     use super::*;
     use crate::lsm::upgrade_directory_block;
@@ -372,7 +372,7 @@ mod tests {
         let (producers, cohorts) = codec::decode(&stored).unwrap();
         let head = StreamHead {
             salts: [(2, 3, 7), (5, 5, 8)]
-                .map(|(first, last, salt)| SaltStretch {
+                .map(|(first, last, salt)| SaltRange {
                     first: Seq(first),
                     last: Seq(last),
                     salt: Salt::new(salt),

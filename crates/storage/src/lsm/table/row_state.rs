@@ -7,7 +7,7 @@ use freshet_core::codec::{self, DecodeError};
 use freshet_core::stream::{
     Cohorts, Origin, ProducerId, ProducerState, Producers, StreamHead, TailState,
 };
-use freshet_core::{Salt, SaltStretch, Salts, Seq, StreamId, Timestamp};
+use freshet_core::{Salt, SaltRange, Salts, Seq, StreamId, Timestamp};
 
 use super::fields::{Fields, put_bytes, put_near, put_number, put_with};
 
@@ -72,9 +72,9 @@ impl<'a> RowState<'a> {
             put_near(touched.0, base.0, out);
             put_near(changed.0, touched.0, out);
             if !salts.is_empty() {
-                put_number(salts.stretches().count() as u64, out);
+                put_number(salts.ranges().count() as u64, out);
                 let mut end = Seq(0);
-                for SaltStretch { first, last, .. } in salts.stretches() {
+                for SaltRange { first, last, .. } in salts.ranges() {
                     put_number(first - end, out);
                     put_near(last.0, next.0, out);
                     end = last;
@@ -87,7 +87,7 @@ impl<'a> RowState<'a> {
         put_bytes(first_producer.map_or("", |(id, _)| id.as_str()).as_bytes(), out);
         put_with(out, |out| {
             // Streams that have had the same owners have the same salts.
-            salts.stretches().for_each(|stretch| codec::encode(&stretch.salt, out));
+            salts.ranges().for_each(|range| codec::encode(&range.salt, out));
             if has_origin {
                 codec::encode(origin, out);
             }
@@ -132,7 +132,7 @@ impl<'a> RowState<'a> {
         for _ in 0..if flags & HAS_SALTS == 0 { 0 } else { numbers.number()? } {
             let first = end + numbers.number()?;
             end = Seq(numbers.near(next.0)?).max(first);
-            salts.add(SaltStretch { first, last: end, salt: rest.value::<Salt>()? });
+            salts.add(SaltRange { first, last: end, salt: rest.value::<Salt>()? });
         }
         let mut first_producer = None;
         if !numbers.is_empty() {
