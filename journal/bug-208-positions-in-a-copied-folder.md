@@ -48,3 +48,7 @@ Every power loss would then stop all groups and exports, and pause all subscript
 
 **This is no proof that nothing can work.** An offset's last four digits are ignored, and three of them could hold a hash of the timestamp of the record before it. That would refuse 999 of 1,000 later offsets, and needs no era.
 But every answer with an offset would have to carry that timestamp, a duplicate's acknowledgement too, and each resumed read would fetch one more record. That changes the producers' state, the peers' messages and the binary batch, and has not been tried.
+
+## The fix for snapshots
+
+[Offsets and positions now name their history](offsets-name-their-history.md), and the test that was expected to fail passes. The guess above that the cluster would have to remember where each WAL ended was right, but it did so already.

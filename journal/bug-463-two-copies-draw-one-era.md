@@ -18,3 +18,6 @@ So a restore cannot meet an earlier move of its original, or another restore fro
 **The tests** are `a_restore_begins_an_era_that_no_other_from_its_place_has` and `a_restore_begins_a_later_era_than_its_original_has_reached_by_moves`. `no_two_copies_of_one_original_begin_the_same_era` is expected to fail.
 
 **Why no choice of era can fix the rest.** Two copies that share no store have the same inputs but for chance and the time, and there are only 2^17 eras. So some pairs must meet, and a longer step only trades that chance against the length of a chain of copies. The salt is the one fix that is left to try.
+
+**The fix for the rest** is [that salt](offsets-name-their-history.md). Copies still meet in one era, but no longer accept each other's offsets or positions.
+So the test that no two draw the same era has given way to `two_copies_that_draw_the_same_era_refuse_each_others_offsets_and_positions`.
