@@ -31,7 +31,7 @@ pub struct SeenHistory {
 
 /// What a map shows of a [`SeenHistory`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum HistoryFate {
+pub enum HistoryStatus {
     /// It has been discarded.
     Discarded,
     /// The map ends before it. If that map is current, it has been discarded.
@@ -75,25 +75,25 @@ impl SeenHistory {
     }
 
     /// Judges the history by the `map` of a process that has been running since the epoch `joined`.
-    pub fn fate(&self, map: &ClusterMap, joined: NodeEpoch) -> HistoryFate {
+    pub fn status(&self, map: &ClusterMap, joined: NodeEpoch) -> HistoryStatus {
         let position = self.position();
         if map.position < position {
-            return HistoryFate::BeyondMap;
+            return HistoryStatus::BeyondMap;
         }
         if self.log.is_some_and(|(position, had)| map.has_diverged_from(position, had)) {
-            return HistoryFate::Discarded;
+            return HistoryStatus::Discarded;
         }
         // After an accepted loss the streams skip the lost numbers, so their readers may go on.
         if map.last_loss().is_some_and(|loss| loss >= position) {
-            return HistoryFate::KeptIfRunning(Vec::new());
+            return HistoryStatus::KeptIfRunning(Vec::new());
         }
         let ends_early = |(&node, &had)| map.finished_log(node).is_some_and(|wal| wal.end < had);
         if self.wals.iter().any(ends_early) {
-            return HistoryFate::Discarded;
+            return HistoryStatus::Discarded;
         }
         // No process outlives the putting back of a snapshot.
         if (1..=position.0).contains(&joined.0) {
-            return HistoryFate::KeptIfRunning(Vec::new());
+            return HistoryStatus::KeptIfRunning(Vec::new());
         }
         // A stopped shard's recovery waits for an operator, and the feed reports that instead.
         let awaited = map.shards().iter().filter(|it| it.epoch.0 <= position.0);
@@ -101,6 +101,6 @@ impl SeenHistory {
         let mut owners = Vec::from_iter(owners.filter(|owner| self.wals.contains_key(owner)));
         owners.sort();
         owners.dedup();
-        HistoryFate::KeptIfRunning(owners)
+        HistoryStatus::KeptIfRunning(owners)
     }
 }

@@ -15,7 +15,7 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 pub use self::group::{Group, GroupRecord, WorkerCommit};
-pub use self::history::{HistoryFate, SeenHistory};
+pub use self::history::{HistoryStatus, SeenHistory};
 pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
 pub use self::record_key::record_keys;
 pub use self::signing::{FeedSigner, PositionInHistory};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, Priority, Tenant};
 use freshet_core::cluster::Command;
-use freshet_core::feed::{FeedError, FeedSigner, HistoryFate, SeenHistory, StreamChange};
+use freshet_core::feed::{FeedError, FeedSigner, HistoryStatus, SeenHistory, StreamChange};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::Instant;
@@ -68,8 +68,8 @@ impl FeedClient {
         FeedSigner { seed: self.context.identity.seed, life: self.context.life(), prefix }
     }
 
-    pub(super) fn fate_of(&self, history: &SeenHistory) -> HistoryFate {
-        history.fate(&self.context.map(), self.calls.pool.table.own_epoch())
+    pub(super) fn status_of(&self, history: &SeenHistory) -> HistoryStatus {
+        history.status(&self.context.map(), self.calls.pool.table.own_epoch())
     }
 
     /// Refuses a position from a history that has been discarded. After a full stop, it waits for the recovery that tells.
@@ -79,20 +79,20 @@ impl FeedClient {
         loop {
             let seen = map_watcher.peek(|map| map.position);
             let is_running = |&owner: &NodeEpoch| self.calls.pool.ready_link(owner).is_some();
-            match self.fate_of(history) {
-                HistoryFate::BeyondMap if !is_map_current => {
+            match self.status_of(history) {
+                HistoryStatus::BeyondMap if !is_map_current => {
                     is_map_current = map_watcher.current().await.is_some();
                     if !is_map_current {
                         host.sleep(FEED_CHECK_INTERVAL).await;
                     }
                 }
-                HistoryFate::BeyondMap | HistoryFate::Discarded => {
+                HistoryStatus::BeyondMap | HistoryStatus::Discarded => {
                     return Err(FeedError::BadPosition);
                 }
-                HistoryFate::KeptIfRunning(owners) if owners.iter().all(is_running) => {
+                HistoryStatus::KeptIfRunning(owners) if owners.iter().all(is_running) => {
                     return Ok(());
                 }
-                HistoryFate::KeptIfRunning(_) => {
+                HistoryStatus::KeptIfRunning(_) => {
                     map_watcher.refresh_soon();
                     let has_changed = map_watcher.wait_for(|map| map.position > seen);
                     host.timeout(FEED_CHECK_INTERVAL, has_changed).await;

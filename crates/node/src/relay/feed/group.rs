@@ -7,7 +7,7 @@ use std::sync::Arc;
 use freshet_admission::{MemoryPermit, cost};
 use freshet_core::feed::{
     Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, FeedStart, Group, GroupName,
-    GroupRecord, GroupStatus, HistoryFate, PositionInHistory, WorkerCommit,
+    GroupRecord, GroupStatus, HistoryStatus, PositionInHistory, WorkerCommit,
 };
 use freshet_core::stream::{
     Answer, Append, Chunk, ContentType, Create, Op, Outcome, Refusal, Settings, Shortage, Start,
@@ -156,7 +156,8 @@ fn check(
         return Err(FeedError::BadWorker);
     }
     // A commit must not wait. The worker's feed finds out what the map cannot tell yet.
-    let is_kept = |it: &PositionInHistory| client.fate_of(&it.history) != HistoryFate::Discarded;
+    let is_kept =
+        |it: &PositionInHistory| client.status_of(&it.history) != HistoryStatus::Discarded;
     let read = |text| {
         signer
             .read_position(text)
