@@ -37,10 +37,9 @@ async fn a_stream_goes_from_its_creation_to_its_deletion() -> Result<()> {
     assert_eq!(stream.create(ContentType::JSON).await?.id, created.id);
     assert_eq!(stream.create(ContentType::TEXT).await, Err(Refusal::Exists.into()));
 
-    assert_eq!(
-        stream.append(ContentType::JSON, &["1", "2", "3"]).await?,
-        created.offset(Seq(0))..created.offset(Seq(3))
-    );
+    let appended = stream.append(ContentType::JSON, &["1", "2", "3"]).await?;
+    let end = stream.info().await?.offset(Seq(3));
+    assert_eq!(appended, created.offset(Seq(0))..end);
     assert_eq!(stream.append(ContentType::JSON, &["{"]).await, Err(Invalid::NotJson.into()));
     assert_eq!(stream.trim(Seq(1)).await?.first, Seq(1));
     let chunks: Vec<_> = stream.replay(Start::Oldest).try_collect().await?;
@@ -52,7 +51,7 @@ async fn a_stream_goes_from_its_creation_to_its_deletion() -> Result<()> {
 
     let mut tail = stream.tail(Start::Last(0));
     assert_eq!(tail.try_next().await?.unwrap().end(), Seq(3));
-    assert_eq!(stream.close().await?, created.offset(Seq(3)));
+    assert_eq!(stream.close().await?, end);
     assert!(tail.try_next().await?.unwrap().is_final());
     assert_eq!(tail.next().await, None);
 

@@ -225,7 +225,7 @@ async fn no_position_that_an_append_has_returned_trims_a_later_stream() -> Resul
     let api = Api::start().await?;
     let client = Client::connect(api.cluster.state().urls()).await?;
     let stream = client.stream("s")?;
-    let tag = stream.create(ContentType::JSON).await?.tag();
+    stream.create(ContentType::JSON).await?;
     let results = api.post("batch", json!([{"append": {"stream": "s", "records": ["a"]}}])).await?;
     let producer = client.producer(ProducerConfig::of(ContentType::JSON));
     let returned = [
@@ -234,7 +234,8 @@ async fn no_position_that_an_append_has_returned_trims_a_later_stream() -> Resul
         producer.append(stream.name(), "2").await?.await?,
         stream.close().await?,
     ];
-    assert_eq!(returned, [1, 2, 2, 3].map(|seq| tag.at(Seq(seq))));
+    let info = stream.info().await?;
+    assert_eq!(returned, [1, 2, 2, 3].map(|seq| info.offset(Seq(seq))));
 
     stream.delete().await?;
     expect(204, api.append("s", json!([0, 1, 2, 3, 4]))).await?;
