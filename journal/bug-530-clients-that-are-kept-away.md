@@ -57,3 +57,6 @@ Each client must find its stream, and each stream must expire once its client ha
 The review's three scripts give 0, in one run each on a development build and a busy machine. In that of 530, all 1,000 producers were refused, and the longest pause was 275 s.
 
 The new tests fail if `Refusals::note` does nothing (five), if a silent node does not count (three), or if a new owner cuts a pause short (one).
+
+The test for a dead process at first opened a connection and sent nothing. That held up a test's proxy, which takes one caller at a time, and so hid a witness from a recovery.
+It now makes a probe's handshake, which also notices a stranger at the address.

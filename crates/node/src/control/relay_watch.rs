@@ -43,7 +43,7 @@ struct WatchedRelay {
 
 enum Presence {
     Heard,
-    /// The task ends once nothing listens at the node's address.
+    /// The task ends once the node has left its address.
     Doubted(Task<()>),
     NoProcess,
 }
@@ -116,8 +116,8 @@ impl RelayWatch {
             }
             let silence = now - relay.heard_at;
             if !map.is_live(node) || silence >= UNHEARD_RELAY_IS_DOUBTED_AFTER {
-                has_unheard |=
-                    relay.may_have_process(dialer) && silence >= UNHEARD_RELAY_IS_CUT_OFF_AFTER;
+                has_unheard |= relay.may_have_process(node, dialer)
+                    && silence >= UNHEARD_RELAY_IS_CUT_OFF_AFTER;
             }
         }
         has_unheard
@@ -125,10 +125,10 @@ impl RelayWatch {
 }
 
 impl WatchedRelay {
-    fn may_have_process(&mut self, dialer: &Arc<Dialer>) -> bool {
+    fn may_have_process(&mut self, node: NodeEpoch, dialer: &Arc<Dialer>) -> bool {
         match &mut self.presence {
             Presence::Heard => {
-                let vacancy = dialer.clone().until_vacant(self.address.clone());
+                let vacancy = dialer.clone().until_vacated(node, self.address.clone());
                 self.presence =
                     Presence::Doubted(dialer.context.host.spawn(ThreadPool::Control, vacancy));
             }

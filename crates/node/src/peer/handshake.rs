@@ -102,12 +102,16 @@ impl Dialer {
         Ok(greeted.ok_or(io::ErrorKind::ConnectionRefused)?.connection)
     }
 
-    /// Waits until `address` refuses connections. Each connection is held, so that its end shows an exit at once.
-    pub async fn until_vacant(self: Arc<Self>, address: String) {
+    /// Waits until `node` has left `address`, which then refuses connections or has another listener. Each connection is
+    /// held, so that its end shows an exit at once.
+    pub async fn until_vacated(self: Arc<Self>, node: NodeEpoch, address: String) {
         let host = &self.context.host;
         loop {
             let pause = host.sleep(VACANCY_CHECK_PAUSE);
-            let knock = async { self.network.connect(&address).await?.read_u8().await };
+            let knock = async {
+                let greeted = self.greet(&address, Some(node), Purpose::Probe).await?;
+                greeted.ok_or(io::ErrorKind::ConnectionRefused)?.connection.read_u8().await
+            };
             match host.timeout(PEER_HANDSHAKE_TIMEOUT, knock).await {
                 Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => return,
                 _ => pause.await,
