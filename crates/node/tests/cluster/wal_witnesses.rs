@@ -114,7 +114,9 @@ async fn a_recovery_asks_a_peer_again_whose_first_handshake_has_failed() {
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
     refuse_witness_connections(&rig, &peer, 1);
     let sealer = rig.try_start().await.unwrap();
-    rig.until("the recovery", async || !sealer.map().members.contains_key(&dead)).await;
+    let has_ended =
+        async || sealer.map().has_stopped(dead) || !sealer.map().members.contains_key(&dead);
+    rig.until("the recovery", has_ended).await;
     assert_eq!(peers_faults.calls("sql finish"), [""; 0]);
     drop(no_recovery);
     assert_reported(&sealer, &stream).await;
