@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{
-    ClusterMap, Command, FencedLog, Heartbeats, Job, NodeReport, RecoveryOutcome, Shard, WalGap,
+    ClusterMap, ClusterVersion, Command, FencedLog, Heartbeats, Job, NodeReport, RecoveryOutcome,
+    Shard, WalGap,
 };
 use freshet_core::stream::ShardOutage;
 use freshet_core::timing::late_after;
@@ -32,6 +33,10 @@ use crate::outage_log::outage_row;
 use crate::peer::handshake::Dialer;
 use crate::testimony::Testimony;
 use crate::timing::owner::WAL_KEYS_AHEAD;
+
+/// How many batches before a witness's durable prefix are copied too, unless the WAL itself states that they are durable:
+/// the last that was acknowledged, and the one that carries it.
+const WITNESSED_BATCHES_COPIED: u64 = 2;
 
 /// Returns once the recovery of `node` has been committed, by this node or by another. The seal must have been
 /// committed before the call, or the node could tell a witness of more batches after that has been asked.
@@ -129,6 +134,13 @@ struct Recovery<'a> {
     buckets: WalBuckets,
 }
 
+/// A WAL that is being read.
+struct OpenWal {
+    reader: WalReader,
+    /// The batches before this one are known to have had all of their copies.
+    durable: BatchNo,
+}
+
 /// A WAL that has been read and fenced as far as it can be.
 struct ClosedWal {
     reader: WalReader,
@@ -141,9 +153,9 @@ impl Recovery<'_> {
     async fn end_wal(&self, shards: &[Shard]) -> Result<(Vec<TableRow>, FencedLog), WalGap> {
         let Self { context, map, row, .. } = *self;
         let (node, job) = (row.node, Job::Recovery(row.node));
-        let (known, reused, mut reader) = self.begin(shards).await;
+        let (known, reused, mut open) = self.begin(shards).await;
         // The new owners read the WAL too, so they are not told before it has failed to crash this node.
-        reader.advance().await;
+        open.reader.advance().await;
         let _announcement = map.jobs().unaccepted_gap(job).is_none().then(|| {
             let (context, heartbeats) = (context.clone(), self.heartbeats.clone());
             self.context.host.spawn(ThreadPool::Compute, async move {
@@ -151,15 +163,15 @@ impl Recovery<'_> {
             })
         });
 
-        let mut closed = self.close(reader).await;
+        let mut closed = self.close(open).await;
         // A new gap is looked for twice, because every key is missing while the store's address leads elsewhere.
         // The second look reads all, so that an operator is told of the first gap.
         if closed.reader.outcome().is_err() && map.jobs().gap(job).is_none() {
             drop(closed);
-            let mut reader = self.open(&known, known.trim).await;
+            let mut open = self.open(&known, known.trim).await;
             // The first look may have found the gap by its listing.
-            reader.insist_on_listing();
-            closed = self.close(reader).await;
+            open.reader.insist_on_listing();
+            closed = self.close(open).await;
         }
         let ClosedWal { reader, copied } = closed;
         let (end, rings, gap) = (reader.next(), reader.rings().clone(), reader.outcome().err());
@@ -177,7 +189,7 @@ impl Recovery<'_> {
 
     /// Asks the witnesses and checks the store, with the first reads beside that. Returns what is known of the WAL,
     /// and the tables of the checkpoints that hold the batches before the trim point in there.
-    async fn begin(&self, shards: &[Shard]) -> (KnownLog, Vec<TableRow>, WalReader) {
+    async fn begin(&self, shards: &[Shard]) -> (KnownLog, Vec<TableRow>, OpenWal) {
         let Self { context, map, row, heartbeats, .. } = *self;
         let gap = map.jobs().gap(Job::Recovery(row.node));
         let mut known = known_to_database(map, row, heartbeats);
@@ -190,7 +202,7 @@ impl Recovery<'_> {
             if gap.is_some() || needs_survey { it.trim } else { it.stated.max(it.trim) }
         };
 
-        let (of_database, mut reader) = (known.clone(), self.open(&known, start(&known)).await);
+        let (of_database, mut open) = (known.clone(), self.open(&known, start(&known)).await);
         let report = ProgressReport::latest(&context.bucket, row.node);
         let testimonies = peer_witnesses::ask_all(self.dialer, map, heartbeats, row.node);
         let (mut report, testimonies, ()) = join3(report, testimonies, self.check_store()).await;
@@ -207,18 +219,23 @@ impl Recovery<'_> {
         let reused = report.reusable(&context.bucket, row.trim, shards).await;
         known.trim = reused.batches.end;
         if known != of_database {
-            drop(reader);
-            reader = self.open(&known, start(&known)).await;
+            drop(open);
+            open = self.open(&known, start(&known)).await;
         }
         if heartbeats.get(&row.node).is_some_and(|it| may_have_untold_rings(it.age, &testimonies)) {
-            reader.insist_on_listing();
+            open.reader.insist_on_listing();
         }
-        (known, reused.tables.iter().map(|table| table.row(table.hashes.start)).collect(), reader)
+        (known, reused.tables.iter().map(|table| table.row(table.hashes.start)).collect(), open)
     }
 
-    async fn open(&self, known: &KnownLog, start: BatchNo) -> WalReader {
+    async fn open(&self, known: &KnownLog, durable: BatchNo) -> OpenWal {
+        let back =
+            if self.map.version() >= ClusterVersion::V3 { WITNESSED_BATCHES_COPIED } else { 0 };
+        let start = BatchNo(durable.0.saturating_sub(back)).max(known.trim);
         let budget = &self.context.recovery_budget;
-        WalReader::open_at(&self.buckets, budget, known.clone(), ReadPurpose::Seal, start).await
+        let reader =
+            WalReader::open_at(&self.buckets, budget, known.clone(), ReadPurpose::Seal, start);
+        OpenWal { reader: reader.await, durable }
     }
 
     async fn check_store(&self) {
@@ -227,11 +244,13 @@ impl Recovery<'_> {
 
     /// Fences the WAL. The fences count only in the cluster's bucket, and only if the writer cannot overwrite them.
     /// So the store is checked again once the first is in, and the last batches are copied meanwhile.
-    async fn close(&self, mut reader: WalReader) -> ClosedWal {
+    async fn close(&self, OpenWal { mut reader, durable }: OpenWal) -> ClosedWal {
         let node = self.row.node;
         loop {
             let copy = reader.skip_to_fences().await;
-            let save = copy.save(&self.context.bucket, node, self.context.map().version());
+            // Backups and rebuilds take the batches before this one for durable.
+            let copied = durable.clamp(copy.batches.start, copy.batches.end);
+            let save = copy.save(&self.context.bucket, node, copied, self.context.map().version());
             if let (Err(error), ..) = join3(reader.skip_to_end(), save, self.check_store()).await {
                 tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
                 std::future::pending().await
@@ -240,7 +259,7 @@ impl Recovery<'_> {
                 if !reader.has_only_replaced() {
                     self.check_store().await;
                 }
-                return ClosedWal { reader, copied: copy.batches.start };
+                return ClosedWal { reader, copied };
             }
         }
     }

@@ -123,12 +123,20 @@ async fn a_new_owner_commits_no_checkpoint_of_its_own_before_the_replay() {
 
 #[tokio::test(start_paused = true)]
 async fn the_last_batches_of_a_wal_outlast_their_objects_once_they_have_been_served() {
+    assert_last_batches_outlast_their_objects(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_batches_of_a_wal_outlast_their_objects_without_a_witness_too() {
+    assert_last_batches_outlast_their_objects(false).await;
+}
+
+async fn assert_last_batches_outlast_their_objects(has_witness: bool) {
     let rig = without_checkpoints();
     let (first, faults) = rig.start_faulty().await;
     create(&first, &name(0)).await;
     rig.host.sleep(Duration::from_secs(1)).await;
-    // A recovery copies the batches that no witness knows to have had both of their objects.
-    let _silence = faults.hold("sql heartbeat");
+    let _silence = (!has_witness).then(|| faults.hold("sql heartbeat"));
     append(&first, &name(0), 0, "last").await;
     drop(first);
     let holders = holders_of_change(&*rig.store, 1).await;

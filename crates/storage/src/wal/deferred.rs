@@ -22,7 +22,8 @@ pub struct DeferredReader {
     wanted: WantedEntries,
     copied: BatchNo,
     end: BatchNo,
-    /// The copy of the batches from `copied` on, if the store has it.
+    /// The copy of the batches from `copied` on, if the store has it. The earlier ones that it may have are used
+    /// only if the WAL has lost them.
     copy: Shared<Task<Option<Arc<EndCopy>>>>,
     /// The first batch that has not been handed out.
     next: BatchNo,
@@ -64,11 +65,7 @@ impl DeferredReader {
         ring.keep_only(move |entry| filter.include(entry));
         let main = bucket.clone();
         let copy = bucket.host().spawn(ThreadPool::Compute, async move {
-            if copied == end {
-                None
-            } else {
-                EndCopy::read(&main, writer, copied..end).await.map(Arc::new)
-            }
+            EndCopy::read(&main, writer, copied..end).await.map(Arc::new)
         });
         Self {
             bucket: bucket.clone(),
@@ -114,12 +111,14 @@ impl DeferredReader {
             Some(_) = self.copy.clone(), if is_copied => {}
             range = self.ring.next_range_before(until, most_bytes) => {
                 let batches = range?.map(|range| range.batches).unwrap_or_default();
-                if std::mem::replace(&mut self.next, self.ring.next()) < self.next || !is_copied {
+                if std::mem::replace(&mut self.next, self.ring.next()) < self.next {
                     return Ok(batches);
                 }
             }
         }
-        let Some(copy) = self.copy.clone().await else { return Ok(Vec::new()) };
+        let copy = self.copy.clone().await.filter(|it| it.batches.contains(&self.next));
+        let Some(copy) = copy else { return Ok(Vec::new()) };
+        self.copied = copy.batches.start;
         let mut entries = decode_batch(&copy.frames[(self.next - self.copied) as usize])?;
         entries.retain(|entry| self.wanted.include(entry));
         self.next = self.next + 1;

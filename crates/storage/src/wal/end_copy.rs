@@ -2,6 +2,9 @@
 //!
 //! A batch beyond the writer's durable prefix may be in one object, or in one of three buckets. A recovery keeps
 //! it all the same, and readers see it before any checkpoint has it. So the recovery stores it a second time.
+//!
+//! The key names the batches that were not known to be durable. From the cluster's version 3 on, the copy can begin a
+//! little earlier, with durable batches that only a witness knew of.
 
 use std::ops::Range;
 
@@ -38,18 +41,26 @@ impl Versioned for EndCopy {
 }
 
 impl EndCopy {
-    /// Recoveries that copy the same batches write the same frames, so they may share the key.
-    pub async fn save(&self, bucket: &RetryingStore, writer: NodeEpoch, cluster: ClusterVersion) {
+    /// Its key names the batches from `copied` on. Recoveries that agree on those may share the key, since
+    /// each has the same frames for them.
+    pub async fn save(
+        &self,
+        bucket: &RetryingStore,
+        writer: NodeEpoch,
+        copied: BatchNo,
+        cluster: ClusterVersion,
+    ) {
         if self.batches.is_empty() {
             return;
         }
         let mut body = Vec::new();
         frame::write(&mut body, |payload| payload.extend(self.to_bytes_in(cluster)));
         let bucket = bucket.with_priority(StorePriority::Recovery);
-        bucket.put(&keys::end_copy(writer, &self.batches), &[body.into()], Put::Overwrite).await;
+        let key = keys::end_copy(writer, &(copied..self.batches.end));
+        bucket.put(&key, &[body.into()], Put::Overwrite).await;
     }
 
-    /// `None` if there is no sound copy of these `batches`.
+    /// `None` if there is no sound copy of these `batches`. It may have earlier ones too.
     pub(super) async fn read(
         bucket: &RetryingStore,
         writer: NodeEpoch,
@@ -60,8 +71,9 @@ impl EndCopy {
         for _ in 0..READS_BEFORE_DAMAGE {
             let found = bucket.get(&key, USUAL_BYTES).await?;
             if let Some(copy) = frame::read(&found).and_then(|it| Self::from_bytes(&it).ok()) {
-                let is_whole = copy.frames.len() as u64 == batches.end - batches.start;
-                return (copy.batches == batches && is_whole).then_some(copy);
+                let Range { start, end } = copy.batches;
+                let covers = start <= batches.start && end == batches.end;
+                return (covers && copy.frames.len() as u64 == end - start).then_some(copy);
             }
         }
         None
