@@ -19,7 +19,7 @@ use crate::config::NodeConfig;
 use crate::context::NodeContext;
 use crate::fatal::{Fatal, Mismatch};
 use crate::known_log::known_to_database;
-use crate::metadata::{Claimant, IfEmpty, retry_until_answered};
+use crate::metadata::{Claimant, IfEmpty};
 
 /// What an operator says of a database and a bucket.
 #[derive(Clone, Copy, PartialEq)]
@@ -183,8 +183,7 @@ fn wal_in_log_buckets(map: &ClusterMap) -> Option<NodeEpoch> {
 async fn copied_wals(context: &NodeContext) -> Vec<KnownLog> {
     let snapshot = context.metadata.snapshot(&Wanted::Epochs).await;
     let map = context.map_watcher.reach_snapshot(&snapshot).await;
-    let heartbeats =
-        retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
+    let heartbeats = context.metadata.read_heartbeats_with_retries().await;
     let rows = snapshot.epochs.iter().filter(|row| {
         let is_in_copy = map.members.get(&row.node).is_some_and(|it| it.log_buckets.is_empty());
         // A gap that the original has found is not the copy's doing.

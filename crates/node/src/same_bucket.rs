@@ -14,7 +14,6 @@ use freshet_storage::markers::ProgressMarker;
 use futures::future::select_ok;
 
 use crate::fatal::Mismatch;
-use crate::metadata::retry_until_answered;
 use crate::owner::Owner;
 use crate::peer::handshake::{Dialer, Purpose};
 use crate::peer::witness;
@@ -70,8 +69,7 @@ async fn compare(owner: &Owner, dialer: &Dialer) -> io::Result<()> {
 /// The oldest nodes that joined before `owner`, and are serving.
 async fn witnesses_for(owner: &Owner) -> Vec<NodeEpoch> {
     let context = &owner.context;
-    let heartbeats =
-        retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
+    let heartbeats = context.metadata.read_heartbeats_with_retries().await;
     let map = context.map();
     let late_after = late_after(map.members.len());
     let is_serving = |node: &NodeEpoch| {

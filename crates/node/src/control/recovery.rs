@@ -27,7 +27,6 @@ use futures::future::{join, join3};
 use super::peer_witnesses;
 use crate::context::NodeContext;
 use crate::known_log::known_to_database;
-use crate::metadata::retry_until_answered;
 use crate::new_owners;
 use crate::outage_log::outage_row;
 use crate::peer::handshake::Dialer;
@@ -58,8 +57,11 @@ async fn try_to_recover(dialer: &Arc<Dialer>, node: NodeEpoch) -> Result<(), Wal
     let context = &dialer.context;
     // The WAL's trim point and the node's set of shards are final only once the seal is committed.
     let wanted = Wanted::Objects(node, Vec::new());
-    let ((snapshot, map), mut heartbeats) =
-        join(context.claims.trusted_snapshot(&wanted), read_heartbeats(context)).await;
+    let ((snapshot, map), mut heartbeats) = join(
+        context.claims.trusted_snapshot(&wanted),
+        context.metadata.read_heartbeats_with_retries(),
+    )
+    .await;
     let read_at = context.host.now();
     let Some(row) = snapshot.epoch(node).filter(|row| row.is_sealed()) else { return Ok(()) };
     if !map.members.contains_key(&node) {
@@ -82,7 +84,7 @@ async fn try_to_recover(dialer: &Arc<Dialer>, node: NodeEpoch) -> Result<(), Wal
     };
 
     if context.host.now() - read_at > late_after(map.members.len()) {
-        heartbeats = read_heartbeats(context).await;
+        heartbeats = context.metadata.read_heartbeats_with_retries().await;
     }
     if let Some(heartbeat) = heartbeats.get(&node) {
         context.clock.record_missed_step(heartbeat.report.last_step).await;
@@ -116,10 +118,6 @@ fn outage_after(report: &NodeReport) -> Option<ShardOutage> {
 /// This node has then only just started, for which it needed listings too. So no running cluster waits for one.
 fn may_have_untold_rings(silence: Duration, testimonies: &[Testimony]) -> bool {
     silence > WAL_KEYS_AHEAD && testimonies.iter().all(|it| it.uptime < silence)
-}
-
-async fn read_heartbeats(context: &NodeContext) -> Heartbeats {
-    retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await
 }
 
 /// One attempt to end a sealed node's WAL.

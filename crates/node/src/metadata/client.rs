@@ -303,7 +303,13 @@ impl MetadataClient {
         self.host.spawn(ThreadPool::Control, query).await
     }
 
-    /// The same, with the reports decoded.
+    /// [`Self::read_heartbeats`], retrying for ever. It needs no timeout of its own, and one would end it in its queue,
+    /// where a slow database keeps it for several round trips.
+    pub async fn read_heartbeats_with_retries(&self) -> Heartbeats {
+        retry(&self.host, || self.read_heartbeats()).await
+    }
+
+    /// [`Self::read_heartbeat_rows`], with the reports decoded.
     pub async fn read_heartbeats(&self) -> Answered<Heartbeats> {
         let rows = self.read_heartbeat_rows().await?;
         let allowance = self.heartbeat_allowance();

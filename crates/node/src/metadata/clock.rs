@@ -31,7 +31,6 @@ use parking_lot::Mutex;
 use super::client::MetadataClient;
 use super::clock_readings::{ClockOrigin, ClockReadings, millis};
 use super::map_watcher::MapWatcher;
-use super::retry::retry_until_answered;
 use crate::timing::control::{
     CLOCK_READ_INTERVAL, CLOCK_TOLERANCE, SLOW_CLOCK_READ_INTERVAL, SMALLEST_CLOCK_STEP,
 };
@@ -231,8 +230,7 @@ impl ClusterClock {
 
     async fn read_history(&self) -> TimeHistory {
         // In this order, because the last heartbeat's time moves to the map when its row is deleted.
-        let heartbeats =
-            retry_until_answered(self.host(), || self.metadata.read_heartbeats()).await;
+        let heartbeats = self.metadata.read_heartbeats_with_retries().await;
         let snapshot = self.metadata.snapshot(&Wanted::Epochs).await;
         let map = self.map_watcher.reach_snapshot(&snapshot).await;
         let times = heartbeats.values().map(|heartbeat| heartbeat.report.time);

@@ -133,9 +133,8 @@ async fn time_failover_with_database_that_takes(round_trip: Duration) -> Duratio
     took
 }
 
-/// Only a few seeds in a hundred fail.
+/// Reads that timed out in their queue broke this bound in only a few seeds of a hundred.
 #[test]
-#[should_panic(expected = "bug 129")]
 fn a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_database() {
     let round_trip = Duration::from_millis(900);
     for seed in (1_799_500_000_000_000_000..).take(600) {
