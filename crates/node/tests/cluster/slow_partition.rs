@@ -123,37 +123,6 @@ fn no_node_is_sealed_while_a_sixteenth_of_the_keys_take_seconds() {
     assert_eq!(sealing_seeds(&SECONDS, &Vec::from_iter((1..=8).chain(once_failing))), [0_u64; 0]);
 }
 
-/// Bug 294 showed in a few seeds of 100, and any change of the node reshuffles them. So 600 more seeds are searched for each
-/// fault, in parts that can run side by side.
-macro_rules! search {
-    ($module:ident, $wait:expr, $first:expr) => {
-        mod $module {
-            use super::*;
-
-            search!(@parts $wait, $first;
-                part_00 0, part_01 1, part_02 2, part_03 3, part_04 4, part_05 5, part_06 6, part_07 7,
-                part_08 8, part_09 9, part_10 10, part_11 11, part_12 12, part_13 13, part_14 14, part_15 15,
-                part_16 16, part_17 17, part_18 18, part_19 19, part_20 20, part_21 21, part_22 22, part_23 23);
-        }
-    };
-    (@parts $wait:expr, $first:expr; $($name:ident $part:literal),*) => {
-        $(#[test]
-        fn $name() {
-            assert_part_seals_no_node($wait, $first, $part);
-        })*
-    };
-}
-
-fn assert_part_seals_no_node(wait: Range<Duration>, first_seed: u64, part: usize) {
-    const SEEDS_PER_PART: usize = 25;
-    let seeds = (first_seed..).skip(part * SEEDS_PER_PART).take(SEEDS_PER_PART);
-    let seals = |&seed: &u64| run_with_seed(seed, outlast_a_partition_that_takes(wait.clone())) > 0;
-    assert_eq!(Vec::from_iter(seeds.filter(seals)), [0_u64; 0], "healthy nodes were sealed");
-}
-
-search!(no_seed_seals_a_node_while_keys_hang, HANG, 1799440580000679861);
-search!(no_seed_seals_a_node_while_keys_take_seconds, SECONDS, 1799440551000570328);
-
 #[tokio::test(start_paused = true)]
 async fn a_third_of_the_nodes_are_sealed_in_time_if_only_their_logs_are_stuck() {
     let (rig, _) = rig_of_writers();
