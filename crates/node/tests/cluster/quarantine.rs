@@ -281,7 +281,7 @@ async fn a_log_that_is_damaged_during_its_quarantine_stops_the_shard_and_is_not_
     let job = cluster.supervise_until_quarantine().await;
     let node = cluster.node();
     let log = node.map().shard_of(node.seed().hash(&name(0))).deferred[0].wal.clone();
-    let slots = cluster.rig.keys(&format!("log/{}-{}/", log.node, log.window)).await;
+    let slots = crate::takeover::wal_keys(&cluster.rig, log.node).await;
     let store = cluster.rig.store.clone();
     let objects = join_all(slots.iter().map(|key| store.get(key, None))).await;
     store.delete(&slots).await.unwrap();
@@ -306,7 +306,7 @@ async fn a_shard_whose_deferred_log_is_lost_is_served_once_the_loss_is_accepted(
     let job = cluster.supervise_until_quarantine().await;
     let node = cluster.node();
     let dead = node.map().shard_of(node.seed().hash(&name(0))).deferred[0].wal.node;
-    cluster.rig.store.delete(&cluster.rig.keys(&format!("log/{dead}-32/")).await).await.unwrap();
+    crate::takeover::lose_wal(&cluster.rig, dead).await;
     cluster.retry(job).await;
     cluster.supervise_until(|_| node.map().has_stopped(dead)).await;
 

@@ -42,11 +42,16 @@ pub fn without_checkpoints() -> Rig {
     rig
 }
 
-pub async fn lose_wal(rig: &Rig, node: NodeEpoch) {
+/// The keys of the node's WAL, and of the copy of its last batches.
+pub async fn wal_keys(rig: &Rig, node: NodeEpoch) -> Vec<String> {
     let mut objects = rig.keys("").await;
     let copy = format!("progress/{node}-");
     objects.retain(|key| key.starts_with(&keys::log_prefix(node)) || key.starts_with(&copy));
-    rig.store.delete(&objects).await.unwrap();
+    objects
+}
+
+pub async fn lose_wal(rig: &Rig, node: NodeEpoch) {
+    rig.store.delete(&wal_keys(rig, node).await).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
