@@ -53,14 +53,28 @@ A call that waited there for another used up its timeout, was sent again, and le
 | Before | 4.5 to 5.4 s | 8.8 to 12.7 s | 25 to 44 s |
 | After | 4.8 to 5.3 s | 8.7 to 10.0 s | 21 to 26 s |
 
+## Reads of the heartbeats that timed out in their queue
+
+About one seed in 30 took over 36 round trips at 900 ms. A trace of one showed a recovery's reads of the heartbeats being given up. Such a read waits behind the failure detector's and a heartbeat, for 2 to 4 s.
+It has a timeout that begins at its turn, but its callers had put another around it, which began at 1 s and doubled after every second failure. A recovery reads twice.
+
+**The fix** removes the outer timeout, for all four such callers. **A wrong guess** was the polls of the clock and the claim, which do keep the other connection full.
+
+| From the kill until all streams were served, at 900 ms | Seeds | Least | Median | Most |
+|---|---|---|---|---|
+| Before | About 100 | 16.6 s | About 22 s | 35.1 s |
+| After | 600 | 11.9 s | 14.7 s | 20.1 s |
+
+`a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_database` allows 36 round trips, and passes again. Its 600 seeds take three minutes.
+
 ## The floor
 
-From about 550 ms a failover misses its 10 s. `a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second` is expected to fail.
+From about 550 ms a failover missed its 10 s, which was not measured again after that fix. `a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second` is expected to fail.
 
 **Fewer round trips cannot pass that test.** By count, a failover needs two for which a live node's heartbeat may be late, and one each to read the heartbeats, seal, declare the recovery, read the sealed node's rows, finish, read the map, read the manifests and check the claim.
 Those ten take 9 s at 900 ms, and the store's steps about a second more. Each read of the heartbeats or of the map also waits for the one in flight.
 
-The system takes 16 round trips at 500 ms, and 22 to 28 at 900 ms, where the node's other calls fill its connections. Two of about 100 seeds took 38 and 39, and were not traced, so `a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_database`, which allows 36, is expected to fail. The system is not close to its floor here.
+The system takes 13 to 22 round trips at 900 ms, where the node's other calls fill its connections. It is not close to its floor here.
 More connections would close some of that gap, but every node would take them from a database that is overloaded already.
 
 From a second, every heartbeat times out, so the database counts as down. `a_failover_ends_soon_after_the_database_is_quick_again` shows that this does not outlast its cause: all streams were served after 1.7 to 4.1 s.
