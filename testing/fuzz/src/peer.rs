@@ -1,6 +1,7 @@
 //! What peers say. Requests go to a real node, from a stranger or from one that knows the secret.
 
 use bytes::Bytes;
+use freshet_core::cluster::SupportedVersions;
 use freshet_core::codec;
 use freshet_meta::{Database, Pairing, Wanted};
 use freshet_node::wire::{PacketHeader, PeerResponse, Update};
@@ -74,7 +75,8 @@ async fn greet(solo: &Solo, connection: &mut DuplexStream) {
     let Pairing { claim, peer_secret: secret, .. } =
         solo.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().pairing;
     let (magic, epoch) = (u64::from_be_bytes(*b"freshetI"), solo.node.epoch().unwrap());
-    let hello = [magic, 0, epoch.0, 0, 1, 0, 0, claim.generation.0, claim.nonce];
+    let version = SupportedVersions::THIS_RELEASE.newest.0.into();
+    let hello = [magic, 0, epoch.0, 0, version, 0, 0, claim.generation.0, claim.nonce];
     let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 48 + 32]);
     connection.write_all(&hello).await.unwrap();
     connection.read_exact(&mut welcome).await.unwrap();
