@@ -70,7 +70,6 @@ pub async fn create(
     }
 }
 
-/// On 0.2.0, a token that may only fork learns of a deletion only from a refusal.
 async fn last_deletion_of(
     cluster: &ClusterHandle,
     name: &StreamName,
@@ -78,8 +77,8 @@ async fn last_deletion_of(
     let look_up = Item { name: name.clone(), op: Op::LookUpName };
     match batch::send(cluster, [look_up.into()]).await.remove(0) {
         Ok(Answer::LookedUp { last_deletion }) => Ok(last_deletion),
-        Err(error) if error.is_transient() => Err(error),
-        _ => Ok(LogicalTime::default()),
+        Ok(_) => Err(Refusal::Unavailable.into()),
+        Err(error) => Err(error),
     }
 }
 

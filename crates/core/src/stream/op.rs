@@ -51,8 +51,7 @@ pub enum Op {
     /// Like [`LookUp`](Self::LookUp), but it gives the present time. A [`Replace`](Self::Replace) that is
     /// conditional on that is refused if an erasure of its prefix has begun since.
     LookUpToReplace,
-    /// A [`Configure`](Self::Configure) whose `expiry` replaces only an expiry of this kind. Until the upgrade from
-    /// release 0.2.0 is finalised, it replaces either kind.
+    /// A [`Configure`](Self::Configure) whose `expiry` replaces only an expiry of this kind.
     ConfigureOnly(ExpiryKind, Configure),
     /// Follows an [`Import`](Self::Import) that has not brought all of its original's producers. The cluster must
     /// have version 3.
@@ -208,8 +207,7 @@ pub enum Start {
     Time(Timestamp),
     /// A saved position. A later stream of the name [refuses](super::Refusal::OtherStream) it.
     Offset(Offset),
-    /// Like [`At`](Self::At), for a read that renews no TTL, such as an export's. It does renew one in a tail, and
-    /// until the upgrade from release 0.2.0 is finalised.
+    /// Like [`At`](Self::At), for a read that renews no TTL, such as an export's. It does renew one in a tail.
     PeekAt(Seq),
 }
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use freshet_client::{Chunk, Client, Error, Info, Refusal, Seq, Start, Stream, StreamChange};
+use freshet_client::{Client, Error, Info, Refusal, Seq, Start, Stream, StreamChange};
 
 use super::lookup::unless_deleted;
 
@@ -43,20 +43,12 @@ impl Inheritance {
         }))
     }
 
-    /// Reads on without keeping the fork alive, unless the node is of release 0.2.0, which cannot parse that.
-    async fn peek(&self) -> Result<Chunk, Error> {
-        match self.fork.read(Start::PeekAt(self.records.start)).await {
-            Err(Error::Rejected { status: 400, .. }) => {
-                self.fork.read(Start::At(self.records.start)).await
-            }
-            read => read,
-        }
-    }
-
     /// The next of the records, as a change of the fork. There are no more once that is deleted.
     pub async fn read(&mut self) -> Result<Option<StreamChange>, Error> {
         while !self.records.is_empty() {
-            let chunk = match unless_deleted(self.peek().await) {
+            // A peek does not keep the fork alive.
+            let peeked = self.fork.read(Start::PeekAt(self.records.start)).await;
+            let chunk = match unless_deleted(peeked) {
                 Ok(Some(chunk)) if chunk.info.id == self.change.id => chunk,
                 Ok(_) | Err(Error::Refused(Refusal::BeyondTail { .. })) => break,
                 Err(Error::Refused(
