@@ -134,3 +134,5 @@ After a rebuild or a restore the stop counts from the last setting, and with no 
 After a forward step, older streams and records last longer by up to the sum of all such steps, and by at most their TTL or retention and 10 s.
 
 **An independent check** began a real cluster whose database and store were an hour ahead of its node. Streams whose fixed expiry had passed only by those two stayed in reads, listings and feeds, also after a kill. A tail of one did not keep the node busy.
+
+**What is left is now [an assumption](true-limits.md),** and that page names the test which has replaced any expected failure above.

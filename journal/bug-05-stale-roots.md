@@ -117,3 +117,5 @@ The simulation met it too. In seed 101000397 at `bff8453b`, a node whose WAL end
 A restored run can have a label with a later epoch than the backup has of a shard. A trial with such a backup gave no false alarm: the run is named until a node adopts the shards, and their epochs then lie beyond all of the original's.
 
 `nothing_is_copied_twice_even_after_a_kill_and_torn_copies_are_replaced` took the reads of labels for copies, and failed whenever its kill left an unnamed run. It now counts the reads of the runs that the backup has, and checks that it gains no other.
+
+**What is left is now [an assumption](true-limits.md),** and that page names the test which has replaced any expected failure above.

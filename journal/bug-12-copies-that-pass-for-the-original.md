@@ -73,3 +73,5 @@ These were weighed on paper:
 | The ID of the node's machine | Nodes keep no state, and may all come back on new machines. A clone keeps the ID. |
 
 The same argument holds for a copy of the bucket under its name, to which the original has added nothing.
+
+**What is left is now [an assumption](true-limits.md),** and that page names the test which has replaced any expected failure above.

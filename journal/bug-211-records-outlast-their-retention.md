@@ -31,3 +31,5 @@ The promises allow two wrong clocks, so both histories count. The node reads the
 So Freshet serves it. It is the same choice as for [a reboot with one clock](bug-01-wrong-clocks.md#one-clock-and-a-reboot): time that is in doubt ages nothing.
 
 **Two fresh seeds of 0.2.0,** 910011596 and 920000837 with three log buckets, are this case. After a rebuild the first node's clock was 16 to 17 minutes slow, and it set the time 122 s and 83 s behind the database's.
+
+**What is left is now [an assumption](true-limits.md),** and that page names the test which has replaced any expected failure above.

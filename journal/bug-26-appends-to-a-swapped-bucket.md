@@ -154,3 +154,5 @@ Both pass that test, and fail three others that must hold:
 **Attempts to break the latest fix.** With 88 PUTs sent to another store under load and kills, a trial lost none of 2,656 appends. But a rebuild did not read its runs back, and lost 109 records to one stray PUT.
 It now replays until they and its fences read back: `a_rebuild_loses_nothing_if_the_bucket_is_swapped_for_its_put_alone` failed before. The trial also found [bug 151](bug-151-compaction-missed-its-own-deletion.md).
 The placeholders above were that trial's idea.
+
+**What is left is now [an assumption](true-limits.md),** and that page names the test which has replaced any expected failure above.

@@ -60,3 +60,5 @@ A proxy then takes the end, and closes the connection. From then on the cluster 
 A stream that is kept for a further time T is lost to a stall of over T, and one that is kept for ever breaks the TTL for each reader that leaves so. There is no connection left to probe.
 
 `a_stalled_client_behind_a_proxy_that_has_taken_its_tails_end_keeps_its_stream` is expected to fail. Its twin, `a_stream_expires_once_its_reader_at_a_node_that_is_cut_off_has_read_the_end`, sends the node the same bytes, and passes.
+
+**What is left is now [an assumption](true-limits.md),** and that page names the test which has replaced any expected failure above.

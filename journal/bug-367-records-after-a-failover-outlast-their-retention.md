@@ -19,3 +19,5 @@ It costs two small entries for each stream after a failover, and a look at the c
 The new owner has seen the same in both cases. A record that has been shown as trimmed cannot come back, and a retry that is refused is repeated for ever. So B is late, which destroys nothing.
 
 **The tests** are `a_record_from_just_after_a_failover_does_not_outlast_its_retention`, and `a_record_behind_another_producers_replayed_one_does_not_outlast_its_retention`, which is expected to fail.
+
+**What is left is now [an assumption](true-limits.md),** and that page names the test which has replaced any expected failure above.

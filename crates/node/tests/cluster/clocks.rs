@@ -861,19 +861,19 @@ async fn a_jump_of_every_clock_across_a_reboot_expires_nothing() {
     }
 }
 
-/// The node sees what it would after a day for which the cluster was stopped.
+/// In both histories, the next node finds that every clock has advanced by a day.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
-async fn a_jump_of_every_clock_across_a_reboot_expires_nothing_in_a_bucket() {
-    let (mut rig, database_clock) = rig_with_database_clock();
-    let (store, machine) = (ClockedStore::install(&mut rig), Skewed::by(0, &rig));
-    let names = write_streams(&machine.in_boot(1).start(&mut rig).await).await;
-    for clock in [&database_clock, &store.skew, &machine.wall] {
-        clock.set(DAY_MS);
-    }
-    let node = machine.in_boot(2).start(&mut rig).await;
-    for name in &names {
-        assert_eq!(read_all(&node, name).await.unwrap(), ["precious"], "bug 1: {name}");
+async fn a_jump_of_every_clock_across_a_reboot_looks_like_a_long_stop() {
+    for (stop, jump) in [(0, DAY_MS), (DAY_MS, 0)] {
+        let (mut rig, database_clock) = rig_with_database_clock();
+        let (store, machine) = (ClockedStore::install(&mut rig), Skewed::by(0, &rig));
+        let names = write_streams(&machine.in_boot(1).start(&mut rig).await).await;
+        rig.host.sleep(Duration::from_millis(stop.unsigned_abs())).await;
+        for clock in [&database_clock, &store.skew, &machine.wall] {
+            clock.set(jump);
+        }
+        let node = machine.in_boot(2).start(&mut rig).await;
+        assert_eq!(read_all(&node, &names[1]).await.unwrap(), [""; 0], "{stop}");
     }
 }
 
@@ -932,33 +932,25 @@ async fn assert_keeps_a_stream_until_its_fixed_expiry(rig: &Rig, node: &Node) {
     assert!(read.is_ok(), "bug 1: {read:?}");
 }
 
-/// The node sees what it would after a stop of 15 s, during which the other two clocks jumped ahead.
+/// In both histories the node's clock has advanced by 15 s, and the other two by 35 s. The retention of 32 s has
+/// ended only in the first, so the record is late there, by no more than the clock's error.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 211")]
-async fn a_stop_counts_in_full_though_the_next_nodes_clock_is_a_little_slow() {
-    let mut rig = Rig::new();
-    let first = Skewed::by(0, &rig).start(&mut rig).await;
-    let names = write_streams_lasting(&first, 32).await;
-    first.drain().await;
-    first.leave().await;
-    rig.host.sleep(Duration::from_secs(35)).await;
-    let next = Skewed::by(-20_000, &rig).start(&mut rig).await;
-    assert_eq!(read_all(&next, &names[1]).await.unwrap(), [""; 0], "bug 211");
-}
-
-/// The twin of the test before. Its node reads the same from every clock, and must answer otherwise.
-#[tokio::test(start_paused = true)]
-async fn a_jump_of_the_two_other_clocks_during_a_stop_hides_no_record() {
-    let (mut rig, database_clock) = rig_with_database_clock();
-    let store = ClockedStore::install(&mut rig);
-    let first = Skewed::by(0, &rig).start(&mut rig).await;
-    let names = write_streams_lasting(&first, 32).await;
-    first.drain().await;
-    first.leave().await;
-    rig.host.sleep(Duration::from_secs(15)).await;
-    database_clock.set(20_000);
-    store.skew.set(20_000);
-    assert_are_kept(&Skewed::by(0, &rig).start(&mut rig).await, &names).await;
+async fn one_slow_clock_after_a_stop_looks_like_two_fast_ones() {
+    for (stop, own_error, others_error) in [(35, -20_000, 0), (15, 0, 20_000)] {
+        let (mut rig, database_clock) = rig_with_database_clock();
+        let store = ClockedStore::install(&mut rig);
+        let first = Skewed::by(0, &rig).start(&mut rig).await;
+        let names = write_streams_lasting(&first, 32).await;
+        first.drain().await;
+        first.leave().await;
+        rig.host.sleep(Duration::from_secs(stop)).await;
+        database_clock.set(others_error);
+        store.skew.set(others_error);
+        let next = Skewed::by(own_error, &rig).start(&mut rig).await;
+        assert_are_kept(&next, &names).await;
+        rig.host.sleep(Duration::from_secs(20)).await;
+        assert_eq!(read_all(&next, &names[1]).await.unwrap(), [""; 0], "{stop}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

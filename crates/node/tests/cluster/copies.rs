@@ -551,15 +551,22 @@ async fn a_dump_that_is_restored_at_the_originals_address_gets_the_bucket_by_a_c
     rig.start_with_database_of(&copy).await.unwrap();
 }
 
+/// The original must get its bucket after a power loss, and the clone gives a node the same answers.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 12")]
-async fn a_copy_of_the_servers_files_at_the_originals_address_does_not_get_the_bucket() {
-    let mut rig = Rig::new();
-    rig.reach_database_at("localhost");
-    drop(rig.start(1).await);
-    let copy = rig.copy().await;
-    copy.database.set_lineage(rig.database.lineage(None).await.unwrap());
-    assert!(rig.start_with_database_of(&copy).await.is_err(), "bug 12: the copy has the bucket");
+async fn a_clone_of_the_database_at_its_address_looks_like_the_original() {
+    for is_clone in [false, true] {
+        let mut rig = Rig::new();
+        rig.reach_database_at("localhost");
+        let node = rig.start(1).await.remove(0);
+        create(&node, &name(0)).await;
+        append(&node, &name(0), 0, "kept").await;
+        drop(node);
+        let clone = rig.copy().await;
+        clone.database.set_lineage(rig.database.lineage(None).await.unwrap());
+        rig.database.restart_as(Incarnation(rig.host.random() / 2));
+        let node = rig.start_with_database_of(if is_clone { &clone } else { &rig }).await.unwrap();
+        assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["kept"], "{is_clone}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

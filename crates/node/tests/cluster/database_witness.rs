@@ -84,10 +84,13 @@ async fn a_backup_goes_on_without_a_database_that_is_silent_or_another_clusters(
     assert_eq!(vault.take().await.streams, 1);
 }
 
+/// The bucket of the second history is a copy from the moment at which the first ends.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 5")]
-async fn a_backup_without_the_database_notices_the_loss_of_all_that_the_last_owner_has_written() {
-    let vault = Vault::of(&put_bucket_back(LastWriter::Standby, 1).await);
-    let _outage = vault.source_faults.hold("sql");
-    assert!(vault.try_take_with_database().await.is_err(), "bug 5");
+async fn without_the_database_a_bucket_that_has_lost_its_last_writes_looks_like_an_earlier_death() {
+    for lost_records in [0, 1] {
+        let vault = Vault::of(&put_bucket_back(LastWriter::Standby, lost_records).await);
+        assert_eq!(vault.try_take_with_database().await.is_err(), lost_records > 0);
+        let _outage = vault.source_faults.hold("sql");
+        assert_eq!(vault.try_take_with_database().await.unwrap().streams, 1);
+    }
 }

@@ -128,16 +128,20 @@ async fn a_fixed_expiry_that_the_clock_jumps_over_keeps_the_time_that_it_had_lef
     }
 }
 
-/// The node sees what it would if its clock had been a day slow, and were now right.
+/// The first history's clock jumps a day ahead. The second's was a day slow, and is corrected.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 1:")]
-async fn no_fixed_expiry_is_early_though_every_clock_stays_ahead() {
-    let (mut rig, machine) = rig_with_one_clock();
-    let node = reboot(&mut rig, &machine, 0).await;
-    create_with(&node, 0, expiring(Expiry::At(node.host().wall() + SECOND * 86_420))).await;
-    machine.wall.set(DAY_MS);
-    rig.host.sleep(SECOND * 30).await;
-    assert!(exists(&node, &name(0)).await, "bug 1: it has expired a day early");
+async fn a_jump_of_every_clock_looks_like_their_correction() {
+    for error in [0, -DAY_MS] {
+        let (mut rig, machine) = rig_with_one_clock();
+        machine.wall.set(error);
+        let node = machine.in_boot(0).start(&mut rig).await;
+        create_with(&node, 0, expiring(Expiry::At(node.host().wall() + SECOND * 86_420))).await;
+        machine.wall.set(error + DAY_MS);
+        rig.host.sleep(SECOND * 10).await;
+        assert!(exists(&node, &name(0)).await, "{error}");
+        rig.host.sleep(SECOND * 20).await;
+        assert!(!exists(&node, &name(0)).await, "{error}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::rebuild::lose_and_rebuild;
-use crate::rig::{Rig, SKIPPED, append, create, history, name, read_all, stamped};
+use crate::rig::{Rig, SKIPPED, append, create, history, name, read_all};
 use crate::wal::{Harm, WalMark, WalObject, blank_keys, wal_objects};
 
 const RECORDS: [&str; 3] = ["a", "b", "c"];
@@ -247,14 +247,23 @@ async fn a_running_writer_goes_on_past_unused_keys_that_are_lost_or_torn() {
     }
 }
 
-/// A replica answers every request as the original would.
+/// The two histories are one until the writer dies. Then the address stays with the replica, or goes back.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 26")]
-async fn no_append_is_acknowledged_while_the_address_leads_to_a_current_replica() {
-    let (rig, node, faults) = start().await;
-    faults.swap_store(rig.copy().await.store);
-    let answer = node.call(name(0), stamped(0, "astray")).await;
-    assert!(answer.is_err(), "bug 26: {answer:?}");
+async fn a_current_replica_looks_like_its_original_and_a_recovery_reports_what_went_astray() {
+    for goes_back in [false, true] {
+        let (mut rig, node, faults) = start().await;
+        let replica = rig.copy().await.store;
+        faults.swap_store(replica.clone());
+        append(&node, &name(0), 0, "astray").await;
+        drop(node);
+        if goes_back {
+            let read = read_after_failover(&rig).await;
+            assert!(matches!(read, Err(Refusal::Damaged(_))), "{read:?}");
+        } else {
+            rig.store = replica;
+            assert_eq!(read_after_failover(&rig).await.unwrap(), ["astray"]);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

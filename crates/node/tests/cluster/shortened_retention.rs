@@ -202,9 +202,25 @@ async fn a_second_failover_renews_no_record_that_only_the_first_has_replayed() {
     assert_eq!(inspect(&node, 0).await.first, Seq(1));
 }
 
+/// The two histories are one until 6 s after the failover. Only then does the first record's producer retry, or not.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 367")]
-async fn a_record_behind_another_producers_replayed_one_does_not_outlast_its_retention() {
-    let firsts = first_records_after_a_failover(append_of(Some("one"), 0), append_of(None, 0));
-    assert_eq!(firsts.await[1], Seq(2), "bug 367");
+async fn a_record_waits_behind_a_replayed_one_whose_retry_may_come_but_for_at_most_ten_seconds() {
+    for is_retried in [true, false] {
+        let rig = Rig::new();
+        let node = rig.start(1).await.remove(0);
+        create_with_retention(&node, 4).await;
+        node.call(name(0), append_of(Some("one"), 0)).await.unwrap();
+        drop(node);
+        let node = &rig.start(1).await[0];
+        node.call(name(0), append_of(None, 0)).await.unwrap();
+        let latest_end = rig.host.sleep(SECOND * (4 + 10) + SECOND / 2);
+        rig.host.sleep(SECOND * 6).await;
+        if is_retried {
+            node.call(name(0), append_of(Some("one"), 0)).await.unwrap();
+        }
+        let Info { first, next, .. } = inspect(node, 0).await;
+        assert_eq!(first..next, Seq(0)..Seq(2));
+        latest_end.await;
+        assert_eq!(inspect(node, 0).await.first, Seq(2), "{is_retried}");
+    }
 }

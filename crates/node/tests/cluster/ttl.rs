@@ -467,20 +467,26 @@ async fn a_ttl_outlasts_a_time_in_which_its_clients_relay_cannot_reach_the_owner
     assert!(!exists(&owner, &name(0)).await);
 }
 
-/// The node sees what it would if the proxy's client had read the end and left.
+/// In the first history the client reads the end and leaves. In the second it has stalled. The proxy does the same.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 27")]
-async fn a_stalled_client_behind_a_proxy_that_has_taken_its_tails_end_keeps_its_stream() {
-    assert_stream_outlives_a_cut(async |relay| {
-        let mut upstream = ask_for_events(relay).await;
-        let (client, mut downstream) = tokio::io::duplex(4096);
-        let proxy = async move {
-            tokio::io::copy(&mut upstream, &mut downstream).await.unwrap();
-            downstream
+async fn a_stalled_client_behind_a_proxy_that_has_taken_its_tails_end_looks_like_one_that_has_left()
+{
+    for is_stalled in [false, true] {
+        let behind_a_proxy = async |relay: &Node| {
+            let mut upstream = ask_for_events(relay).await;
+            let (mut client, mut downstream) = tokio::io::duplex(4096);
+            let proxy_and_client = async move {
+                tokio::io::copy(&mut upstream, &mut downstream).await.unwrap();
+                drop((upstream, downstream));
+                if is_stalled {
+                    std::future::pending::<()>().await;
+                }
+                client.read_to_end(&mut Vec::new()).await.unwrap()
+            };
+            Some(relay.host().spawn(ThreadPool::Requests, proxy_and_client))
         };
-        (client, relay.host().spawn(ThreadPool::Requests, proxy))
-    })
-    .await;
+        assert!(!outlives_a_cut(behind_a_proxy).await, "{is_stalled}");
+    }
 }
 
 async fn assert_stream_outlives_a_cut<Reader>(stall: impl AsyncFnOnce(&Node) -> Reader) {
