@@ -193,7 +193,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 ### The WAL and its recovery
 
 - [Bug 7](bug-07-long-gaps.md): a long gap in a WAL passed for its end. In a ring, lost objects show as missing keys.
-- [Bug 25](bug-25-lost-end-of-a-wal.md): the loss of a WAL's end went unnoticed. Two objects hold each batch, and a witness knows of it. A batch without a witness stays open.
+- [Bug 25](bug-25-lost-end-of-a-wal.md): the loss of a WAL's end went unnoticed. Two objects hold each batch, and a writer with peers acknowledges none without a witness.
 - [Bug 54](bug-54-failover-after-an-outage.md): a recovery commits the dead node's uncommitted checkpoints instead of replaying their batches.
 - [Bug 73](bug-73-last-log-bucket.md): a WAL's end is fixed only after the last bucket has had a second to answer.
 - [Bug 15](bug-15-emptied-log-buckets.md): a node looks for its cookies before it adopts, and a recovery reads emptied buckets too.
@@ -242,7 +242,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 220](bug-220-hang-after-the-note.md): an overwrite releases its hold before it ends its note.
 - [Bug 225](bug-225-second-run-undid-an-erasure.md): erasures are logged as keyed hashes, and no restore undoes them.
 - [Bug 207](bug-207-wals-left-by-a-move.md): no purge is confirmed beside the WALs of a moved or restored cluster's original.
-- [Bug 208](bug-208-positions-in-a-copied-folder.md), partly open: a copied `freshet-data/` begins a life of its own.
+- [Bug 208](bug-208-positions-in-a-copied-folder.md): a copied `freshet-data/` begins a life of its own, and salts guard against snapshots.
 - [Bug 279](bug-279-feed-after-an-undone-deletion.md): a running feed dropped the new records of a stream whose deletion a rollback had undone.
 - [Bug 18](bug-18-unchecked-second-copy.md): a copy is mended only in the parts that were checked in the original.
 - [Bug 19](bug-19-prefix-restore.md): `restore --prefix` applies what was due, and checks before it deletes.
@@ -422,7 +422,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 197](bug-197-long-append-unreadable.md): one append of a million values could not be read with its numbers.
 - [Bug 198](bug-198-plain-reads-of-small-appends.md): plain reads of many small appends aborted a node.
 - [Bug 205](bug-205-changed-time-and-retention.md): `changed_ms` is a client's last change, which a retention's trim does not move.
-- [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock (open).
+- [Bug 211](bug-211-records-outlast-their-retention.md): records outlast their retention after a recovery, or under a slow clock.
 - [Bug 212](bug-212-fork-reads-of-small-appends.md): reads of a fork of small appends took a node past its memory.
 - [Bug 213](bug-213-idle-feeds-starve-another.md): idle feeds kept another from catching up.
 - [Bug 214](bug-214-held-writes-on-a-slow-store.md): without the database, a very slow store failed writes with deadlines.
@@ -471,7 +471,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ### Fixed or found since 0.2.0
 
-- [Bug 7](bug-07-silence-of-a-listing-or-a-bucket.md): a witness covers a slow bucket, and a lone node waits for its listing. A batch without a witness stays open.
+- [Bug 7](bug-07-silence-of-a-listing-or-a-bucket.md): a witness covers a slow bucket, and a lone node waits for its listing.
 - [Bug 295](bug-295-joined-runs.md): ranks come from one function, and a shard is sorted before it is served.
 - [Bug 296](bug-296-offsets-of-no-stream.md): an acknowledgement names its stream, and a forgotten tag fits none.
 - [Bug 297](bug-297-appends-returned-numbers.md): every append returns the server's offset.
@@ -486,7 +486,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 306](bug-306-old-export-began-again.md): an export leaves a file that 0.1.0 refuses.
 - [Bug 307](bug-307-batches-with-one-copy.md): every object carries the batch before it, and only two copies make a batch durable.
 - [Bug 308](bug-308-no-answer-taken-for-absence.md): surveys wait for every key, and each WAL is audited by itself.
-- [Bug 309](bug-309-forgotten-write-beside-a-lost-key.md): a witness has it reported. A batch without a witness stays open.
+- [Bug 309](bug-309-forgotten-write-beside-a-lost-key.md): a witness has it reported.
 - [Bug 310](bug-310-two-lost-unused-keys.md), open: nothing can tell unused keys from lost records, and the status says so.
 - [Bug 311](bug-311-ttl-ends-in-an-outage.md): each shard keeps its outages, and a TTL that lapses in one gets a grace.
 - [Bug 312](bug-312-nginx-logs-tokens.md): nginx keeps no error log for Freshet, and has a format without queries.
@@ -512,7 +512,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 332](bug-332-page-hung-on-open-tokens.md): the token stream is ended on every path.
 - [Bug 333](bug-333-narrow-uplink.md): large calls that have timed out go again one at a time.
 - [Bug 334](bug-334-new-append-says-not-found.md): a client tells its producers of its own deletions.
-- [Bug 335](bug-335-events-garbled-text.md): a character goes with the record that completes it. A change from a plain read is still open.
+- [Bug 335](bug-335-events-garbled-text.md): a character goes with the record that completes it.
 - [Bug 336](bug-336-one-stream-ends-every-follow.md): after the patience, a stream's transient error ends that stream alone.
 - [Bug 337](bug-337-silent-token-function.md): the waiters share a failed renewal.
 - [Bug 338](bug-338-fork-without-keep-last.md): the header is read.
@@ -527,7 +527,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 347](bug-347-salvage-between-rounds.md): rounds go on while an old fork is a new suspect.
 - [Bug 348](bug-348-killed-overwrite-left-empty-forks.md): a stream takes no other client's append until its restore has ended.
 - [Bug 349](bug-349-era-of-a-restored-stream.md): a restored stream takes the era of its own shard.
-- [Bug 350](bug-350-deep-forks-forgot-offsets.md): a head keeps all of its originals; an import still brings only 128 (partly open).
+- [Bug 350](bug-350-deep-forks-forgot-offsets.md): a head keeps all of its originals.
 - [Bug 351](bug-351-restore-note-after-a-resume.md): a restore's note is read past its lost numbers.
 - [Bug 352](bug-352-offset-after-a-final-skip.md): skipped numbers after a restore's last append count as copied.
 - [Bug 353](bug-353-stray-files-among-backups.md): only keys of the right form are backups.
@@ -545,7 +545,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 365](bug-365-purge-of-a-large-bucket.md): each page of versions is retried by itself.
 - [Bug 366](bug-366-purge-waits-for-repaired-damage.md): each request for a purge has the damage checked again.
 - [Bug 367](bug-367-records-after-a-failover-outlast-their-retention.md): a write ends the head start of replayed records, unless they are another producer's.
-- [Bug 368](bug-368-ttl-waits-for-the-database.md): a lone node waits for no relay.
+- [Bug 368](bug-368-ttl-waits-for-the-database.md): each peer tells the owner that it reaches it.
 - [Bug 369](bug-369-fractional-expiry.md): `exp` is read as `iat` is.
 - [Bug 370, at the server](bug-370-requests-held-in-a-pause.md): a node that wakes from a long pause refuses the changes that it held.
 - [Bug 370](bug-370-late-erasure-by-name.md): a name is planned and erased by ID, as a prefix is.
@@ -620,7 +620,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 439](bug-439-reopened-queue-undoes-an-erasure.md): the fix of bug 334 is undone.
 - [Bug 440](bug-440-late-first-use-in-a-child.md): a thread takes the place of a finalizer that comes too late.
 - [Bug 441](bug-441-cancelled-reads-pile-up.md): abandoned requests are bounded, and end after a second.
-- [Bug 442](bug-442-rebuild-ends-ttls.md): a rebuild notes an outage from the last table on; still open for `restore --prefix`.
+- [Bug 442](bug-442-rebuild-ends-ttls.md): a marker is a sign of life, and every restore judges TTLs as of the last.
 - [Bug 443](bug-443-late-first-value.md): an `appendAll` that waits creates its stream first.
 - [Bug 444](bug-444-denied-wal-object.md), ruled out: the tools give up on a denied WAL object after a minute.
 - [Bug 445](bug-445-patient-appends-on-a-narrow-store.md), open: two copies on a very narrow store outlast a call's deadline.
@@ -662,9 +662,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 471](bug-471-slow-runs-sealed-writers.md): the first fix of bug 426 sealed healthy writers, and was undone.
 - [Bug 495](bug-495-shortened-retention-keeps-inherited-records.md): a cohort's beginning gives a fork's age.
 - [Bug 501](bug-501-ttl-ends-between-failed-loads.md): a shard is out from a failed load until its owner can read that head.
-- [Bug 503](bug-503-later-ttl-under-a-stalled-reader.md): open. A response of events does not learn of a later TTL.
+- [Bug 503](bug-503-later-ttl-under-a-stalled-reader.md): a live response does not depend on having seen a TTL.
 - [Bug 513](bug-513-restore-ends-a-fixed-expiry-early.md): a restore judges a fixed expiry by the earliest clock.
-- [Bug 515](bug-515-held-append-undoes-an-erasure.md): open. A node carries out a creating append after a short pause.
+- [Bug 515](bug-515-held-append-undoes-an-erasure.md): after any pause, a node refuses what may create a stream and names no last deletion.
 - [Bug 500](bug-500-standbys-without-owner-or-database.md): a node that reaches no owner and no database sends its clients elsewhere.
 - [Bug 294](bug-294-slow-keys.md): slow keys get no healthy node sealed, but a failover must wait for them.
 - [Bug 491](bug-491-replays-starved-new-tails.md): a batch tail's wait for memory rises in priority.
@@ -674,10 +674,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 478](bug-478-init-beside-a-mistyped-store.md): `init` checks a used database's pairing.
 - [Bug 479](bug-479-comment-in-a-log-bucket-or-a-sqlite-path.md): a log bucket's URL and a SQLite path may not end in a comment.
 - [Bug 480](bug-480-rebuild-forgets-the-grace.md): markers and backups have the shards' outages.
-- [Bug 497](bug-497-second-restore-undoes-erasures.md): open. A restore knows no successor of its original.
-- [Bug 498](bug-498-loss-hides-a-restored-copy.md): open. A restored copy does not name its original.
-- [Bug 512](bug-512-erasures-in-a-damaged-backup.md): open. A restore passes over a damaged later backup.
-- [Bug 516](bug-516-retry-after-a-restore-by-prefix.md): open. A restore by prefix forgets producers.
+- [Bug 497](bug-497-second-restore-undoes-erasures.md): a restore names the cluster that served last.
+- [Bug 498](bug-498-loss-hides-a-restored-copy.md): a restored copy names its original.
+- [Bug 512](bug-512-erasures-in-a-damaged-backup.md): a restore fails at a damaged later backup.
+- [Bug 516](bug-516-retry-after-a-restore-by-prefix.md): a restore by prefix imports the saved head.
 - [Bug 490](bug-490-backup-has-copies-without-links.md): one more round gives a backup the links of young copies.
 - [Bug 510](bug-510-moved-original-with-log-buckets.md): a restore takes its original's name from the markers.
 - [Bug 486](bug-486-pause-uses-up-a-witness-time.md): a pause no longer uses up the time that a witness has to answer.
@@ -699,17 +699,27 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 505](bug-505-failed-edit-overwrote-a-later-one.md): a failed edit yields to later turns.
 - [Bug 506](bug-506-edit-beside-an-unfinished-answer.md): an answer is dropped with its question.
 - [Bug 507](bug-507-denial-revived-an-approval.md): an approval needs its answer's first turn.
-- [Bug 508](bug-508-rendered-page-misses-an-answer.md): open; a replay of a finished answer has side effects.
+- [Bug 508](bug-508-rendered-page-misses-an-answer.md): a resumption compares with the page.
 - [Bug 509](bug-509-feed-gives-up-after-repeats.md): ruled out.
 - [Independent checks](independent-checks.md): what was tried against the fixes, and which proofs hold.
 - [Bug 518](bug-518-old-node-sealed-new-ones.md): silent runs count only from version 2.
 - [Bug 519](bug-519-slow-runs-delay-a-seal.md): open; slow runs delay every seal for a stall.
-- [Bug 520](bug-520-reboot-revives-a-fixed-expiry.md): a stream whose expiry is put off takes no appends. The delay itself is open.
-- [Bug 521](bug-521-stalled-reader-outlasts-its-token.md): open; a full socket hides a token's end.
-- [Bug 524](bug-524-eventsource-and-charsets.md): open; a browser's `EventSource` refuses text in another charset.
-- [Bug 527](bug-527-backward-pages-from-a-marked-offset.md): open; backward pages from an event's offset repeat bytes.
-- [Bug 528](bug-528-held-bytes-after-a-trim.md): open; a reader of events can miss the start of a character.
-- [Bug 522](bug-522-create-beside-must-exist.md): open; `--create` is refused beside a variable that is false.
-- [Bug 523](bug-523-deep-forks-through-an-old-node.md): open; a deep fork is not restored through a node of 0.2.0.
-- [Bug 529](bug-529-tools-before-a-copys-first-start.md): open; a backup or a rebuild fails before a copy's first start.
+- [Bug 520](bug-520-reboot-revives-a-fixed-expiry.md): with bug 533: only a jump that an uptime has seen puts a fixed expiry off.
+- [Bug 521](bug-521-stalled-reader-outlasts-its-token.md): a full socket hid a token's end.
+- [Bug 524](bug-524-eventsource-and-charsets.md): with bug 534: events of text are always UTF-8.
+- [Bug 527](bug-527-backward-pages-from-a-marked-offset.md): a marked offset is a position among bytes, for all its users.
+- [Bug 528](bug-528-held-bytes-after-a-trim.md): a trim and an event's ID lost the start of a character.
+- [Bug 522](bug-522-create-beside-must-exist.md): a switch whose variable is false is not given.
+- [Bug 523](bug-523-deep-forks-through-an-old-node.md): it went with the nodes of 0.2.0.
+- [Bug 529](bug-529-tools-before-a-copys-first-start.md): a backup or a rebuild failed before a copy's first start.
 - [Bug 526: expired tokens work while every clock is slow](bug-526-tokens-on-one-slow-clock.md)
+- [Bugs 530 and 531](bug-530-clients-that-are-kept-away.md): every refusal renews its stream or becomes an outage, and a silent node counts as cut off.
+- [Bug 532](bug-532-key-retire-leaves-the-key.md): one function replaces files, through links and with their permissions.
+- [Bug 535](bug-535-revoked-token-at-a-cut-off-node.md): tokens are taken under a lease of 2 s, which the settings' shard or any of eight beacons renews.
+- [Bug 536](bug-536-stale-page-dropped-turns.md): an edit or a regeneration replaces only what its page has seen.
+- [Bug 537](bug-537-outbox-after-a-restore.md): a feed gives records keys that outlast a restore.
+- [Bugs 538 and 539](bug-538-chat-records-of-any-size-and-shape.md): any message may go into pieces, and readers skip records of other shapes.
+- [Bug 540](bug-540-reload-ran-a-tool-again.md): a call is given out once, in the tab whose request it answers.
+- [A chat's transport sees its page](chat-transport-sees-its-page.md): a resumption takes no call backwards (bugs 374, 401 and 508).
+- [Offsets and positions name their history](offsets-name-their-history.md): each node epoch salts the offsets that it creates, and a position names the log's fingerprint and its owners' WALs.
+- [True limits](true-limits.md): eight bugs that no node can tell from a sound history became assumptions.

@@ -7,7 +7,7 @@
 | The promise check's late retentions | Any fault of any node excused them. | On one record of the churn, the rule from before renewals judged 5,459 looks and failed 253. The loosened rule judged 2,410. | Only the end of the epoch that owned the write excuses it, where the maps tell that epoch. That judges 3,078, and all hold. |
 | `a_read_can_start_at_the_last_records_or_at_a_time` | It took its time from the cluster, and nobody had reviewed that. | It is as strict about `since`: the time is 1 ms after the first records, which must be left out, and the later ones must come. It no longer shows that a new cluster's time is the machine's to 1 ms, which is not promised. | Unchanged |
 | `uncommitted_checkpoints_are_not_compacted_and_share_one_commit` | It counted three commits in 1 of 2,500 seeds. | All ten checkpoints had shared one. The third came 200 ms later, for the empty batch of a WAL that has fallen idle. | The outage lasts until that batch is checkpointed too. |
-| A writer that wakes up after both of its copies were forgotten | No test had it. | It acknowledges the record, which the recovery lacks. Both of its PUTs had succeeded, so this is [bug 25's limit](../docs/known-issues.md#limits-that-no-system-could-tell-apart). A receipt used to catch it, unless that was forgotten too. | `a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_forgotten` is expected to fail. |
+| A writer that wakes up after both of its copies were forgotten | No test had it. | It acknowledges the record, which the recovery lacks. Both of its PUTs had succeeded, so this is [bug 25's limit](../docs/promises.md#what-no-node-can-tell-apart). A receipt used to catch it, unless that was forgotten too. | `a_writer_that_wakes_up_acknowledges_nothing_of_which_both_copies_were_forgotten` is expected to fail. |
 
 ## Seed 16 at `3cc2fe82`
 
