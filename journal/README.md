@@ -723,3 +723,4 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [A chat's transport sees its page](chat-transport-sees-its-page.md): a resumption takes no call backwards (bugs 374, 401 and 508).
 - [Offsets and positions name their history](offsets-name-their-history.md): each node epoch salts the offsets that it creates, and a position names the log's fingerprint and its owners' WALs.
 - [True limits](true-limits.md): eight bugs that no node can tell from a sound history became assumptions.
+- [Named witnesses](named-witnesses.md): a writer with peers acknowledges nothing without a witness, and its heartbeat names those that a recovery asks.

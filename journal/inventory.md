@@ -2,6 +2,7 @@
 
 The review of `72a49042` listed every failure that the journal, the documents or the tests admit: losses (l), wrong answers (w), leaks (s), crashes and hangs (c), late answers (u), untraced failures (x) and loosened tests (t).
 A row is open until it has been fixed, ruled out, or shown to be harmless.
+The verdicts are those of `68a9f1c4`. [The known issues](../docs/known-issues.md) and [the true limits](true-limits.md) have what is left of the open rows.
 
 | Row | Recorded in | Verdict | Reason |
 |---|---|---|---|
