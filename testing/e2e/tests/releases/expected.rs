@@ -56,13 +56,23 @@ impl Expected {
         }
     }
 
-    /// Checks that subscriptions, groups and saved positions go on where they were.
-    pub async fn check_consumers(&self, node: &Node) {
+    /// Checks that subscriptions, groups and saved positions go on where they were. A subscription that
+    /// records no key waits for the upgrade's step, which is to repeat its `PUT`.
+    pub async fn check_consumers(&self, node: &Node, records_keys: bool) {
         for saved in self.of_each_layer("consumers") {
             let path = text(&saved["subscription"]);
             let shown: Value = node.get(path).await.json().await.unwrap();
             assert_has(&shown, &saved["shown"], path);
-            assert_eq!(shown["paused"], Value::Null);
+            assert_eq!(shown["paused"].is_null(), records_keys, "{shown}");
+            if !records_keys {
+                let mut settings = saved["shown"].clone();
+                settings.as_object_mut().unwrap().remove("streams");
+                let repeated = node.request(Method::PUT, path).json(&settings).send().await;
+                repeated.unwrap().error_for_status().unwrap();
+                let shown: Value = node.get(path).await.json().await.unwrap();
+                assert_has(&shown, &saved["shown"], path);
+                assert_eq!(shown["paused"], Value::Null);
+            }
 
             let joined = node.post("/v1/feed/commit", &saved["join"]).await;
             let joined: Value = joined.json().await.unwrap();

@@ -47,6 +47,8 @@ release!(release_67822936, "67822936");
 release!(release_72a49042, "72a49042");
 release!(release_68a9f1c4, "68a9f1c4");
 
+/// The releases whose subscriptions do not record the key of their token.
+const WITHOUT_KEYS: [&str; 2] = ["070fa5e", "67822936"];
 /// The release that this build runs beside.
 const LAST_RELEASE: &str = "68a9f1c4";
 
@@ -113,7 +115,7 @@ async fn open_postgres(release: &str) {
     frozen.run("adopt-database").await;
     let node = frozen.start().await;
     frozen.expected.check(&node).await;
-    frozen.expected.check_consumers(&node).await;
+    frozen.expected.check_consumers(&node, !WITHOUT_KEYS.contains(&release)).await;
     frozen.expected.check_appends(&node).await;
 }
 
@@ -122,7 +124,7 @@ async fn rebuild(release: &str) {
     frozen.run("rebuild").await;
     let node = frozen.start().await;
     frozen.expected.check(&node).await;
-    frozen.expected.check_consumers(&node).await;
+    frozen.expected.check_consumers(&node, !WITHOUT_KEYS.contains(&release)).await;
 }
 
 async fn restore(release: &str) {
