@@ -724,3 +724,4 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Offsets and positions name their history](offsets-name-their-history.md): each node epoch salts the offsets that it creates, and a position names the log's fingerprint and its owners' WALs.
 - [True limits](true-limits.md): eight bugs that no node can tell from a sound history became assumptions.
 - [Named witnesses](named-witnesses.md): a writer with peers acknowledges nothing without a witness, and its heartbeat names those that a recovery asks.
+- [The copy of a witnessed batch](copy-of-a-witnessed-batch.md): a recovery copies the last acknowledged batch too.
