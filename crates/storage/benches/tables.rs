@@ -213,7 +213,7 @@ async fn main() {
     let manifest = |index| Manifest { range: HashRange::nth_of(index, SHARDS), runs: Vec::new() };
     let mut tree = Tree {
         run_reader: Arc::new(RunReader::new(bucket, CACHE_SIZES).with_segments(256 << 10)),
-        object_ids: ObjectIdAllocator::new(NodeEpoch(1), 0),
+        object_ids: ObjectIdAllocator::new(NodeEpoch(1), 0, None),
         manifests: (0..SHARDS).map(manifest).collect(),
         written_bytes: 0,
     };

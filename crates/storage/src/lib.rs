@@ -26,7 +26,7 @@ pub mod verify;
 pub mod wal;
 
 pub use held_checkpoint::HeldCheckpoint;
-pub use object_ids::{ObjectIdAllocator, ObjectIdLease};
+pub use object_ids::{EpochLiveness, ObjectIdAllocator, ObjectIdLease};
 pub use store::backend::ObjectStoreBackend;
 pub use store::contract;
 pub use store::directory::DirectoryStore;

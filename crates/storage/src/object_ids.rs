@@ -4,11 +4,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch, ObjectId};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
+
+/// Shows that a node epoch has not been recovered.
+pub trait EpochLiveness: Send + Sync {
+    /// Returns once that is known of some moment of this call, and else never.
+    fn confirm(&self) -> BoxFuture<'_, ()>;
+}
 
 /// The source of one node epoch's object IDs, whose serials only rise.
 pub struct ObjectIdAllocator {
     node: NodeEpoch,
+    /// `None` for a command's objects.
+    liveness: Option<Arc<dyn EpochLiveness>>,
     state: Mutex<AllocatorState>,
 }
 
@@ -33,20 +42,29 @@ pub struct ObjectIdLease {
 impl ObjectIdAllocator {
     /// Serials begin at a `random` one of 2^40. A cluster that is put back from a copy uses its node
     /// epochs again, and must not give other objects the keys that its backups have.
-    pub fn new(node: NodeEpoch, random: u64) -> Arc<Self> {
-        Self::starting_at(node, random >> 24, Some(BatchNo(0)))
+    pub fn new(
+        node: NodeEpoch,
+        random: u64,
+        liveness: Option<Arc<dyn EpochLiveness>>,
+    ) -> Arc<Self> {
+        Self::starting_at(node, random >> 24, Some(BatchNo(0)), liveness)
     }
 
     /// An allocator for the last checkpoint of a sealed node. The objects get that node's epoch,
     /// and serials above any floor of its own. So garbage collection spares them for exactly as
     /// long as the seal is unfinished.
     pub fn on_behalf_of(node: NodeEpoch, random: u64) -> Arc<Self> {
-        Self::starting_at(node, 1 << 63 | random >> 2, None)
+        Self::starting_at(node, 1 << 63 | random >> 2, None, None)
     }
 
-    fn starting_at(node: NodeEpoch, next: u64, wal_end: Option<BatchNo>) -> Arc<Self> {
+    fn starting_at(
+        node: NodeEpoch,
+        next: u64,
+        wal_end: Option<BatchNo>,
+        liveness: Option<Arc<dyn EpochLiveness>>,
+    ) -> Arc<Self> {
         let state = AllocatorState { next, leases: BTreeSet::new(), wal_end };
-        Arc::new(Self { node, state: Mutex::new(state) })
+        Arc::new(Self { node, liveness, state: Mutex::new(state) })
     }
 
     pub fn lease(self: &Arc<Self>) -> Arc<ObjectIdLease> {
@@ -83,6 +101,10 @@ impl ObjectIdLease {
     /// A batch that the node's WAL is known to have reached.
     pub(crate) fn wal_end(&self) -> BatchNo {
         self.object_ids.state.lock().wal_end.unwrap_or_default()
+    }
+
+    pub(crate) fn liveness(&self) -> Option<&dyn EpochLiveness> {
+        self.object_ids.liveness.as_deref()
     }
 
     pub(crate) fn note_stored(&self, key: String, bytes: u64) {

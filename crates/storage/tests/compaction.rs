@@ -149,7 +149,7 @@ impl Fixture {
         let bucket =
             RetryingStore::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
         let run_reader = Arc::new(RunReader::new(bucket, CACHE_SIZES));
-        let object_ids = ObjectIdAllocator::new(NodeEpoch(1), 0);
+        let object_ids = ObjectIdAllocator::new(NodeEpoch(1), 0, None);
         let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
         Self { store, run_reader, object_ids, manifest }
     }

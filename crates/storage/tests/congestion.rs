@@ -17,9 +17,10 @@ use freshet_storage::lsm::{
 };
 use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{
-    ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
-    StorePriority, Tag, Tagged,
+    EpochLiveness, ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store,
+    StoreError, StorePriority, Tag, Tagged,
 };
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 /// Every request takes `latency`, and fails with `error` if it ends before `down_until`.
@@ -70,6 +71,14 @@ impl Store for Slow {
     }
 }
 
+struct LiveEpoch;
+
+impl EpochLiveness for LiveEpoch {
+    fn confirm(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+}
+
 /// A checkpoint of one row, by the first object IDs of node 2.
 async fn write_table(bucket: &RetryingStore) -> Table {
     let (seed, sizes) = (HashSeed(1), TableSizes::default());
@@ -77,7 +86,7 @@ async fn write_table(bucket: &RetryingStore) -> Table {
     let name = StreamName::new("s").unwrap();
     let change = Change::Trim { before: Default::default(), at: Default::default() };
     let batch = vec![Entry::new(name, StreamId::default(), change)];
-    let lease = ObjectIdAllocator::new(NodeEpoch(2), 0).lease();
+    let lease = ObjectIdAllocator::new(NodeEpoch(2), 0, Some(Arc::new(LiveEpoch))).lease();
     let checkpoint =
         Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards, end: BatchNo(1) };
     checkpoint.write(bucket, &lease, vec![batch]).await.unwrap().remove(0).table
@@ -126,7 +135,7 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     let (store, bucket) = Slow::open(Duration::from_millis(10));
     let (seed, sizes, range) = (HashSeed(1), TableSizes::default(), HashRange::ALL);
     let table = write_table(&bucket).await;
-    let lease = ObjectIdAllocator::new(NodeEpoch(1), 0).lease();
+    let lease = ObjectIdAllocator::new(NodeEpoch(1), 0, Some(Arc::new(LiveEpoch))).lease();
 
     *store.down_until.lock() = store.host.now() + seconds(30);
     let compaction = Compaction {

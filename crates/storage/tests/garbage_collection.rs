@@ -157,7 +157,7 @@ async fn a_run_that_the_database_has_let_go_of_stays_while_a_root_refers_to_it()
     let (seed, sizes, end) = (HashSeed(0), TableSizes::default(), BatchNo(4));
     let checkpoint =
         Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards: map.shards(), end };
-    let earlier_owner = ObjectIdAllocator::new(NodeEpoch(3), 0).lease();
+    let earlier_owner = ObjectIdAllocator::new(NodeEpoch(3), 0, None).lease();
     let table =
         checkpoint.write(&bucket, &earlier_owner, batches.to_vec()).await.unwrap().remove(0).table;
     let key = [keys::run_object(table.object)];

@@ -54,9 +54,9 @@ pub(crate) struct Owner {
     /// The memory for responses that are queued on the links from other nodes.
     pub send_buffer_memory: Arc<MemoryPool>,
     pub wal: Arc<WalBuffer>,
+    barrier: Arc<ReadBarrier>,
     committer: Arc<Committer>,
     pub shards: Arc<OwnedShards>,
-    barrier: Arc<ReadBarrier>,
     pub server: Arc<StreamServer>,
     pub lister: Arc<Lister>,
     pub feeds: Arc<FeedServer>,
@@ -72,9 +72,9 @@ pub(crate) struct Owner {
 impl Owner {
     pub fn new(context: Arc<NodeContext>, epoch: NodeEpoch, log_buckets: &LogBuckets) -> Arc<Self> {
         let wal = WalBuffer::new(&context, epoch, log_buckets);
-        let committer = Committer::new(&context, epoch);
-        let shards = OwnedShards::new(&context, &committer);
         let barrier = ReadBarrier::new(&context, epoch, &wal);
+        let committer = Committer::new(&context, epoch, barrier.clone());
+        let shards = OwnedShards::new(&context, &committer);
         let server = StreamServer::new(&context, epoch, &wal, &shards, &barrier);
         let lister = Lister::new(&context, &wal, &shards, &barrier, &server.waiting_memory);
         let feeds = FeedServer::new(&context, epoch, &wal, &shards, &barrier, &server);

@@ -1,33 +1,95 @@
 //! What a sealed node's uploads do to a purge.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use freshet_core::stream::Op;
 use freshet_core::{NodeEpoch, ObjectId};
-use freshet_storage::{Put, keys};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
+use parking_lot::Mutex;
 
 use crate::erasure::purge;
 use crate::rig::{Rig, append, create, name_at, owns};
 
+/// A store in which each PUT with a body stays on its way. It keeps the first.
+struct Detour {
+    store: Arc<dyn Store>,
+    on_its_way: Mutex<Option<(String, Vec<Bytes>, Put)>>,
+}
+
+#[async_trait]
+impl Store for Detour {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
+        if !body.concat().is_empty() {
+            self.on_its_way.lock().get_or_insert((key.to_owned(), body, mode));
+            return std::future::pending().await;
+        }
+        self.store.put(key, body, mode).await
+    }
+
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.store.get_tagged(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.store.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.store.delete(keys).await
+    }
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 314")]
 async fn no_upload_lands_after_a_confirmed_purge() {
+    for folder in ["runs/", "streams/"] {
+        let mut rig = Rig::new();
+        rig.config.tuning.sizes.object_bytes = 64 << 10;
+        rig.config.stream_object_bytes = 2 << 10;
+        let (survivor, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+        let name = name_at(&owner);
+        let detour = Arc::new(Detour { store: rig.store.clone(), on_its_way: Mutex::default() });
+        faults.divert(folder, detour.clone());
+        create(&owner, &name).await;
+        append(&owner, &name, 0, &"secret".repeat(20_000)).await;
+        rig.until("the upload", async || detour.on_its_way.lock().is_some()).await;
+        drop(owner);
+        rig.until("the failover", async || owns(&survivor, &name)).await;
+        survivor.call(name, Op::Delete).await.unwrap();
+        purge(&rig, &survivor).await;
+
+        let (key, body, mode) = detour.on_its_way.lock().take().unwrap();
+        assert_eq!(rig.store.put(&key, body, mode).await, Err(StoreError::Exists));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_node_fills_no_blank_that_lands_after_a_purge() {
     let rig = Rig::new();
     let (survivor, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
-    let name = name_at(&owner);
-    let upload = faults.hold("put runs/");
+    let (name, epoch) = (name_at(&owner), owner.epoch().unwrap());
+    let blank = faults.hold("put runs/");
     create(&owner, &name).await;
     append(&owner, &name, 0, "secret").await;
-    upload.caught(1).await;
-    let key = faults.calls("put runs/").pop().unwrap().replace("put ", "");
-    drop(owner);
+    blank.caught(1).await;
+    // Nothing tells the node of its seal.
+    let _cut = [faults.hold("sql"), faults.hold("get "), faults.hold("put log/")];
+    rig.seal(epoch).await;
     rig.until("the failover", async || owns(&survivor, &name)).await;
     survivor.call(name, Op::Delete).await.unwrap();
     purge(&rig, &survivor).await;
 
-    // The request was on its way all along. Like every upload of a run, it has no condition.
-    let landed = rig.store.put(&key, vec!["secret".into()], Put::Overwrite).await;
-    assert!(landed.is_err(), "bug 314");
+    drop(blank);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let mut late = rig.keys("runs/").await;
+    late.retain(|key| key.starts_with(&format!("runs/{}.", epoch.0)));
+    assert!(!late.is_empty());
+    for key in late {
+        assert_eq!(rig.store.get(&key, None).await.unwrap(), "");
+    }
 }
 
 #[tokio::test(start_paused = true)]

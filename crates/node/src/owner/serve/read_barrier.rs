@@ -10,7 +10,9 @@ use std::sync::Arc;
 use freshet_core::StreamTag;
 use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_core::{NodeEpoch, Salts};
-use freshet_host::Event;
+use freshet_host::{Backoff, Event};
+use freshet_storage::EpochLiveness;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
@@ -131,5 +133,16 @@ impl ReadBarrier {
                 }
             }
         }
+    }
+}
+
+impl EpochLiveness for ReadBarrier {
+    fn confirm(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let mut backoff = Backoff::new(&self.context.host, "the check before an upload");
+            while let Err(refusal) = self.wait().await {
+                backoff.wait(refusal).await;
+            }
+        })
     }
 }

@@ -10,6 +10,7 @@ use freshet_core::cluster::{Command, Rings};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
 use freshet_meta::{Commit, MetadataSnapshot, Wanted};
+use freshet_storage::EpochLiveness;
 use freshet_storage::ObjectIdAllocator;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
@@ -32,11 +33,15 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
-    pub fn new(context: &Arc<NodeContext>, epoch: NodeEpoch) -> Arc<Self> {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        epoch: NodeEpoch,
+        liveness: Arc<dyn EpochLiveness>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
             epoch,
-            object_ids: ObjectIdAllocator::new(epoch, context.host.random()),
+            object_ids: ObjectIdAllocator::new(epoch, context.host.random(), Some(liveness)),
             trim_point: Mutex::default(),
             commits: AtomicU64::new(0),
             committed_floor: AtomicU64::new(0),

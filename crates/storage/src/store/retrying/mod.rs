@@ -12,6 +12,7 @@ mod read;
 mod read_pace;
 mod retry;
 mod unreadable;
+mod upload;
 mod write;
 
 use std::collections::BTreeMap;

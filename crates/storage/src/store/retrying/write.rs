@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::{NodeEpoch, ObjectId, Timestamp};
+use freshet_core::{NodeEpoch, Timestamp};
 use freshet_host::{Backoff, ThreadPool};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, future, stream};
@@ -67,43 +67,6 @@ impl RetryingStore {
         // Without a condition, `Exists` is a race with another writer of the key, and is retried.
         let is_refusal = |error: &_| *error == StoreError::Exists && *mode != Put::Overwrite;
         self.retry(key, request, is_refusal, call).await.ok()
-    }
-
-    /// Stores `body` as a new object, and returns its ID. Each attempt has an ID of its own, so an
-    /// abandoned attempt cannot land later, whole or torn, on top of the successful one.
-    pub(crate) async fn upload(
-        &self,
-        lease: &ObjectIdLease,
-        key_of: impl Fn(ObjectId) -> String,
-        body: &[Bytes],
-    ) -> ObjectId {
-        if self.skips_uploads {
-            return lease.allocate();
-        }
-        let mut tried = Vec::new();
-        let mut call = |store: Arc<dyn Store>| {
-            let object = lease.allocate();
-            tried.push(object);
-            let key = key_of(object);
-            let body = body.to_vec();
-            async move { store.put(&key, body, Put::Overwrite).await.map(|_| object) }
-        };
-        let stored = loop {
-            let stored = self.retry_forever("a new object", put_of(body), &mut call).await;
-            if self.confirm_write(&key_of(stored), Some(body)).await {
-                break stored;
-            }
-        };
-
-        lease.note_stored(key_of(stored), bytes_of(body));
-
-        // An attempt that lands after this deletion is left to the next garbage collection sweep.
-        let unused = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
-        if !unused.is_empty() {
-            let this = self.clone();
-            self.host.detach(async move { this.delete(&unused).await });
-        }
-        stored
     }
 
     /// Reads back the objects that have been uploaded under `lease`. Returns the key of one that is missing.
@@ -257,10 +220,10 @@ async fn delete_some(
     cause.filter(|it| matches!(it, StoreError::Throttled(_))).map_or(Ok(()), Err)
 }
 
-fn put_of(body: &[Bytes]) -> StoreRequest {
+pub(super) fn put_of(body: &[Bytes]) -> StoreRequest {
     StoreRequest::Put(bytes_of(body))
 }
 
-fn bytes_of(body: &[Bytes]) -> u64 {
+pub(super) fn bytes_of(body: &[Bytes]) -> u64 {
     body.iter().map(|part| part.len() as u64).sum()
 }

@@ -1,0 +1,100 @@
+//! The upload of a new run, pack or stream object.
+//!
+//! A request can land long after it was sent, as when its node is frozen. It must not bring back records that a purge
+//! has removed meanwhile. So a node takes three steps:
+//!
+//! 1. It writes a blank to a new key.
+//! 2. It *then* checks that its epoch is live. So the blank is older than the epoch's recovery, and every purge that
+//!    does not wait for this node finds the blank and deletes it.
+//! 3. It replaces the blank, with `If-Match`. That fails once the blank is deleted.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use freshet_core::ObjectId;
+
+use super::RetryingStore;
+use super::write::{bytes_of, put_of};
+use crate::{ObjectIdLease, Put, Store, StoreError, Tag};
+
+/// After so many failed or overdue attempts, the first key is given up, since it may lie in a slow partition. Each later
+/// key gets twice as many, so that an upload to a store that is slow throughout ends too.
+const ATTEMPTS_AT_FIRST_KEY: u32 = 3;
+
+impl RetryingStore {
+    /// Stores `body` as a new object, and returns its ID. No abandoned attempt can land later, whole or torn, on top of
+    /// the successful one.
+    pub(crate) async fn upload(
+        &self,
+        lease: &ObjectIdLease,
+        key_of: impl Fn(ObjectId) -> String,
+        body: &[Bytes],
+    ) -> ObjectId {
+        if self.skips_uploads {
+            return lease.allocate();
+        }
+        let mut tried = Vec::new();
+        let mut new_key = || {
+            let object = lease.allocate();
+            tried.push(object);
+            (object, key_of(object))
+        };
+        let mut attempts = ATTEMPTS_AT_FIRST_KEY;
+        let stored = loop {
+            let (object, is_stored) = match lease.liveness() {
+                Some(liveness) => {
+                    let (object, blank) = self.put_new(&mut new_key, &[], Put::IfAbsent).await;
+                    liveness.confirm().await;
+                    (object, self.fill_blank(&key_of(object), blank, body, attempts).await)
+                }
+                // No cluster runs on what a command writes until that command has ended.
+                None => (self.put_new(&mut new_key, body, Put::Overwrite).await.0, true),
+            };
+            if is_stored && self.confirm_write(&key_of(object), Some(body)).await {
+                break object;
+            }
+            attempts = attempts.saturating_mul(2);
+        };
+
+        lease.note_stored(key_of(stored), bytes_of(body));
+
+        let unused = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
+        if !unused.is_empty() {
+            let this = self.clone();
+            self.host.detach(async move { this.delete(&unused).await });
+        }
+        stored
+    }
+
+    /// Writes an object, with a key of its own for each attempt.
+    async fn put_new(
+        &self,
+        mut new_key: impl FnMut() -> (ObjectId, String),
+        body: &[Bytes],
+        mode: Put,
+    ) -> (ObjectId, Tag) {
+        let call = |store: Arc<dyn Store>| {
+            let ((object, key), body, mode) = (new_key(), body.to_vec(), mode.clone());
+            async move { store.put(&key, body, mode).await.map(|tag| (object, tag)) }
+        };
+        self.retry_forever("a new object", put_of(body), call).await
+    }
+
+    /// Returns whether it is known to have replaced the `blank`. A throttled attempt does not count among the
+    /// `attempts`, since some stores take only one write a second for a key.
+    async fn fill_blank(&self, key: &str, blank: Tag, body: &[Bytes], attempts: u32) -> bool {
+        let call = |store: Arc<dyn Store>| {
+            let (key, body, mode) = (key.to_owned(), body.to_vec(), Put::IfMatch(blank.clone()));
+            async move { store.put(&key, body, mode).await }
+        };
+        let failures = AtomicU32::new(0);
+        let gives_up = |error: &StoreError| match error {
+            StoreError::Exists => true,
+            StoreError::Throttled(_) => false,
+            _ => failures.fetch_add(1, Relaxed) + 1 >= attempts,
+        };
+        self.retry("a new object", put_of(body), gives_up, call).await.is_ok()
+    }
+}
