@@ -60,7 +60,8 @@ async fn a_large_stream_is_checkpointed_in_parallel_parts_that_no_compaction_cop
     }
     rig.until_trimmed().await;
     assert!(rig.host.count(Event::Compacted) > 0);
-    assert_eq!(faults.calls("put streams/").len(), 8 * 20);
+    // Each object has a blank before it.
+    assert_eq!(faults.calls("put streams/").len(), 2 * 8 * 20);
     assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
     assert!(rig.verify().await.problems.is_empty());
 }

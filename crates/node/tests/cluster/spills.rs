@@ -62,8 +62,11 @@ async fn retention_deletes_whole_stream_objects_and_rewrites_none() {
         append(&node, &name(0), number as u64, &record(number)).await;
         rig.host.sleep(Duration::from_millis(300)).await;
     }
-    assert!(faults.calls("put streams/").len() > 2 * rig.keys("streams/").await.len());
-    let mut read_back = faults.calls("put streams/");
+    // Each object has a blank before it.
+    let puts = faults.calls("put streams/");
+    assert!(puts.chunks(2).all(|pair| pair[0] == pair[1]));
+    let mut read_back = Vec::from_iter(puts.into_iter().step_by(2));
+    assert!(read_back.len() > 2 * rig.keys("streams/").await.len());
     read_back.iter_mut().for_each(|call| call.replace_range(..3, "get"));
     assert_eq!(faults.calls("get streams/"), read_back);
     let kept = read_all(&node, &name(0)).await.unwrap();
