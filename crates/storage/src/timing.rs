@@ -201,6 +201,11 @@ pub fn transfer(per_byte: Duration, bytes: u64) -> Duration {
 /// A store gives the time of an object's write in whole seconds.
 pub const STORE_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 
+/// How long some stores make a key wait for its next write.
+pub(crate) const KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// For how long uploads leave that time after their blanks, once the store has throttled one that did not.
+pub(crate) const KEY_LIMIT_MEMORY: Duration = Duration::from_secs(60);
+
 /// By how much a backup's time may be ahead of the cluster's, when a restore looks for the erasures that ran
 /// while the backup was taken.
 pub const BACKUP_CLOCK_ERROR: Duration = Duration::from_secs(10);

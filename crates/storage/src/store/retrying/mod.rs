@@ -79,6 +79,8 @@ struct StoreHealth {
     hedge_after: Duration,
     /// The GETs that each class has sent.
     gets: BTreeMap<StorePriority, u64>,
+    /// Until when the store is taken to allow only one write a second for a key.
+    limits_keys_until: Option<Instant>,
 }
 
 impl StoreHealth {
@@ -106,6 +108,7 @@ impl RetryingStore {
             last_latency: Duration::ZERO,
             hedge_after: timing::INITIAL_HEDGE_DELAY,
             gets: BTreeMap::new(),
+            limits_keys_until: None,
         };
         let store = Arc::new(BilledStore::new(store));
         let controller = CongestionController::new(host.clone());

@@ -14,10 +14,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshet_core::ObjectId;
+use freshet_host::Instant;
 
 use super::RetryingStore;
 use super::write::{bytes_of, put_of};
-use crate::{ObjectIdLease, Put, Store, StoreError, Tag};
+use crate::{ObjectIdLease, Put, Store, StoreError, Tag, timing};
 
 /// After so many failed or overdue attempts, the first key is given up, since it may lie in a slow partition. Each later
 /// key gets twice as many, so that an upload to a store that is slow throughout ends too.
@@ -46,6 +47,7 @@ impl RetryingStore {
             let (object, is_stored) = match lease.liveness() {
                 Some(liveness) => {
                     let (object, blank) = self.put_new(&mut new_key, &[], Put::IfAbsent).await;
+                    let blank = (blank, self.host.now());
                     liveness.confirm().await;
                     (object, self.fill_blank(&key_of(object), blank, body, attempts).await)
                 }
@@ -82,12 +84,28 @@ impl RetryingStore {
         self.retry_forever("a new object", put_of(body), call).await
     }
 
-    /// Returns whether it is known to have replaced the `blank`. A throttled attempt does not count among the
-    /// `attempts`, since some stores take only one write a second for a key.
-    async fn fill_blank(&self, key: &str, blank: Tag, body: &[Bytes], attempts: u32) -> bool {
+    /// Returns whether it is known to have replaced the `blank`, which was `written` at that time.
+    ///
+    /// Some stores take only one write a second for a key. So a throttled attempt within that second is kept from the
+    /// congestion controller, which would slow all uploads down, and makes uploads wait for their keys instead.
+    async fn fill_blank(
+        &self,
+        key: &str,
+        (blank, written): (Tag, Instant),
+        body: &[Bytes],
+        attempts: u32,
+    ) -> bool {
+        let rested = written + timing::KEY_WRITE_INTERVAL;
         let call = |store: Arc<dyn Store>| {
             let (key, body, mode) = (key.to_owned(), body.to_vec(), Put::IfMatch(blank.clone()));
-            async move { store.put(&key, body, mode).await }
+            let host = self.host.clone();
+            async move {
+                let is_early = host.now() < rested;
+                match store.put(&key, body, mode).await {
+                    Err(StoreError::Throttled(_)) if is_early => Ok(None),
+                    answer => answer.map(Some),
+                }
+            }
         };
         let failures = AtomicU32::new(0);
         let gives_up = |error: &StoreError| match error {
@@ -95,6 +113,18 @@ impl RetryingStore {
             StoreError::Throttled(_) => false,
             _ => failures.fetch_add(1, Relaxed) + 1 >= attempts,
         };
-        self.retry("a new object", put_of(body), gives_up, call).await.is_ok()
+        loop {
+            if self.health.lock().limits_keys_until > Some(self.host.now()) {
+                self.host.sleep(rested - self.host.now()).await;
+            }
+            match self.retry("a new object", put_of(body), &gives_up, &call).await {
+                Ok(Some(_)) => return true,
+                Ok(None) => {
+                    let until = self.host.now() + timing::KEY_LIMIT_MEMORY;
+                    self.health.lock().limits_keys_until = Some(until);
+                }
+                Err(_) => return false,
+            }
+        }
     }
 }
