@@ -1,28 +1,46 @@
-# Bug 314: a late upload brings erased records back after a purge
+# Bug 314: a late upload brought erased records back after a purge
 
-**Found by** the review of `72a49042`. A node froze with a checkpoint's upload on its way. A stream was erased, a purge was confirmed, and the upload then landed. No reader is served from it, and the next sweep deletes it.
+**Found by** the review of `72a49042`. A node froze with a checkpoint's upload on its way. A stream was erased, a purge was confirmed, and the upload then landed. No reader was served from it, and the next sweep deleted it.
 
-**The cause.** Uploads of runs, packs and stream objects have no condition, and a purge does not wait for a sealed node's requests.
+**The cause.** Uploads of runs, packs and stream objects had no condition, and a purge does not wait for a sealed node's requests.
 
-**It is open.** One fix has had a trial. `RetryingStore::upload` first writes a blank to the key, then sees that its epoch has no notice in `seals/`, and then replaces the blank with `If-Match`.
-A sweep that follows the seal deletes the blank, so the upload can no longer land. It covers runs, packs and stream objects, and changes no format.
+**The fix.** A node [writes a blank](../crates/storage/src/store/retrying/upload.rs), then passes its read barrier, and then replaces the blank with `If-Match`. The barrier shows that the blank is older than the node's recovery.
+So a purge that does not wait for the node deletes the blank, and the upload can no longer land. No format changes.
 
-In the trial 1,036 cluster tests passed, four did not end in time, and six failed: four of congestion, `a_large_stream_is_checkpointed_in_parallel_parts_that_no_compaction_copies` and `retention_deletes_whole_stream_objects_and_rewrites_none`.
-None was traced. Before it can be kept:
+**What the first trial had wrong.** It failed or hung in ten tests.
 
-- Some stores take only one write a second for a key. So the replacement must be retried on its own key, while an attempt that hangs must still move to a new one.
-- The congestion controller must not time the three requests as one PUT.
-- A slow key under `seals/` must not stop all of a node's uploads, and a rebuild must be able to upload for a sealed epoch.
-- The copy of a WAL's end, under `progress/`, needs a fence too.
-
-It doubles the PUTs of those objects, and adds two round trips to a handoff. These were only considered:
-
-| Option | What it needs |
+| The trial | Now |
 |---|---|
-| Fence the keys | Conditional uploads, and keys that a sweeper can predict. A stream object's key has its stream in it. |
-| Confirm nothing for 15 minutes after a seal, since S3 and Azure refuse older signatures | A node must sign no upload once it may have been sealed, though it goes on without the database. Google's bearer tokens last an hour, and a directory has no limit. |
+| Looked for a notice under `seals/`. That is written on a best effort, and one slow key stopped all uploads. | The barrier asks the database, or else a WAL batch serves. It needs no request to the store as a rule. |
+| Timed three requests as one PUT | The blank and the body are requests of their own. A body gets three attempts at its first key, and twice as many at each later one. |
+| Stopped a rebuild, which uploads for sealed epochs | Commands upload as before. |
 
-**The time is now short.** A node that joins again [requests a purge](../crates/node/src/control/missed_purge.rs) if one has passed while it was sealed. So its late uploads stay for as long as a purge takes, and not until the next periodic sweep,
-unless it dies first. That costs one more purge for each such return. `a_node_that_comes_back_after_a_purge_has_its_late_upload_purged` shows it. The first purge's confirmation is still wrong.
+Two of its failures were tests that count PUTs exactly.
 
-**The test,** which is expected to fail, is `no_upload_lands_after_a_confirmed_purge`. The review's script `late_upload_outlives_a_confirmed_purge.py` shows it on real nodes.
+**A wrong guess:** that it was enough to retry a throttled replacement on its key. Against a store that takes one write a second for a key, the congestion controller took every upload for a sign of overload.
+Such a throttle now makes uploads wait out that second, for a minute, and the controller does not see it.
+
+**The cost.** Single runs of a development build, on a busy machine. The large records are `freshet-lab bench large --rate-mb-s 20 --duration 20s --streams 16 --record-size 1MB`.
+
+| Load | Figure | Before | Blanks | Blanks that wait |
+|---|---|---|---|---|
+| One append a second, in a directory, for 90 s | PUTs under `runs/` for each checkpoint, which comes every 5 s | 1 | 2 | |
+| Large records | PUTs a second | 63.9 | 72.4 | |
+| The same, with `--key-writes-per-s 1` | MB not yet checkpointed at the end | 20 | 287 | 60, 99 |
+| | Acknowledgements' p99, in ms | 600 | 427 | 1,632, 2,552 |
+
+The rise of that p99 is not explained. At S3's price, a writer pays $2.60 a month more for its checkpoints, and $13 for each object a second that it uploads otherwise. A handoff takes two more round trips.
+
+**Cheaper rules,** of which none was built:
+
+| Option | Why not |
+|---|---|
+| Upload with `If-None-Match`, and fence a sealed node's next keys | Free as a rule, but a stream object's key has its stream in it, so nobody can predict it. The fences would stay for ever. |
+| Confirm nothing for 15 minutes after a seal, since S3 and Azure refuse older signatures | Google's bearer tokens last an hour, and a directory has no limit. |
+| Write blanks only once a purge has been requested | The upload is older than the erasure. |
+| Encrypt each object with a key that only its commit records | It costs no PUT, and is the one to try next. But it changes the formats of tables, markers and backups. |
+
+**What is left.** The copy of a WAL's end, under `progress/`, has no blank: recoveries share its key, and each round trip there delays a failover. It lands late only if one node dies and its recoverer then freezes.
+Nor have the uploads of a rebuild, which are late only if another rebuild has overtaken it. So a node that joins again still [requests a purge](../crates/node/src/control/missed_purge.rs) if one has passed while it was sealed.
+
+**The tests** are `no_upload_lands_after_a_confirmed_purge` and `a_node_fills_no_blank_until_it_knows_that_it_has_not_been_recovered_since`. The review's script `late_upload_outlives_a_confirmed_purge.py` finds no harm.

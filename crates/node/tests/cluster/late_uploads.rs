@@ -67,29 +67,22 @@ async fn no_upload_lands_after_a_confirmed_purge() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sealed_node_fills_no_blank_that_lands_after_a_purge() {
+async fn a_node_fills_no_blank_until_it_knows_that_it_has_not_been_recovered_since() {
     let rig = Rig::new();
-    let (survivor, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
-    let (name, epoch) = (name_at(&owner), owner.epoch().unwrap());
+    let (node, faults) = rig.start_faulty().await;
+    let name = name_at(&node);
     let blank = faults.hold("put runs/");
-    create(&owner, &name).await;
-    append(&owner, &name, 0, "secret").await;
+    create(&node, &name).await;
+    append(&node, &name, 0, "secret").await;
     blank.caught(1).await;
-    // Nothing tells the node of its seal.
-    let _cut = [faults.hold("sql"), faults.hold("get "), faults.hold("put log/")];
-    rig.seal(epoch).await;
-    rig.until("the failover", async || owns(&survivor, &name)).await;
-    survivor.call(name, Op::Delete).await.unwrap();
-    purge(&rig, &survivor).await;
-
+    let key = faults.calls("put runs/").pop().unwrap().replace("put ", "");
+    let proofs = [faults.hold("sql"), faults.hold("put log/")];
     drop(blank);
-    rig.host.sleep(Duration::from_secs(1)).await;
-    let mut late = rig.keys("runs/").await;
-    late.retain(|key| key.starts_with(&format!("runs/{}.", epoch.0)));
-    assert!(!late.is_empty());
-    for key in late {
-        assert_eq!(rig.store.get(&key, None).await.unwrap(), "");
-    }
+    rig.host.sleep(Duration::from_secs(2)).await;
+    assert!(rig.store.get(&key, None).await.unwrap().is_empty());
+
+    drop(proofs);
+    rig.until("the upload", async || !rig.store.get(&key, None).await.unwrap().is_empty()).await;
 }
 
 #[tokio::test(start_paused = true)]
