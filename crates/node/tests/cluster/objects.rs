@@ -111,7 +111,9 @@ async fn a_reader_whose_object_is_deleted_under_it_reads_again() {
     let (node, faults) = rig.start_faulty().await;
     create(&node, &name(0)).await;
     append(&node, &name(0), 0, "a").await;
-    rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+    // The node reads an object back once it has replaced the blank.
+    rig.until("a stream object", async || !faults.calls("get streams/").is_empty()).await;
+    assert_eq!(rig.keys("streams/").await.len(), 1);
     rig.until("eviction", async || node.gauges().warm_streams == 0).await;
 
     let fetch = faults.hold("get streams/");

@@ -775,6 +775,8 @@ async fn the_reference_to_a_lost_fork_is_not_dropped_before_the_repair_has_made_
         scene.node.map().ref_repair().is_some()
     };
     scene.rig.until("the salvage", is_salvaged).await;
+    // The handoff that follows a salvage has a checkpoint too, which must not be held up.
+    create(&scene.node, &(1000..).map(name).find(|it| !is_elsewhere(it)).unwrap()).await;
     let checkpoint = faults.hold("put runs/");
     scene.delete(0).await;
     scene.rig.host.sleep(Duration::from_secs(2)).await;
