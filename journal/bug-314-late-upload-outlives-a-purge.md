@@ -29,7 +29,7 @@ Such a throttle now makes uploads wait out that second, for a minute, and the co
 | The same, with `--key-writes-per-s 1` | MB not yet checkpointed at the end | 20 | 287 | 60, 99 |
 | | Acknowledgements' p99, in ms | 600 | 427 | 1,632, 2,552 |
 
-The rise of that p99 is not explained. At S3's price, a writer pays $2.60 a month more for its checkpoints, and $13 for each object a second that it uploads otherwise. A handoff takes two more round trips.
+That p99 is mostly noise. Run side by side three times, release 0.3.0 had 1,375, 1,538 and 1,305 ms, and this build 1,489, 612 and 2,644. Checkpoints do lag more on such a store: 62 to 93 MB, against 42 to 51. At S3's price, a writer pays $2.60 a month more for its checkpoints, and $13 for each object a second that it uploads otherwise. A handoff takes two more round trips.
 
 **Cheaper rules,** of which none was built:
 
