@@ -23,6 +23,7 @@ import {
 import { ChatHistory } from "./chat-history.js";
 import { AnswerReader } from "./chat-reader.js";
 import {
+  CHAT_HAS_GONE_ON,
   continuedBy,
   MAX_STOPPED_TURNS,
   type PostedMessage,
@@ -230,8 +231,7 @@ export class FreshetChatTransport<
     if (continued) await history.checkContinuation(continued, unfinished.get(continued.id));
     if (posted.drops) {
       const dropped = await history.droppedBy(posted, seen);
-      if (!dropped)
-        throw new Error("This chat has gone on since the page read it. Load the chat again.");
+      if (!dropped) throw new Error(CHAT_HAS_GONE_ON);
       checked.drops = [...new Set([...posted.drops, ...dropped])];
     }
     // An edit or a regeneration that has failed comes along only if it could be posted now.

@@ -36,7 +36,7 @@ export interface MessageRecord {
 
 /**
  * Whether other records have come between a page's look at the chat and the end of its message, which has the
- * number `last`. Such a turn is void: its route calls no model, and readers skip it. So of two pages that
+ * number `last`. Such a turn is void: its route keeps no answer, and readers skip it. So of two pages that
  * continue an answer at once, only one runs its tools, and the route needs no right to read in order to know which.
  */
 export function isOvertaken({ ifNext, pieces = 0 }: MessageRecord, last: number): boolean {
@@ -126,6 +126,10 @@ export type PostedMessage<Message> = Message & {
 };
 export type Rescue<Message> = { tokens: string; answer: Message };
 export type Amendment = Pick<UIMessage, "id" | "parts">;
+
+/** Refuses a post that could replace what its page has not seen. */
+export const CHAT_HAS_GONE_ON =
+  "This chat has gone on since the page read it. Load the chat again.";
 
 /** The most turns that one request stops. */
 export const MAX_STOPPED_TURNS = 16;

@@ -7,7 +7,9 @@ import { generateId, type UIMessage, type UIMessageChunk } from "ai";
 
 import { sendBatch } from "./batch.js";
 import { assemble, withMessageId } from "./chat-assembly.js";
+import { pendingApprovals } from "./chat-calls.js";
 import {
+  CHAT_HAS_GONE_ON,
   type ChatRecord,
   continuedBy,
   isOvertaken,
@@ -44,8 +46,8 @@ export interface StoreAnswerOptions {
 }
 
 const TOKENS_ID = /^[0-9a-f]{24}$/;
-/** Matches the pieces of a message that is too large for a record. It splits no character. */
-const PIECE = /.{1,250000}/gsu;
+/** The characters in each piece of a message that is too large for a record. The last size fits any node's records. */
+const PIECE_SIZES = [250_000, 32_000, 4_000, 800, 200];
 /** All that a page learns of a failure. The error itself may hold secrets, so it goes only to the caller. */
 const FAILURE: UIMessageChunk = { type: "error", errorText: "The answer could not be finished." };
 
@@ -65,7 +67,11 @@ export async function storeAnswer(
   const stored = writer.write();
   // If the turn cannot begin, the caller gets that failure in place of `stored`.
   stored.catch(() => {});
-  return { response: Response.json(await writer.address), stored };
+  const address = await writer.address;
+  // A page posts an overtaken turn again, which would start a second model beside one that is running already.
+  if (address.isOvertaken && typeof options.answer !== "function")
+    return { response: new Response(CHAT_HAS_GONE_ON, { status: 409 }), stored };
+  return { response: Response.json(address), stored };
 }
 
 /**
@@ -174,8 +180,12 @@ class TurnWriter {
     ]);
     if (!chunks) return;
     const iterator = iteratorOf(chunks);
+    const unwanted = new Promise<undefined>((resolve) => {
+      interrupted.then(resolve);
+      this.address.then((it) => it.isOvertaken && resolve(undefined)).catch(() => {});
+    });
     // A generator ends only at its next `yield`, so this is not awaited.
-    interrupted.then((): unknown => iterator.return?.()).catch(() => {});
+    unwanted.then((): unknown => iterator.return?.()).catch(() => {});
 
     // Every reader must give the answer the same ID, or it would be shown twice after a reload.
     // The SDK begins an answer afresh when its ID changes, so the first `start` has the last word.
@@ -183,7 +193,7 @@ class TurnWriter {
     const continued = continuedBy(message);
     let messageId = continued?.id ?? generateId();
     while (!signal.aborted) {
-      const next = await Promise.race([iterator.next(), interrupted]);
+      const next = await Promise.race([iterator.next(), unwanted]);
       if (!next || next.done) return;
       const chunk = next.value;
       if (this.#chunks.length === 0) {
@@ -231,23 +241,25 @@ class TurnWriter {
     return () => clearInterval(timer);
   }
 
-  /**
-   * Sends the chat an append whose condition cannot hold. That needs no right to read, and counts as a use,
-   * so a chat with a TTL does not expire while its answer goes elsewhere. Returns whether it has been deleted.
-   */
+  /** Keeps a chat with a TTL from expiring while its answer goes elsewhere. Returns whether it has been deleted. */
   async #touchChat(): Promise<boolean> {
+    return hasCode(await this.#refusalOf({}), "not_found", "gone", "deleted_since");
+  }
+
+  /** Sends the chat an append whose condition cannot hold. That needs no right to read, and counts as a use. */
+  async #refusalOf(record: object): Promise<unknown> {
     const { stream } = this.#options;
     const condition = {
       if_next: Number.MAX_SAFE_INTEGER,
       last_deletion: this.#inChat.lastDeletion,
     };
-    const json = JSON.stringify({ append: { stream, records: [{}], ...condition } });
+    const json = JSON.stringify({ append: { stream, records: [record], ...condition } });
     const [attempts] = await sendBatch(
       this.#client.cluster,
       [{ stream, effect: "none", json }],
       {},
     );
-    return hasCode(attempts!.last, "not_found", "gone", "deleted_since");
+    return attempts!.last;
   }
 
   /** Stores the turn's message, and returns its number. */
@@ -258,8 +270,8 @@ class TurnWriter {
     const { producer, stream, answer } = this.#options;
     const { follows, requests, drops, afterTurn, ifNext, ...message } = posted;
     const beside = { follows, requests, drops, afterTurn };
-    // Chunks that are given directly are being made already, so their turn must count.
-    const head = { tokens, ifNext: typeof answer === "function" ? ifNext : undefined };
+    const mayBeVoid = typeof answer === "function" || mayRefuseThoughBegun(posted);
+    const head = { tokens, ifNext: mayBeVoid ? ifNext : undefined };
     const store = async (record: MessageRecord, pieces: string[] = []) => {
       const turn = await producer.append(stream, asTheSdkSends(record), { sequence: this.#inChat });
       const sequence = { ...this.#inChat, failure: undefined };
@@ -275,8 +287,24 @@ class TurnWriter {
     }
     // The message is too large for one record, by itself or with what its marks bring along.
     const alone = { id: posted.id, role: posted.role, parts: [] };
-    const pieces = JSON.stringify({ ...message, ...beside }).match(PIECE)!;
+    const pieces = await this.#piecesOf(JSON.stringify({ ...message, ...beside }));
     return store({ message: alone, pieces: pieces.length, ...head }, pieces);
+  }
+
+  /**
+   * Cuts `json`, between characters, into pieces that fit the nodes' records. It stores nothing to find their size,
+   * since the records of a failed attempt would overtake the next attempt.
+   */
+  async #piecesOf(json: string): Promise<string[]> {
+    let pieces: string[] = [];
+    for (const size of PIECE_SIZES) {
+      pieces = json.match(new RegExp(`.{1,${size}}`, "gsu"))!;
+      const bytes = pieces.map((it) => new TextEncoder().encode(JSON.stringify(it)).length);
+      const piece = pieces[bytes.indexOf(bytes.reduce((most, it) => Math.max(most, it)))];
+      const refusal = await this.#refusalOf({ turn: Number.MAX_SAFE_INTEGER, piece });
+      if (!hasCode(refusal, "invalid")) break;
+    }
+    return pieces;
   }
 
   async #storeInChat(turn: number): Promise<void> {
@@ -306,6 +334,15 @@ class TurnWriter {
       await producer.appendAll(stream, [...chunks, { turn, done: true }], { sequence });
     }
   }
+}
+
+/**
+ * Whether an overtaken turn is void although its model is running. An edit, a regeneration or a continuation is,
+ * since it could replace what has overtaken it. But approved tools are running too, and the chat must say so.
+ */
+function mayRefuseThoughBegun(posted: PostedMessage<UIMessage>): boolean {
+  const continued = continuedBy(posted);
+  return continued ? pendingApprovals(continued).length === 0 : posted.drops !== undefined;
 }
 
 /** A stream's own iterator would cancel it only once a silent model has spoken again. */

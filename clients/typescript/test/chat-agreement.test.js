@@ -342,6 +342,31 @@ const CASES = {
     await assertAgree(app, winners, [`${pages.indexOf(winners[0])}`, "ok"]);
   },
 
+  async "an overtaken edit or continuation replaces no turn, though its model is running"(app) {
+    app.startsModelAtOnce = true;
+    app.script.push([call("locate")]);
+    await (await app.open()).sendMessage({ text: "typo" });
+    const goOn = async (page, text) => {
+      await page.addToolOutput({ tool: "locate", toolCallId: "locate", output: text });
+      await page.sendMessage();
+    };
+    const edit = (page, text) => page.sendMessage({ text, messageId: page.messages[0].id });
+    for (const post of [goOn, edit]) {
+      const winner = await app.open();
+      const overtaken = async (...request) => {
+        app.script.push(words("first"), words("second"));
+        await post(winner, "A");
+        return app.route(...request);
+      };
+      const loser = await app.open({ fetch: overtaken });
+      await post(loser, "B");
+      const expected = post === edit ? ["A", "first"] : ["typo", "[locate output-available]first"];
+      await assertAgree(app, [winner], expected);
+      assert.match(`${loser.error}`, OUTDATED);
+    }
+    assert.deepEqual(await Promise.all(app.outcomes), Array(5).fill(undefined));
+  },
+
   async "a question that is larger than a record is stored by its own post"(app) {
     const chat = await app.open();
     const text = "x".repeat(9 << 20);
@@ -639,6 +664,16 @@ test("a chat's pages and history agree", { timeout: 180_000, concurrency: 4 }, a
   await Promise.all(
     Object.entries(CASES).map(([name, run]) => t.test(name, () => run(new App(cluster), cluster))),
   );
+});
+
+test("a message of any size is stored by nodes that take only the smallest records", async (t) => {
+  const app = new App(await startCluster(t, [], ["--threads=2", "--max-record-size=1KiB"]));
+  const chat = await app.open();
+  const [question, edit] = ["x".repeat(5000), `${"x".repeat(5000)}${'😀"\0'.repeat(2000)}`];
+  await chat.sendMessage({ text: question });
+  await assertAgree(app, [chat], [question, "ok"]);
+  await chat.sendMessage({ text: edit, messageId: chat.messages[0].id });
+  await assertAgree(app, [chat], [edit, "ok"]);
 });
 
 test("the lowest AI SDK that the package allows is the one that is tested", () => {
