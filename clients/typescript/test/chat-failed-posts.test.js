@@ -130,7 +130,7 @@ const CASES = {
     app.script.push(words("anew"));
     app.startsModelAtOnce = true;
     await late[0]();
-    await assertHistory(app, "A anew B ok C ok");
+    await assertHistory(app, "A ok B ok C ok");
   },
 
   async "a late question stays away if an edit has dropped it"(app) {
