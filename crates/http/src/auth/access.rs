@@ -12,7 +12,7 @@ use freshet_admission::Tenant;
 use freshet_core::stream::{Append, Expiry, Op, ProducerId, Retention, Settings};
 use freshet_core::{StreamName, batch, erasure_log};
 use futures::{StreamExt, stream};
-use http::header::{CACHE_CONTROL, VARY};
+use http::header::{CACHE_CONTROL, CONTENT_TYPE, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -347,19 +347,27 @@ impl Access {
 
     /// Holds each frame of a live response back until the node knows that the token is not revoked, and ends the
     /// response if it cannot know. Keep-alives tell nothing and pass, so that a quiet reader outlasts an outage.
+    ///
+    /// The rest of a server-sent event passes too, since its records were read before its first frame was checked.
+    /// If the response ended there, the protocol's npm client would deliver that part, and then the whole event again.
     pub fn guard_frames(&self, response: &mut Response<ResponseBody>) {
         let Some(presented) = &self.0 else { return };
+        let content_type = response.headers().get(CONTENT_TYPE);
+        let has_events =
+            content_type.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
         *response.body_mut() = match std::mem::take(response.body_mut()) {
             ResponseBody::Streaming(frames) => {
-                let state = (frames, presented.clone());
-                let guarded = stream::unfold(state, async |(mut frames, presented)| {
-                    let frame = frames.next().await?;
-                    if !is_keep_alive(&frame) {
-                        presented.verified.tenants.catch_up().await.ok()?;
-                        presented.verified.check_unrevoked().ok()?;
-                    }
-                    Some((frame, (frames, presented)))
-                });
+                let state = (frames, presented.clone(), false);
+                let guarded =
+                    stream::unfold(state, move |(mut frames, presented, is_in_event)| async move {
+                        let frame = frames.next().await?;
+                        if !is_in_event && !is_keep_alive(&frame) {
+                            presented.verified.tenants.catch_up().await.ok()?;
+                            presented.verified.check_unrevoked().ok()?;
+                        }
+                        let is_in_event = has_events && !frame.ends_with(b"\n\n");
+                        Some((frame, (frames, presented, is_in_event)))
+                    });
                 ResponseBody::Streaming(guarded.fuse().boxed())
             }
             whole @ (ResponseBody::Full(_) | ResponseBody::Vectored(_)) => whole,

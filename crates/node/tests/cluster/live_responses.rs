@@ -18,7 +18,7 @@ use serde_json::json;
 use tokio::net::TcpSocket;
 
 use crate::http::{batch, send_over};
-use crate::revocation::{keyring_and_issuer, serve_both_ports};
+use crate::revocation::{ask, keyring_and_issuer, serve_both_ports};
 use crate::rig::{Rig, name, name_at};
 use crate::ttl::exists;
 
@@ -253,4 +253,39 @@ async fn a_live_response_ends_with_its_token_and_then_keeps_no_stream() {
         assert!(rest.is_ok() || reader.is_socket_full, "{reader:?}");
     };
     join_all(readers.into_iter().enumerate().map(check)).await;
+}
+
+#[tokio::test]
+async fn a_revocation_ends_no_response_cleanly_within_a_message() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let (keyring, issue) = keyring_and_issuer();
+    let ([address, _], _servers) = serve_both_ports(node, &keyring).await;
+    let (token, name) = (&issue(0, u32::MAX), &name(0));
+    create(node, name).await;
+    let mut responses = Vec::new();
+    let readers = Reader::each(&[Kind::Events, Kind::BatchTail]);
+    for reader in readers.into_iter().filter(|it| it.is_socket_full) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        let socket = socket.connect(address).await.unwrap();
+        responses.push((reader, reader.ask(node, socket, name, Some(token)).await));
+    }
+    append(node, name, "x\n".repeat(3 << 20)).await;
+    for (reader, (response, _)) in &mut responses {
+        assert!(reads_any(response, &["data:x", r"x\nx", "eAp4"]).await, "{reader:?}");
+    }
+
+    let records = json!([{ "subject": "", "suspended": true }]);
+    let suspension = json!({ "stream": StreamName::TENANTS, "create": true, "records": records });
+    batch(node, json!([{ "append": suspension }])).await;
+    let is_refused = async || ask(address, token, "GET", "/v1/map").await.status() == 401;
+    rig.until("the suspension", is_refused).await;
+    let check = async |(reader, (response, _connection)): (Reader, (Response<Incoming>, _))| {
+        // A client that is too slow for the rest is cut off, which it can tell from an end.
+        let Ok(rest) = response.collect().await else { return };
+        let end: &[u8] = if reader.kind == Kind::Events { b"}\n\n" } else { b"\n" };
+        assert!(rest.to_bytes().ends_with(end), "{reader:?}");
+    };
+    join_all(responses.into_iter().map(check)).await;
 }
