@@ -21,7 +21,7 @@ Only the last was built.
 
 **Cost.** None in requests: the transport read the chat before an edit already. An edit that reaches its route after the page has gone on is now void and calls no model. The page's next post has stored it, without an answer, which is what the page shows.
 
-**What is left.** A route that gives `storeAnswer` chunks instead of a function has started its model, so its turn counts even if it was overtaken. Later turns are kept then, but of two edits of one message at once only the later stays.
+**Routes that give chunks.** Their overtaken turns counted at first, so the later of two edits replaced the earlier unseen. [A trial](trial-of-chats-and-events.md) ended that.
 
 **Tests.** Three cases in `chat-agreement.test.js`, from "a page that is behind can neither regenerate nor edit away later turns" on, and the search in `chat-devices.js`.
 Two cases of `chat-failed-posts.test.js` had a page edit away what it had not seen, and two expected a late edit to count. They were replaced.
