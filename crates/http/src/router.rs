@@ -16,7 +16,9 @@ use http::{Method, Response, StatusCode};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
+use crate::auth::{
+    Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache, Keyring,
+};
 use crate::error::ApiError;
 use crate::explain::RequestOutline;
 use crate::inputs::RouteInputs;
@@ -41,11 +43,13 @@ pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: Ca
         keyring.clone().map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)),
     );
     let admission = node.admission().clone();
-    let subscriptions = SubscriptionService::new(node.clone(), keyring, webhooks, closing.clone());
+    let subscriptions =
+        SubscriptionService::new(node.clone(), keyring.clone(), webhooks, closing.clone());
     let _takeover = AbortOnDropHandle::new(tokio::spawn(take_over_forever(subscriptions.clone())));
     let router = ClientRouter {
         node: node.clone(),
         subscriptions,
+        keyring,
         auth_cache,
         connection: CountedConnection::default(),
         origins,
@@ -69,6 +73,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
     let router = ClientRouter {
         subscriptions: SubscriptionService::new(node.clone(), None, WebhookTargets::Public, closed),
         node,
+        keyring: None,
         auth_cache: ConnectionAuthCache::new(None),
         connection: CountedConnection::default(),
         origins: AllowedOrigins::Any,
@@ -83,6 +88,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
 struct ClientRouter {
     node: Node,
     subscriptions: Arc<SubscriptionService>,
+    keyring: Option<Arc<Keyring>>,
     auth_cache: ConnectionAuthCache,
     connection: CountedConnection,
     origins: AllowedOrigins,
@@ -192,12 +198,19 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequ
 }
 
 /// The streams whose TTLs a request would renew, as far as its head tells.
-fn used_streams(request: &Result<ParsedRequest, ApiError>) -> RefusedStreams {
+fn used_streams(
+    request: &Result<ParsedRequest, ApiError>,
+    keyring: Option<&Keyring>,
+) -> RefusedStreams {
     match request {
         Ok(ParsedRequest::Stream(request)) => request.used_stream(),
         Ok(ParsedRequest::Batch(call)) if call.uses_streams() => RefusedStreams::Unknown,
-        // The node cannot check the token just now.
-        Err(error) if error.retry_after().is_some() => RefusedStreams::Unknown,
+        // Anybody can send a token that is put off for a fetch of keys, so only a real outage may delay TTLs.
+        Err(error)
+            if error.retry_after().is_some() && keyring.is_some_and(Keyring::is_provider_away) =>
+        {
+            RefusedStreams::Unknown
+        }
         Ok(_) | Err(_) => RefusedStreams::None,
     }
 }
@@ -286,7 +299,7 @@ impl RequestHandler for ClientRouter {
         Timeline::record(async move {
             let node = &router.get().node;
             let observer = outline.observe(node, &context);
-            let mut used = used_streams(&route);
+            let mut used = used_streams(&route, router.get().keyring.as_deref());
             let mut over_limit = None;
             if let Some(account) = access.account() {
                 let is_get = is_read && !is_head;

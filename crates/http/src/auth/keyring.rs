@@ -75,6 +75,11 @@ impl Keyring {
         }
     }
 
+    /// Whether the node cannot fetch its provider's keys, and so may have to put valid tokens off.
+    pub(crate) fn is_provider_away(&self) -> bool {
+        self.provider.as_ref().is_some_and(|it| it.is_away())
+    }
+
     /// Checks the token's signature, and works out what it allows. `now` is the time since 1970.
     pub(super) fn verify(
         &self,

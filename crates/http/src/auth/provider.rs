@@ -1,6 +1,8 @@
 //! An OpenID Connect identity provider, whose access tokens (RFC 9068) a node accepts.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use freshet_core::stream::Refusal;
@@ -25,6 +27,8 @@ pub struct IdentityProvider {
     rules: Vec<GrantRule>,
     keys: RwLock<KeySet>,
     fetched_at: Mutex<Option<Instant>>,
+    /// Whether the last attempt to fetch the keys has succeeded.
+    has_answered: AtomicBool,
     /// Notified when a token names a key that the provider may have added since the last fetch.
     keys_wanted: Notify,
 }
@@ -43,6 +47,7 @@ impl IdentityProvider {
             rules,
             keys: RwLock::new(KeySet::of_provider(issuer, audience)),
             fetched_at: Mutex::default(),
+            has_answered: AtomicBool::new(false),
             keys_wanted: Notify::new(),
         }
     }
@@ -60,8 +65,14 @@ impl IdentityProvider {
         Ok(())
     }
 
-    /// Resolves when it is time to fetch the keys again.
+    /// Whether the last attempt to fetch the keys has failed, so that a valid token may be refused for long.
+    pub(super) fn is_away(&self) -> bool {
+        !self.has_answered.load(Relaxed)
+    }
+
+    /// Resolves when it is time to fetch the keys again. Call it as soon as an attempt has ended.
     pub async fn keys_due(&self) {
+        self.has_answered.store(self.has_fresh_keys(), Relaxed);
         sleep(PROVIDER_KEYS_FRESH_FOR).await;
         if self.fetched_at.lock().is_some() {
             let _ = timeout(REFETCH_PROVIDER_KEYS_EVERY, self.keys_wanted.notified()).await;
@@ -98,12 +109,11 @@ impl IdentityProvider {
             return KeySet::unknown_key();
         }
         self.keys_wanted.notify_one();
-        match *self.fetched_at.lock() {
-            Some(fetched_at) if fetched_at.elapsed() < PROVIDER_KEYS_FRESH_FOR => {
-                KeySet::unknown_key()
-            }
-            _ => Refusal::Unavailable.into(),
-        }
+        if self.has_fresh_keys() { KeySet::unknown_key() } else { Refusal::Unavailable.into() }
+    }
+
+    fn has_fresh_keys(&self) -> bool {
+        self.fetched_at.lock().is_some_and(|it| it.elapsed() < PROVIDER_KEYS_FRESH_FOR)
     }
 }
 

@@ -8,7 +8,8 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use freshet_core::StreamName;
 use freshet_host::{Task, ThreadPool};
 use freshet_http::{
-    AdminServer, AllowedHosts, AllowedOrigins, Keyring, Port, Tenants, WebhookTargets,
+    AdminServer, AllowedHosts, AllowedOrigins, IdentityProvider, Keyring, Port, Tenants,
+    WebhookTargets,
 };
 use freshet_node::Node;
 use futures::FutureExt;
@@ -233,6 +234,51 @@ async fn a_refused_request_renews_no_ttl_that_it_would_not_have_renewed_otherwis
     assert!(!is_renewed_by_refused("HEAD", "/v1/stream/streams/0", "").await);
     let forbidden = r#"[{"append": {"stream": "streams/0", "records": [1]}}]"#;
     assert!(!is_renewed_by_refused("POST", "/v1/batch", forbidden).await);
+}
+
+/// Whether a stream with a TTL of 2 s is still there after 7 s of tokens whose key the node has not fetched.
+async fn outlasts_tokens_of_an_unknown_key(provider_answers: bool) -> bool {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let pair = Ed25519KeyPair::generate().unwrap().to_pkcs8v1().unwrap();
+    let key = EncodingKey::from_ed_der(pair.as_ref());
+    let mut public = Jwk::from_encoding_key(&key, Algorithm::EdDSA).unwrap();
+    public.common.key_id = Some("published".to_owned());
+    let published = json!({ "keys": [public] }).to_string();
+    let provider = Arc::new(IdentityProvider::new("issuer", "freshet", "sub", Vec::new()));
+    provider.trust(published.as_bytes()).unwrap();
+    let keyring = Arc::new(Keyring::new(Some(provider.clone()), None, Tenants::new(false)));
+    let _fetcher = rig.host.spawn(ThreadPool::Requests, async move {
+        loop {
+            provider.keys_due().await;
+            if provider_answers {
+                provider.trust(published.as_bytes()).unwrap();
+            }
+        }
+    });
+    let ([address, _], _servers) = serve_both_ports(&node, &keyring).await;
+    let header = Header { kid: Some("unknown".to_owned()), ..Header::new(Algorithm::EdDSA) };
+    let token = jsonwebtoken::encode(&header, &json!({ "iss": "issuer" }), &key).unwrap();
+
+    for round in 0..5 {
+        // By then the keys are no longer fresh, so the node fetches them before it judges the token.
+        rig.host.sleep(Duration::from_millis(2300)).await;
+        assert_eq!(ask(address, &token, "GET", "/v1/stream/streams/0").await.status(), 503);
+        if round == 1 {
+            batch(&node, json!([{"create": {"stream": "streams/0", "ttl": 2}}])).await;
+        }
+    }
+    exists(&node, &name(0)).await
+}
+
+#[tokio::test]
+async fn a_token_that_anybody_could_have_made_delays_no_ttl() {
+    assert!(!outlasts_tokens_of_an_unknown_key(true).await);
+}
+
+#[tokio::test]
+async fn no_ttl_ends_while_tokens_cannot_be_checked_for_want_of_their_provider() {
+    assert!(outlasts_tokens_of_an_unknown_key(false).await);
 }
 
 async fn is_renewed_by_refused(method: &str, path: &str, body: &str) -> bool {
