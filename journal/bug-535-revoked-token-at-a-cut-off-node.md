@@ -35,7 +35,7 @@ Only the last was built. The others lost on paper.
 ## The cost
 
 - `revoke` and `suspend` take 2.1 s longer. While a shard with a beacon is away, they fail with 409, though the change is stored and every connected node has it.
-- A node with tokens in use makes two calls a second. An idle one makes none, so its first request waits for one call.
+- A node with tokens in use makes two calls a second. An idle one makes none, so its first request waits for one call. If the settings' owner is silent, that takes 0.5 s the first time, and then 20 ms more than usual.
 - A request waits for the lease, and is not refused at once, since a stock producer drops its records at one 503.
 - A node that is behind refuses all tokens until it reaches the settings. It could fetch them from a peer, which takes a new message.
 - A node of 0.3.0 neither writes beacons nor keeps a lease, so the rule holds once every node has been upgraded.

@@ -36,6 +36,9 @@ pub const RENEW_SETTINGS_LEASE_AFTER: Duration = Duration::from_millis(500);
 /// How long a renewal waits for the settings' own shard, before it also asks the beacons.
 pub const ASK_BEACONS_AFTER: Duration = Duration::from_millis(500);
 
+/// The same wait, if that shard has not answered the last renewal. Each request to an idle node waits as long.
+pub const ASK_BEACONS_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
 /// How long a request waits for a lease that has run out. It outlasts a failover, and a client is promised an
 /// answer within 10 s.
 pub const SETTINGS_LEASE_TIMEOUT: Duration = Duration::from_secs(9);

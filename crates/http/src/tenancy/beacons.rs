@@ -12,7 +12,7 @@ use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
 use freshet_core::{HashRange, Seq, StreamName};
 use freshet_node::Node;
 use futures::FutureExt;
-use futures::future::{select_ok, try_join_all};
+use futures::future::{FusedFuture, select_ok, try_join_all};
 use http::StatusCode;
 use tokio::time::{sleep, timeout};
 
@@ -21,7 +21,8 @@ use super::settings_log::settings_position;
 use super::system_stream::SystemStream;
 use crate::error::ApiError;
 use crate::timing::{
-    APPLY_SETTINGS_TIMEOUT, ASK_BEACONS_AFTER, RAISE_BEACONS_TIMEOUT, SETTINGS_LEASES_END_WITHIN,
+    APPLY_SETTINGS_TIMEOUT, ASK_BEACONS_AFTER, ASK_BEACONS_AGAIN_AFTER, RAISE_BEACONS_TIMEOUT,
+    SETTINGS_LEASES_END_WITHIN,
 };
 
 /// There is one beacon in each of so many equal ranges of the name hashes. Nodes of all releases must agree on it.
@@ -94,34 +95,39 @@ pub async fn enforce_everywhere(node: &Node, position: Seq) -> Result<(), ApiErr
     Ok(())
 }
 
-/// Renews the node's lease whenever a request wants that.
+/// Renews the node's lease whenever a request wants that. The settings' log, and each beacon, tells a position that
+/// includes every revocation which had succeeded before it was asked.
 pub(super) async fn renew_lease_forever(tenants: Arc<Tenants>, node: Node) -> Infallible {
     let beacons = Beacon::all(&node);
     tenants.lease.run_by(node.host());
+    let mut head_start = ASK_BEACONS_AFTER;
     loop {
         let renewal = tenants.lease.next_renewal().await;
-        let Some(position) = required_position(&node, &beacons).await else {
-            renewal.deny();
-            continue;
+        let reach = async |position| {
+            renewal.require(position);
+            timeout(APPLY_SETTINGS_TIMEOUT, tenants.has_applied(position)).await.is_ok()
         };
-        renewal.require(position);
-        match timeout(APPLY_SETTINGS_TIMEOUT, tenants.has_applied(position)).await {
-            Ok(()) => renewal.grant(),
-            Err(_) => renewal.deny(),
-        }
+        let mut of_log = pin!(settings_position(&node).map(Result::ok).fuse());
+        let early = timeout(head_start, &mut of_log).await.ok().flatten();
+        let by_beacons = async || Some(reach(position_in_any(&beacons, &node).await?).await);
+        // The log's answer overrules a beacon's, which may name a position that an accepted loss has taken from the log.
+        let (has_log_answered, is_current) = match early {
+            Some(position) => (true, reach(position).await),
+            None => tokio::select! {
+                biased;
+                Some(position) = &mut of_log, if !of_log.is_terminated() => (true, reach(position).await),
+                Some(is_reached) = by_beacons() => (false, is_reached),
+                else => (false, false),
+            },
+        };
+        head_start = if has_log_answered { ASK_BEACONS_AFTER } else { ASK_BEACONS_AGAIN_AFTER };
+        if is_current { renewal.grant() } else { renewal.deny() }
     }
 }
 
-/// A position of the settings that includes every revocation which had succeeded before this call.
-async fn required_position(node: &Node, beacons: &[Beacon]) -> Option<Seq> {
-    let mut of_log = pin!(settings_position(node).map(|answer| answer.map_err(drop)));
-    let of_log = match timeout(ASK_BEACONS_AFTER, &mut of_log).await {
-        Ok(Ok(position)) => return Some(position),
-        Ok(Err(())) => None,
-        Err(_) => Some(of_log.boxed()),
-    };
-    let of_beacons = beacons.iter().map(|beacon| {
+async fn position_in_any(beacons: &[Beacon], node: &Node) -> Option<Seq> {
+    let answers = beacons.iter().map(|beacon| {
         beacon.read(node).map(|read| read.ok().and_then(|it| it.0).ok_or(())).boxed()
     });
-    select_ok(of_log.into_iter().chain(of_beacons)).await.ok().map(|(position, _)| position)
+    select_ok(answers).await.ok().map(|(position, _)| position)
 }

@@ -254,6 +254,22 @@ async fn a_live_read_gets_no_record_after_a_revocation_during_its_nodes_pause() 
 }
 
 #[tokio::test]
+async fn an_idle_node_does_not_keep_a_request_waiting_for_the_settings_owner() {
+    let cluster = TokenCluster::start().await;
+    let ((keeper, _), relay) = (cluster.keeper_and_other(), &cluster.nodes[3]);
+    let (host, token) = (&cluster.rig.host, cluster.token("alice"));
+    cluster.rig.split.cut_link([keeper.address(), relay.address()]);
+    let mut shortest_wait = Duration::MAX;
+    for _ in 0..3 {
+        host.sleep(Duration::from_secs(3)).await;
+        let began = host.now();
+        assert!(relay.takes(&token).await);
+        shortest_wait = shortest_wait.min(host.now() - began);
+    }
+    assert!(shortest_wait < Duration::from_millis(250), "{shortest_wait:?}");
+}
+
+#[tokio::test]
 async fn tokens_work_and_are_revoked_without_the_database_and_work_without_the_settings_too() {
     let cluster = TokenCluster::start().await;
     let (keeper, other) = cluster.keeper_and_other();
