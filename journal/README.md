@@ -153,6 +153,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 
 ## Testing
 
+- [Test lanes](test-lanes.md): the suites run together, and those that judge time share no core with those that compute.
 - [The simulation](simulation.md): the real node runs on a deterministic executor of our own, not on a paused tokio.
 - [A seed must replay](simulation-replay.md): every run has a digest, and `--repeat` demands that three runs agree.
 - [The simulation at peak](simulation-at-peak.md): simulated work costs CPU time and bandwidth, so overload can be simulated.
