@@ -152,6 +152,13 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         }
         (Op::Read(read), Some(info)) => Decision::Read(read, info),
         (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
+        (Op::Trim { before }, Some(_)) if head.will_reach(before, context.era()) => {
+            refuse(Refusal::Unavailable)
+        }
+        // The holder would take the records so far for all that others have stored.
+        (Op::Claim { .. }, Some(_)) if head.unfinished_restore(context.era()).is_some() => {
+            refuse(Refusal::Unavailable)
+        }
         (Op::Trim { before }, Some(info)) => trim(info, before, context.timestamp(head)),
         (Op::Claim { if_epoch }, Some(info)) => claim(head, info, if_epoch, context),
         (Op::Configure(change), Some(info)) => {

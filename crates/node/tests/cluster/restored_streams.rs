@@ -734,6 +734,17 @@ async fn an_unfinished_copy_denies_no_number_that_it_has_yet_to_reach() {
     }
 }
 
+/// A holder replays the records before its claim's `next`, and takes those for all that others have stored.
+#[tokio::test(start_paused = true)]
+async fn an_unfinished_copy_gives_no_claim_and_no_verdict_on_a_trim_beyond_its_records() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    restore_half(&rig, node).await;
+    for op in [Op::Claim { if_epoch: Some(0) }, Op::Trim { before: Seq(2) }] {
+        assert_eq!(node.call(renamed(0), op).await, Err(Refusal::Unavailable));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_was_unfinished_in_its_backup_is_not_restored_as_a_whole_stream() {
     let rig = Rig::new();
