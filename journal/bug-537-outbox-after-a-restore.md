@@ -23,6 +23,7 @@ None of the others was built.
 
 A head already lists the streams and eras whose records it begins with, since it accepts their offsets. The farthest of those that reaches a record is where that record was first stored.
 Its tag, the stream's name and the record's number are hashed to 128 bits. The name is needed because tags have 40 bits: among a million streams, two would probably share one.
+The record's headers and body are hashed too, since [a snapshot](trial-of-restores.md) gives the same tag and number to another record.
 
 `POST /v1/feed?keys=true` gives those keys. It is a parameter of the URL, so that `FeedRequest` and Rust programs that build one are unchanged.
 It is off by default, since it costs a call for each stream that the feed has not seen lately, and that call may load the stream. That cost was not measured.

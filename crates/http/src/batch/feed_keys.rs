@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_core::feed::{StreamChange, record_keys};
 use freshet_core::stream::Refusal;
-use freshet_core::{Offset, Seq, StreamId, StreamTag};
+use freshet_core::{Offset, StreamId, StreamTag};
 use freshet_node::Node;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -53,7 +53,11 @@ impl FeedKeys {
     /// The keys of a change that has been [looked up](Self::look_up).
     pub fn of(&self, change: &StreamChange) -> Vec<String> {
         let originals = self.originals.get(&change.id).map_or(&[][..], Vec::as_slice);
-        let records = change.spans.iter().flat_map(|span| span.first.0..span.end().0).map(Seq);
-        record_keys(&change.name, StreamTag::in_era(change.id, change.era), originals, records)
+        record_keys(
+            &change.name,
+            StreamTag::in_era(change.id, change.era),
+            originals,
+            &change.spans,
+        )
     }
 }

@@ -11,6 +11,7 @@ use crate::backups::Vault;
 use crate::http::{Lines, post};
 use crate::restored_streams::{restore, restore_until, select};
 use crate::rig::{Rig, create, name, stamped};
+use crate::snapshots::snapshot;
 
 /// Each key that a feed has given, with its stream and its record. No two records here have the same body.
 #[derive(Default)]
@@ -94,4 +95,21 @@ async fn an_unfinished_copy_and_a_restored_fork_keep_their_own_records_keys() {
         assert_eq!(seen.catch_up(node).await.1, 0);
     }
     assert_eq!(seen.catch_up(node).await, (3, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_follows_a_snapshot_does_not_get_a_discarded_ones_key() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let mut seen = SeenKeys::default();
+    create(&node, &name(0)).await;
+    add(&node, 0, "saved").await;
+    let put_back = snapshot(&rig).await;
+    add(&node, 0, "discarded").await;
+    assert_eq!(seen.catch_up(&node).await, (2, 2));
+    drop(node);
+
+    let node = &put_back.start(1).await[0];
+    add(node, 0, "in its place").await;
+    assert_eq!(seen.catch_up(node).await, (2, 1));
 }
