@@ -18,7 +18,7 @@ use freshet_node::{
 };
 use freshet_storage::backup::{
     Backup, BackupError, BackupHold, BackupProgress, BackupReader, BackupStore, ErasedStreams,
-    LeftOut, RestorePurpose,
+    KnownErasures, LeftOut, RestorePurpose,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -36,8 +36,8 @@ use crate::stall;
 use crate::store::{self, StoreUser};
 
 const NOT_KEPT: &str = "Records keep their numbers and offsets, and streams their settings. Records have \
-    new timestamps, so TTLs and retention count from now. Streams have new IDs and remember no producers, \
-    and forks have become streams of their own.";
+    new timestamps, so TTLs and retention count from now. Streams have new IDs, their producers must \
+    begin new epochs, and forks have become streams of their own.";
 
 const CREATED_SINCE: &str = "a stream with the name has been created since this restore began, or \
     was unavailable then, so --overwrite leaves it. To replace it, delete it first";
@@ -162,7 +162,13 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     // A cluster with the backup's seed is the one that was backed up, or descends from it, and its own log is read.
     let needs_original = seed != backup.seed || flags.original.is_given();
     let original = match erased {
-        ErasedStreams::LeaveOut if needs_original => flags.original.open(&host, &backups).await?,
+        ErasedStreams::LeaveOut if needs_original => {
+            let original = flags.original.open(&host, &backups).await?;
+            // A refusal must come before the note, which would keep other backups out of the prefix.
+            let known = KnownErasures::read(&reader).await?;
+            known.add_for_running_cluster((&backups, &backup), original.as_ref(), seed).await?;
+            original
+        }
         ErasedStreams::LeaveOut | ErasedStreams::Include => None,
     };
     let selection = StreamSelection {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshet_client::{Client, ContentType, ProducerConfig, StreamName};
 use tempfile::TempDir;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -587,5 +588,41 @@ async fn the_repeat_of_an_overwrite_that_has_skipped_a_stream_takes_no_newer_bac
         shell.feed(&format!("{overwrite} --at 2999-01-01T00:00:00Z"), "").await.status.success()
     );
     assert_eq!(shell.text("read orders/2").await, "1\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_that_refuses_its_original_leaves_no_note() {
+    let (cluster, mut shell) = start(1).await;
+    let (folder, empty) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    succeeded(shell.feed("append orders/1 --create", "1\n").await);
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+
+    let line = format!("restore --prefix orders/ --original {}", empty.path().display());
+    shell.refuses(&line, 1, "holds no cluster").await;
+    assert_eq!(shell.text("ls").await, "orders/1\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_running_producer_of_the_rust_client_goes_on_in_a_restored_stream() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = TempDir::new().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    shell.text("create orders/1").await;
+    let client = Client::connect(cluster.state().urls()).await.unwrap();
+    let producer = client.producer(ProducerConfig::of(ContentType::JSON));
+    let name = StreamName::new("orders/1").unwrap();
+    let append = async |record| producer.append(&name, record).await.unwrap().await.unwrap();
+
+    append("1").await;
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    append("2").await;
+    assert!(shell.feed("restore --prefix orders/ --overwrite", "").await.status.success());
+    append("3").await;
+    assert_eq!(shell.text("read orders/1").await, "1\n3\n");
     cluster.stop().await.unwrap();
 }
