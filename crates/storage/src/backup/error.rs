@@ -99,8 +99,8 @@ pub enum BackupError {
     OriginalIsDrill(String),
     #[error(
         "cannot write under backup-eras/ of the backups, so a later restore could undo this cluster's \
-         erasures and revocations. Allow that and run this again, or add --drill if the cluster \
-         will not take over"
+         erasures and revocations. Allow that and run this again. If you cannot, add --drill, which \
+         restores the same, but does not tell later restores that this cluster has taken over"
     )]
     NoteRefused,
     #[error(
