@@ -158,7 +158,7 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let backup = flags.choice.find(&backups).await?;
     let client = flags.connection.open().await?;
     let reader = BackupReader::new(&backups, &backup);
-    let seed = client.hash_seed().await.map_err(CommandFailure::from)?;
+    let seed = client.hash_seed().await.map_err(unfinished::advise)?;
     // A cluster with the backup's seed is the one that was backed up, or descends from it, and its own log is read.
     let needs_original = seed != backup.seed || flags.original.is_given();
     let original = match erased {

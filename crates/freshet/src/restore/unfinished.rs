@@ -235,7 +235,7 @@ impl UnfinishedRestore {
     }
 }
 
-fn advise(error: Error) -> anyhow::Error {
+pub fn advise(error: Error) -> anyhow::Error {
     match error {
         Error::Rejected { status: 403, .. } => anyhow!(
             "restoring streams takes an admin's token that may read and write them and {0}, such as \

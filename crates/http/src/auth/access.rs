@@ -216,6 +216,7 @@ impl Access {
             Op::Configure(change) | Op::ConfigureOnly(_, change) => {
                 self.may_limit_life(name, change.expiry.unwrap_or_default(), None)
             }
+            Op::FenceProducers(_) => self.may_fence_saved_producers(name),
             Op::Replace(append) => {
                 self.may(Right::Append, name).and(self.may_append_with(name, append))
             }
@@ -257,16 +258,28 @@ impl Access {
         self.require(may_trim, format_args!("trim {name}, to give it a retention"))
     }
 
+    /// A restore's fences stop the writers of other subjects too, so the right to append suffices only for an admin.
+    pub fn may_fence_saved_producers(&self, name: &StreamName) -> Result<(), ApiError> {
+        self.may_administer().or_else(|_| self.may(Right::Write, name))
+    }
+
     /// Moves the op's producer into a namespace of the token's subject, unless the token has the whole
     /// right to write. Otherwise one writer could fence another, or have its appends dropped as
     /// duplicates, by using that writer's producer ID.
     pub fn confine_producer(&self, name: &StreamName, op: &mut Op) {
+        let producer = match op {
+            Op::Append(append) | Op::Import(append) | Op::Replace(append) => {
+                append.stamp.as_mut().map(|stamp| &mut stamp.producer)
+            }
+            // A copy takes its fences only from the producer of its import.
+            Op::FenceProducers(page) => Some(&mut page.restore),
+            _ => None,
+        };
         if let Some(PresentedToken { verified, .. }) = self.0.as_deref()
-            && let Op::Append(append) | Op::Import(append) | Op::Replace(append) = op
-            && let Append { stamp: Some(stamp), .. } = append
+            && let Some(producer) = producer
             && !verified.permissions.allow(Right::Write, name)
         {
-            stamp.producer = confined_producer(&verified.subject, &stamp.producer);
+            *producer = confined_producer(&verified.subject, producer);
         }
     }
 

@@ -51,11 +51,12 @@ impl Right {
             Op::Create(_)
             | Op::Append(_)
             | Op::Import(_)
+            | Op::FenceProducers(_)
             | Op::LookUp
             | Op::LookUpName
             | Op::LookUpToReplace => Self::Append,
-            // These fence the writers of other subjects too.
-            Op::Claim { .. } | Op::FenceProducers(_) => Self::Write,
+            // A claim fences the writers of other subjects too.
+            Op::Claim { .. } => Self::Write,
             Op::Trim { .. } | Op::Skip(_) | Op::Configure(_) | Op::ConfigureOnly(..) => Self::Trim,
             Op::Delete | Op::DeleteUnlessForked | Op::Replace(_) => Self::Delete,
         }

@@ -179,10 +179,9 @@ impl BatchCall {
                 }
                 drop(body);
                 check_each(&items, |item| access.may_perform(&item.name, &item.op))?;
-                // Like a claim, a saved head fences the writers of other subjects too.
                 for (item, terms) in items.iter().zip(&terms) {
                     if terms.saved_head().is_some_and(|saved| !saved.fences.is_empty()) {
-                        access.may(Right::Write, &item.name)?;
+                        access.may_fence_saved_producers(&item.name)?;
                     }
                 }
                 check_each(&items, |item| {

@@ -84,6 +84,25 @@ async fn a_token_that_may_not_delete_leaves_no_note_that_stops_its_next_restore(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_admin_who_may_only_append_restores_a_stream_with_more_producers_than_its_head_holds() {
+    let scene = Scene::start().await;
+    let append = |producer| {
+        let producer = json!({"id": format!("p{producer}"), "epoch": 0, "seq": 0});
+        json!({"append": {"stream": "orders/1", "records": [2], "producer": producer}})
+    };
+    let appends = format!("POST /v1/batch {}", json!(Vec::from_iter((0..20).map(append))));
+    scene.ask(&appends, 200).await;
+    scene.back_up();
+    scene.ask("DELETE /v1/stream/orders/1", 204).await;
+    scene.restore(&scene.node.vault.token("--admin --read * --append *")).unwrap();
+
+    scene.ask(&appends, 200).await;
+    scene.ask("POST /v1/stream/orders/1 [3]", 204).await;
+    let expected = format!("1\n{}3\n", "2\n".repeat(20));
+    assert_eq!(scene.run("read orders/1", &scene.operator).unwrap(), expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_token_but_an_admins_voids_a_note_or_forges_one() {
     let scene = Scene::start().await;
     let forger = scene.node.vault.token("--read * --write *");
