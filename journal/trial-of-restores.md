@@ -11,6 +11,7 @@ It used development builds as real processes, with PostgreSQL and the lab's stor
 | After a snapshot, a new record had a discarded one's key | In a test. A consumer would drop the new record. Keys and salts were designed at the same time, and neither knew of the other. | A key also hashes the record's headers and body. |
 | A restore by prefix that refused its `--original` had already left its note | The next run, with the right `--original` and another backup, was refused for an unfinished restore. | The command asks the original before it writes the note. So it reads that log twice. |
 | The manual had no way to restore from read-only backups | The command failed after 15 s, and advised `--drill` only for a cluster that would not take over. | The manual and the message now give that way. With it, a user who could only read the backups restored a cluster, which then served, was backed up and was restored again. |
+| An admin's token that may only append could no longer restore a stream with a producer, and a tenant's token got the wrong advice | Two tests of `security/restore.rs` failed in CI. | An admin may send fences with the right to append. Such a token's producer is renamed, so its pages of fences now are too. Otherwise the copy would have waited for them for ever. |
 | The command still said that restored streams remember no producers | By reading its output | It says that they must begin new epochs. |
 
 | Option for the keys | Why not |
@@ -33,6 +34,7 @@ The first three have tests: `an_unfinished_copy_gives_no_claim_and_no_verdict_on
 | Three restores in a row, with an erasure in each cluster | None came back. A stale `--original`, a drill's and a stranger's were refused. |
 | A later backup's objects damaged or lost in turn, without the original | Five of nine restores failed, and four left the erased stream out. |
 | An erasure and a purge after `--as` | No object had the name, a record or a producer's ID. |
+| The review's two scripts of late uploads, with the blanks | No harm |
 | The review's chains of tools, and its backups beside a flood with kills | No wrong record or offset |
 
 Those chains needed mending: `--original`, `--drill`, a new epoch after a restore by prefix, and a clean stop before a move. 0.3.0 demands that stop too.
