@@ -9,7 +9,7 @@ The same rules close what was left of [311](bug-311-ttl-ends-in-an-outage.md), [
 ## Refusals
 
 **The rule.** Whoever refuses a request calls [`Refusals::note`](../crates/node/src/refusals.rs), with the streams if it knows them, and with the wait that it has asked for.
-There are three callers: the relay when a call fails, the router when a response has a `Retry-After`, and the transport when it refuses a request unread.
+There are three callers: the relay when a call fails, the router when a response has a `Retry-After`, and the transport when it refuses a request unread or can take no connection.
 The function renews each stream by name. If it cannot, the owners get an outage that ends when the client is due back.
 
 | Option | Verdict |
@@ -45,7 +45,7 @@ While nodes of 0.3.0 run, an outage of the database is an outage for TTLs, since
 - A client that stays with a node that is cut from everything loses its stream five minutes and one grace after the seal. The owner sees the same as after the loss of that machine. The node fails `/ready` all that time.
 - A firewall that answers with a refusal makes a running node look dead.
 - An owner needs up to 6 s to notice a silent node, and a renewal can take a second. The outage is dated back, but a stream that lapses and is looked at within that time is deleted.
-- A connection that is reset for lack of memory gets no `Retry-After`, and renews nothing.
+- A request or a connection that is evicted for lack of memory renews nothing by itself. Its client's next attempt does, even if that is refused or cannot be accepted.
 
 ## Tests
 

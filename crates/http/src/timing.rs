@@ -86,6 +86,9 @@ pub const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(250);
 /// After that the queue counts as a standing backlog and not as a burst.
 pub const ACCEPT_BACKLOG_AFTER: Duration = Duration::from_millis(500);
 
+/// After how long, and then how often, a standing backlog counts as keeping clients from their streams.
+pub const NOTE_ACCEPT_WAIT_EVERY: Duration = Duration::from_secs(1);
+
 /// How long a connection that came through a standing backlog assumes that the backlog is still
 /// there. It covers the connection's first request.
 pub const ACCEPT_BACKLOG_LASTS: Duration = Duration::from_secs(1);

@@ -20,8 +20,8 @@ use super::dismissal::ClientGroups;
 use super::state::ConnectionState;
 use super::{RequestHandler, connection};
 use crate::timing::{
-    ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, SHUTDOWN_TIMEOUT, TCP_KEEP_ALIVE_INTERVAL,
-    TLS_HANDSHAKE_TIMEOUT,
+    ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, NOTE_ACCEPT_WAIT_EVERY, SHUTDOWN_TIMEOUT,
+    TCP_KEEP_ALIVE_INTERVAL, TLS_HANDSHAKE_TIMEOUT,
 };
 
 /// Serves until `closing` is cancelled and the requests in flight have been answered.
@@ -52,6 +52,9 @@ pub async fn serve(
         let serving = serve_socket(socket, &tls, handler, connection);
         Some(connections.spawn(Abortable::new(serving, hung_up)))
     };
+    // No request of a client in the backlog has been read, so the streams that it wants are not known.
+    let note_kept_away =
+        || handler.note_refused_unread(handler.auth_cache().first_tenant(), NOTE_ACCEPT_WAIT_EVERY);
     // While there is no memory for one connection, the next ones wait in the kernel's backlog.
     let mut backlog_waited = Duration::ZERO;
     while !closing.is_cancelled() {
@@ -59,15 +62,28 @@ pub async fn serve(
             Some(socket) => socket,
             None => {
                 backlog_waited = Duration::ZERO;
-                let next = closing.run_until_cancelled(accept(&listener, &admission));
+                let next = accept(&listener, &admission, note_kept_away);
+                let next = closing.run_until_cancelled(next);
                 let Some(socket) = next.await else { break };
                 socket
             }
         };
         let began = admission.host.now();
+        let note_long_wait = async {
+            sleep(NOTE_ACCEPT_WAIT_EVERY.saturating_sub(backlog_waited)).await;
+            loop {
+                note_kept_away();
+                sleep(NOTE_ACCEPT_WAIT_EVERY).await;
+            }
+        };
         tokio::select! {
             biased;
-            _ = open(socket, backlog_waited > ACCEPT_BACKLOG_AFTER) => {}
+            opened = open(socket, backlog_waited > ACCEPT_BACKLOG_AFTER) => {
+                if opened.is_none() {
+                    note_kept_away();
+                }
+            }
+            () = note_long_wait => {}
             () = closing.cancelled() => {}
         }
         backlog_waited += admission.host.now() - began;
@@ -142,7 +158,11 @@ fn accept_queued(listener: &TcpListener) -> Option<TcpStream> {
     Some(tokio::task::unconstrained(listener.accept()).now_or_never()?.ok()?.0)
 }
 
-pub(super) async fn accept(listener: &TcpListener, admission: &Admission) -> TcpStream {
+pub(super) async fn accept(
+    listener: &TcpListener,
+    admission: &Admission,
+    on_shortage: impl Fn(),
+) -> TcpStream {
     loop {
         match listener.accept().await {
             Ok((socket, _)) => return socket,
@@ -150,6 +170,7 @@ pub(super) async fn accept(listener: &TcpListener, admission: &Admission) -> Tcp
             // Most likely the process is out of files. The backlog holds clients meanwhile.
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
+                on_shortage();
                 admission.connections.evict_some();
                 sleep(ACCEPT_ERROR_BACKOFF).await;
             }

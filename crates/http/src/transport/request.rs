@@ -41,7 +41,8 @@ pub trait RequestHandler: Clone + Send + Sync + 'static {
     /// The response to a request that is not admitted. It has no body, so that it holds no memory.
     fn refuse(&self, head: &Parts) -> Response<()>;
 
-    /// Is told that an authenticated client has got that response, and has been asked to wait this long.
+    /// Is told that an authenticated client has got that response, and has been asked to wait this long. So it is if
+    /// the port can take no connection.
     fn note_refused_unread(&self, _tenant: Tenant, _retry_after: Duration) {}
 }
 

@@ -41,7 +41,7 @@ pub async fn serve_shedding_forever(
         let socket = tokio::select! {
             biased;
             Some(spoken) = silent.next() => spoken,
-            socket = accept(&listener, &admission) => {
+            socket = accept(&listener, &admission, || ()) => {
                 silent.push(until_it_speaks(socket, newcomers.add()));
                 continue;
             }

@@ -13,9 +13,11 @@ use freshet_node::{Node, RefusedStreams};
 use futures::future::{self, join_all};
 use hyper::Request;
 use serde_json::json;
+use tokio::net::TcpStream;
 
 use crate::faults::Faults;
 use crate::http::{batch, json_of, send};
+use crate::revocation::{keyring_and_issuer, serve_both_ports};
 use crate::rig::{Rig, name};
 use crate::seeded::run_with_seed;
 use crate::ttl::exists;
@@ -168,6 +170,26 @@ async fn a_ttl_outlasts_refusals_for_memory() {
     for is_batched in [false, true] {
         assert!(keeps_streams_through(&[(Fault::NoMemory, TTL * 4)], is_batched).await >= SECOND);
     }
+}
+
+/// The port is a real socket, so the clock is not paused.
+#[tokio::test]
+async fn a_ttl_outlasts_a_port_that_has_no_memory_for_a_connection() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let ([address, _], _servers) = serve_both_ports(node, &keyring_and_issuer::<u32>().0).await;
+    create_with_ttl(node, &name(0), SECOND * 5).await;
+    let pool = &node.admission().connections;
+    let hoard = pool.charge(Tenant::DEFAULT, pool.memory().limit());
+    let mut attempts = Vec::new();
+    for _ in 0..7 {
+        attempts.push(TcpStream::connect(address).await.unwrap());
+        rig.host.sleep(SECOND).await;
+    }
+    assert!(exists(node, &name(0)).await);
+
+    drop(hoard);
+    rig.until("the expiry", async || !exists(node, &name(0)).await).await;
 }
 
 #[tokio::test(start_paused = true)]
