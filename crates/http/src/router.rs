@@ -363,7 +363,7 @@ impl RequestHandler for ClientRouter {
             let mut response = response.into();
             access.guard_frames(&mut response);
             if matches!(response.body(), ResponseBody::Streaming(_)) {
-                context.begin_live_response(&access);
+                context.begin_live_response(&access, ());
             }
             let mut response = access.restrict_caching(response, is_read);
             forbid_buffering(&mut response);

@@ -343,9 +343,11 @@ impl RequestContext {
         self.memory.lock().tails = None;
     }
 
-    /// Makes the response [last as long as its connection and its token](super::live).
-    pub fn begin_live_response(&self, access: &Access) {
-        let begin = || LiveResponse::begin(self.connection(), self.reset.clone(), access).into();
+    /// Makes the response [last as long as its connection and its token](super::live), and drops `kept` when
+    /// that token ends. Only the first call counts.
+    pub fn begin_live_response(&self, access: &Access, kept: impl Send + Sync + 'static) {
+        let begin =
+            || LiveResponse::begin(self.connection(), self.reset.clone(), access, kept).into();
         self.live.get_or_init(begin);
     }
 

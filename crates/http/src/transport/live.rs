@@ -52,10 +52,12 @@ pub(super) struct LiveResponse {
 
 impl LiveResponse {
     /// `reset` is `None` over HTTP/1.1, which can only end a response early by closing its connection.
+    /// `kept` is dropped when the token ends.
     pub fn begin(
         connection: &Arc<ConnectionState>,
         reset: Option<ResetHandle>,
         access: &Access,
+        kept: impl Send + Sync + 'static,
     ) -> Self {
         let cut_off = {
             let connection = connection.clone();
@@ -67,7 +69,7 @@ impl LiveResponse {
                 }
             }
         };
-        Self { access: access.clone(), _hold: TokenHold::new(connection, access, (), cut_off) }
+        Self { access: access.clone(), _hold: TokenHold::new(connection, access, kept, cut_off) }
     }
 
     /// Keeps something beyond the response's end, for as long as its connection and its token last.

@@ -5,6 +5,7 @@ mod events;
 mod frames;
 mod quirks;
 
+use std::future::pending;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -12,9 +13,10 @@ use bytes::Bytes;
 use freshet_core::OffsetMark;
 use freshet_core::stream::{Chunk, Expiry, Refusal};
 use freshet_node::{Node, Tail};
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use http::StatusCode;
 use http::header::{CONNECTION, CONTENT_TYPE};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub use self::event_id::last_event_id;
@@ -93,17 +95,22 @@ pub async fn respond(
     }
     // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
     // a fan-out.
-    let state = (context.clone(), node.clone(), reader.tail.name().clone());
-    let ticks = stream::unfold(state, |(context, node, name)| async move {
+    let state = (context.clone(), node.clone(), access.clone(), reader.tail.name().clone());
+    let ticks = stream::unfold(state, |(context, node, access, name)| async move {
         let due = Instant::now() + SSE_COMMENT_INTERVAL;
         context.sleep_unless_closing(due).await;
         if Instant::now() >= due {
-            return Some(((), (context, node, name)));
+            // The clock may have jumped past the token's expiry.
+            return access.check_unexpired().is_ok().then_some(((), (context, node, access, name)));
         }
         context.keep_until_read(node.stand_in_for_reader(&name));
         None
     });
-    let ticks = only_when_woken(Box::pin(ticks.take_until(access.invalidated())));
+    // The live response watches the token already, and a second watch would take far more memory than this signal.
+    let (while_valid, token_end) = access.has_token().then(oneshot::channel::<()>).unzip();
+    context.begin_live_response(access, while_valid);
+    let token_end = token_end.map_or(pending().left_future(), FutureExt::right_future);
+    let ticks = only_when_woken(Box::pin(ticks.take_until(token_end)));
     let frames = interleave(opening, Box::pin(stream::unfold(reader, SseReader::next)), ticks);
     Ok(response.content(ResponseBody::Streaming(frames.boxed())))
 }
