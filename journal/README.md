@@ -727,3 +727,5 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Named witnesses](named-witnesses.md): a writer with peers acknowledges nothing without a witness, and its heartbeat names those that a recovery asks.
 - [The copy of a witnessed batch](copy-of-a-witnessed-batch.md): a recovery copies the last acknowledged batch too.
 - [A trial of chats and events](trial-of-chats-and-events.md): attempts to break the fixes of chats, text events and live responses.
+- [A trial of tokens and expiry](trial-of-tokens-and-expiry.md): what faults, floods and mixed releases did to the lease and to TTLs, and verdicts on the replaced tests.
+- [A trial of the restores](trial-of-restores.md): an unfinished copy gave out claims, keys ignored snapshots, and a refused restore left its note.

@@ -114,3 +114,14 @@ The scripts of the open bugs 61, 81, 129, 136, 294, 310 and 339 show harm. Four 
 
 These chaos scenarios ran once each with one bucket, on 23 shared cores at a load average of 6 to 32, and passed: `partition` and `epoch-burst` at their full size, and `noisy-neighbour`, `failure-at-peak`, `short-store`, `many-nodes` and `surge` at the small one.
 In `many-nodes`, a restart of all nodes took 9.8 of the 10 s allowed.
+
+## After the review of `68a9f1c4`
+
+Its 30 scripts for losses, wrong answers and leaks ran once each against a development build of `da675529`, and none showed harm. These ran as mended copies, because a fix had changed their interface:
+
+| Bugs | The mend |
+|---|---|
+| 374, 401, 508, 536, 538, 539, 540 | The page calls `transport.attach(chat)`. |
+| 497, and 520's restore | The restore is given `--original` or `--without-original`. |
+| 537 | The outbox takes the feed's `key`. With its own key from the stream's ID, it still sends all 20 mails again. |
+| 208's export | It accepts the new 400. |
