@@ -10,7 +10,7 @@ The review of `68a9f1c4` pointed out that the proofs of impossibility assume tha
 1. A writer whose heartbeats name a peer acknowledges nothing without a witness.
 2. A heartbeat names the addresses of its writer's witnesses. A peer counts from the answer to such a heartbeat until one is sent without it. A recovery asks those that the stored heartbeat names.
 
-That removes each process's memory of who has left the map, with its task and its timer.
+Each process's memory of who has left the map is then needed only while the cluster's version is 2.
 
 ## The options
 
@@ -43,7 +43,7 @@ A wait for a witness used to last 200 ms at most, and can now last as long as an
 - None without a fault, but for a few addresses in each heartbeat.
 - In an outage of the database, a writer that reaches none of its witnesses takes no appends. Of two nodes, that is the one that survives the other. Without zones, it is all once the two oldest have died.
 - Nodes refuse each other's new connections while their claims on the bucket differ. So a writer also waits if the database restarts, and goes away again before the writer and one of its witnesses have read the same claim.
-- Until the cluster's version is 3, no names are stored. A recovery then asks the two oldest members and the two oldest live nodes of each zone. Unlike 0.3.0, it does not ask one that has left the map.
+- Until the cluster's version is 3, no names are stored. A recovery then guesses as 0.3.0 does. At first it asked nobody who had left the map, which [the trial of the upgrade](trial-of-the-upgrade-from-0-3-0.md) put back.
 
 ## What is left
 

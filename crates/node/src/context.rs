@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use crate::config::NodeConfig;
 use crate::fatal::{Fatal, FatalSignal};
 use crate::fork_ref_checks::ForkRefCheckQueue;
+use crate::former_members::FormerMembers;
 use crate::metadata::{
     BucketCheck, BucketClaims, ClusterClock, ClusterIdentity, IfEmpty, MapWatcher, MetadataClient,
     RollbackCheck,
@@ -55,6 +56,7 @@ pub(crate) struct NodeContext {
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
     pub testimonies: Testimonies,
+    pub former_members: FormerMembers,
     pub rollback_check: Arc<RollbackCheck>,
     pub claims: Arc<BucketClaims>,
     pub bucket_check: BucketCheck,
@@ -126,6 +128,7 @@ impl NodeContext {
             hasher: TableHasher::new(&host),
             pause_detector: PauseDetector::new(host.clone()),
             testimonies: Testimonies::new(&host),
+            former_members: FormerMembers::new(&host),
             ref_checks: ForkRefCheckQueue::default(),
             refusals: Refusals::new(host.clone(), identity.seed, map_watcher.clone()),
             cut_off_reports: Mutex::default(),

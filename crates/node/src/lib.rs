@@ -16,6 +16,7 @@ mod control;
 mod database_witness;
 mod fatal;
 mod fork_ref_checks;
+mod former_members;
 mod init;
 mod known_log;
 mod listener;

@@ -104,6 +104,7 @@ impl Supervisor {
         let _pause_detector = context.pause_detector.start();
         let _quarantine = self.spawn_quarantine();
         let _claims = self.spawn_claim_watcher();
+        let _former_members = self.spawn_member_watcher();
         let accept = self.listener.clone().accept_forever(self.network.clone());
         let _listener = host.spawn(ThreadPool::Control, accept);
 
@@ -131,6 +132,17 @@ impl Supervisor {
         let relay = self.relay.clone();
         let run = async move { claims.watch_forever(|| relay.peers.own_epoch()).await };
         self.context.host.spawn(ThreadPool::Requests, run)
+    }
+
+    fn spawn_member_watcher(&self) -> Task<()> {
+        let context = self.context.clone();
+        self.context.host.spawn(ThreadPool::Control, async move {
+            let mut maps = context.map_watcher.maps();
+            loop {
+                context.former_members.note(context.map());
+                maps.changed().await;
+            }
+        })
     }
 
     async fn serve_epochs_forever(&self) -> ! {

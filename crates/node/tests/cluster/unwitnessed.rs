@@ -56,7 +56,7 @@ impl Scene {
     }
 }
 
-async fn rig_in_version_2() -> Rig {
+pub async fn rig_in_version_2() -> Rig {
     let rig = without_checkpoints();
     rig.seal(join_as_earlier_release(&rig).await).await;
     rig

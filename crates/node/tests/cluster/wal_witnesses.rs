@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::StreamName;
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::Refusal;
 use freshet_host::Network;
 use freshet_meta::Database;
@@ -15,6 +16,8 @@ use crate::backups::Vault;
 use crate::faults::Faults;
 use crate::rebuild::try_rebuild;
 use crate::rig::{Rig, append, create, name_at, read_all, stamped};
+use crate::takeover::without_checkpoints;
+use crate::unwitnessed::rig_in_version_2;
 use crate::wal::{Harm, WalMark};
 
 /// A node with an empty stream, and the nodes that had joined before it.
@@ -282,9 +285,8 @@ async fn a_late_heartbeat_does_not_make_the_database_forget_a_later_one() {
 /// The witness has left the map by the time of the writer's recovery. It is between epochs, or the youngest node.
 #[tokio::test(start_paused = true)]
 async fn a_peer_whose_epoch_has_been_recovered_still_tells_of_forgotten_writes() {
-    for joins_again in [false, true] {
-        let mut rig = Rig::new();
-        rig.config.checkpoint_every = Duration::from_secs(3600);
+    for (joins_again, is_upgraded) in [(false, true), (true, true), (false, false), (true, false)] {
+        let rig = if is_upgraded { without_checkpoints() } else { rig_in_version_2().await };
         let (witness, witness_faults) = rig.start_faulty().await;
         let others = [rig.start_faulty().await, rig.start_faulty().await];
         let (writer, faults) = rig.start_faulty().await;
@@ -308,6 +310,7 @@ async fn a_peer_whose_epoch_has_been_recovered_still_tells_of_forgotten_writes()
         })
         .await;
         assert!(sealer.map().is_live(dead));
+        assert_eq!(sealer.map().version() > ClusterVersion::V2, is_upgraded);
         drop(writer);
         mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
         drop(no_seals);
