@@ -282,6 +282,19 @@ class Plain(TestCase):
         self.client.close_stream("last/b")
         self.assertEqual(values(tail), [0, 1, 2])
 
+    def test_each_record_of_a_page_has_the_offset_that_its_own_append_gave(self) -> None:
+        offsets = [f"{seq:016}_31415926535{owner}0000" for seq, owner in enumerate("12233")]
+        read = {"id": "1.0", "first": 0, "next": 4, "up_to_date": True, "closed": False}
+        read |= {"next_offset": offsets[4], "earlier_offsets": [offsets[0], offsets[2]]}
+        read |= {"records": [0] * 4, "timestamps_ms": [0] * 4}
+
+        async def answer(_: object) -> httpx.Response:
+            return httpx.Response(200, json=[{"read": read}])
+
+        self.network.plan.append(answer)
+        page = self.client.page("salted")
+        self.assertEqual([page.first_offset, *(it.next_offset for it in page.records)], offsets)
+
     def test_closing_the_client_wakes_a_thread_that_tails(self):
         self.client.create("quiet")
 

@@ -4,7 +4,7 @@ import type { Cluster } from "./cluster.js";
 import { hasCode, streamReplaced } from "./error.js";
 import { Executor } from "./executor.js";
 import type { Operation } from "./operations.js";
-import { decodeRecords, offsetAt, type Page, type Position, type StreamRecord } from "./records.js";
+import { decodeRecords, offsetIn, type Page, type Position, type StreamRecord } from "./records.js";
 import type { Start } from "./tail.js";
 
 /** Which records to read. By default all of them, from the oldest. */
@@ -53,7 +53,7 @@ export function page<T>(stream: string, range: PageRange): Operation<RecordPage<
 function toRecordPage<T>(stream: string, reply: Page): RecordPage<T> {
   const { first, next_offset: nextOffset, up_to_date: upToDate, closed, more = !upToDate } = reply;
   const records = decodeRecords<T>(stream, reply);
-  return { records, more, firstOffset: offsetAt(first, nextOffset), nextOffset, upToDate, closed };
+  return { records, more, firstOffset: offsetIn(reply, first), nextOffset, upToDate, closed };
 }
 
 export async function* read<T>(

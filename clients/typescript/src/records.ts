@@ -49,6 +49,8 @@ export type RecordHeaders = Readonly<Record<string, string>>;
 export interface PageRecords {
   first: number;
   next_offset: string;
+  /** The last offset before each change of the second half. */
+  earlier_offsets?: string[];
   records?: unknown[];
   base64?: string[];
   timestamps_ms: number[];
@@ -224,9 +226,15 @@ function checkSize(bytes: number, maxBytes: number): number {
   return bytes;
 }
 
-/** The offset of a record's number in the stream of `known`. */
+/** An offset of a number, no later than `known`, in the stream of `known`. */
 export function offsetAt(seq: number, known: string): string {
   return `${seq}`.padStart(OFFSET_DIGITS, "0") + known.slice(OFFSET_DIGITS);
+}
+
+/** The offset that the stream itself gives to one of a page's numbers. */
+export function offsetIn(page: PageRecords, seq: number): string {
+  const known = page.earlier_offsets?.find((offset) => seq <= seqAt(offset));
+  return offsetAt(seq, known ?? page.next_offset);
 }
 
 /** The number of the record at a position. */
@@ -239,7 +247,7 @@ export function decodeRecords<T>(stream: string, page: PageRecords): StreamRecor
   return values.map((value, place) => ({
     stream,
     seq: page.first + place,
-    nextOffset: offsetAt(page.first + place + 1, page.next_offset),
+    nextOffset: offsetIn(page, page.first + place + 1),
     timestampMs: page.timestamps_ms[place]!,
     value: value as T,
     headers: page.headers?.[place] ?? NO_HEADERS,

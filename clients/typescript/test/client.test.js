@@ -386,6 +386,25 @@ const cases = {
     assert.deepEqual(await values(client.tail("early", { since: new Date(4e12) })), []);
   },
 
+  async "each record of a page has the offset that its own append gave"({ client, plan }) {
+    const offset = (seq, owner) => `${seq}`.padStart(16, "0") + `_31415926535${owner}0000`;
+    const read = {
+      id: "1.0",
+      first: 0,
+      next: 4,
+      next_offset: offset(4, 3),
+      earlier_offsets: [offset(0, 1), offset(2, 2)],
+      records: range(4),
+      timestamps_ms: range(4),
+    };
+    plan.push(async () => Response.json([{ read }]));
+    const { firstOffset, records } = await client.page("salted");
+    assert.deepEqual(
+      [firstOffset, ...records.map((it) => it.nextOffset)],
+      [1, 2, 2, 3, 3].map((owner, seq) => offset(seq, owner)),
+    );
+  },
+
   async "a waiting tail ends with its signal"({ client }) {
     await client.create("quiet");
     const signal = AbortSignal.timeout(300);

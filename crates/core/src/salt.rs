@@ -15,6 +15,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -85,6 +86,21 @@ impl Salts {
     pub fn at(&self, seq: Seq) -> Option<Salt> {
         let range = self.ranges().rfind(|it| it.first <= seq)?;
         (seq <= range.last).then_some(range.salt)
+    }
+
+    /// The numbers among these whose offsets have another salt than the next number's, in order.
+    pub fn boundaries(&self, numbers: Range<Seq>) -> impl Iterator<Item = Seq> {
+        let edges =
+            self.ranges().flat_map(|it| [it.first.0.checked_sub(1).map(Seq), Some(it.last)]);
+        let mut previous = None;
+        edges
+            .flatten()
+            .filter(move |&seq| previous.replace(seq) != Some(seq) && numbers.contains(&seq))
+    }
+
+    /// Whether an offset with this salt and number is known to be valid.
+    pub fn cover(&self, salt: Salt, seq: Seq) -> bool {
+        self.ranges().any(|it| it.salt == salt && seq <= it.last)
     }
 
     /// A salt that is valid for every number that the stream has reached.
@@ -265,6 +281,10 @@ mod tests {
                 let is_within = (from..=from + length).contains(&seq);
                 prop_assert_eq!(part.at(Seq(seq)), expected.filter(|_| is_within));
             }
+            let numbers = from..from + length;
+            let changes = numbers.clone().map(Seq).filter(|&it| salts.at(it) != salts.at(it + 1));
+            let boundaries = salts.boundaries(Seq(numbers.start)..Seq(numbers.end));
+            prop_assert_eq!(Vec::from_iter(boundaries), Vec::from_iter(changes));
             let mut bytes = Vec::new();
             codec::encode(&salts, &mut bytes);
             prop_assert_eq!(codec::decode(&bytes), Ok(salts));

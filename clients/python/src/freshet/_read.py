@@ -15,7 +15,7 @@ from ._records import (
     check_options,
     decode_records,
     encode_time,
-    offset_at,
+    offset_in,
 )
 from ._tail import Delivery, Start, encode_start
 
@@ -73,12 +73,11 @@ class ReadPage(Operation[Page]):
         return Item(self.stream, "none", self._encode("read", **given), is_read=True)
 
     def decode(self, reply: dict[str, Any], last_deletion: str) -> Page:
-        next_offset = reply["next_offset"]
         return Page(
             records=decode_records(self.stream, reply),
             more=reply.get("more", not reply["up_to_date"]),
-            first_offset=offset_at(reply["first"], next_offset),
-            next_offset=next_offset,
+            first_offset=offset_in(reply, reply["first"]),
+            next_offset=reply["next_offset"],
             up_to_date=reply["up_to_date"],
             closed=reply["closed"],
             id=reply["id"],

@@ -192,6 +192,12 @@ def offset_at(seq: int, known: str) -> str:
     return f"{seq:016}{known[16:]}"
 
 
+def offset_in(page: dict[str, Any], seq: int) -> str:
+    """The offset that the stream itself gives to one of a page's numbers."""
+    reaching = (offset for offset in page.get("earlier_offsets", ()) if seq <= seq_at(offset))
+    return offset_at(seq, next(reaching, page["next_offset"]))
+
+
 def seq_at(position: int | str) -> int:
     """The number of the record at a position."""
     return int(position.partition("_")[0]) if isinstance(position, str) else position
@@ -200,7 +206,7 @@ def seq_at(position: int | str) -> int:
 def decode_records(stream: str, page: dict[str, Any]) -> list[Record]:
     values = page["records"] if "records" in page else map(b64decode, page["base64"])
     headers = page.get("headers") or [{} for _ in page["timestamps_ms"]]
-    next_offsets = (offset_at(seq, page["next_offset"]) for seq in count(page["first"] + 1))
+    next_offsets = (offset_in(page, seq) for seq in count(page["first"] + 1))
     columns = zip(count(page["first"]), page["timestamps_ms"], values, headers, next_offsets)
     return [Record(stream, *fields) for fields in columns]
 

@@ -19,6 +19,8 @@ use crate::records;
 pub const RESULT_BYTES: usize = 768;
 /// The most that a timestamp and punctuation add to a record in JSON.
 const JSON_RECORD_BYTES: usize = 25;
+/// The most that one of a page's `earlier_offsets` adds to it in JSON.
+const JSON_OFFSET_BYTES: usize = 56;
 /// The most that a span's number, time and length add to its records in the binary encoding.
 const BINARY_SPAN_BYTES: usize = 24;
 
@@ -133,7 +135,10 @@ impl BatchEncoding {
                 let size = |Record { headers, body }| {
                     JSON_RECORD_BYTES + headers.json_size() + records::base64_size(body)
                 };
-                r#""headers":[],"#.len() + chunk.records().map(size).sum::<usize>()
+                let offsets = chunk.info.salts.boundaries(chunk.start..chunk.end()).count();
+                r#""headers":[],"#.len()
+                    + offsets * JSON_OFFSET_BYTES
+                    + chunk.records().map(size).sum::<usize>()
             }
             Self::Binary { .. } => records::size(chunk) + chunk.spans.len() * BINARY_SPAN_BYTES,
         }

@@ -52,6 +52,11 @@ pub struct JsonChange<'a> {
 #[derive(Serialize, JsonSchema)]
 struct JsonAddedRecords<'a> {
     first: Seq,
+    /// The last offset before each change of the second half, from the first record's end on. A number's offset has the second half
+    /// of the first of these that is not before it, or else that of `next_offset`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schemars(with = "Vec<String>")]
+    earlier_offsets: Vec<JsonPosition>,
     #[serde(flatten)]
     records: JsonRecordList<'a>,
     /// With `keys=true`, a text for each record that no other record has, and that a restore leaves as it is.
@@ -82,8 +87,10 @@ pub fn write_change_with_keys(it: &StreamChange, keys: Vec<String>, bytes: &mut 
 }
 
 fn change(change: &StreamChange, keys: Option<Vec<String>>) -> JsonChange<'_> {
+    let boundaries = change.salts.boundaries(change.first() + 1..change.next);
     let added = (!change.spans.is_empty()).then(|| JsonAddedRecords {
         first: change.first(),
+        earlier_offsets: boundaries.map(|seq| JsonPosition(change.offset(seq))).collect(),
         records: JsonRecordList::of(&change.spans, change.is_json),
         keys,
     });

@@ -103,6 +103,11 @@ pub struct JsonPage<'a> {
     /// `next` in the form to save, since no later stream of the name accepts it.
     #[schemars(with = "String")]
     next_offset: JsonPosition,
+    /// The last offset before each change of the second half, from `first` on. A number's offset has the second half
+    /// of the first of these that is not before it, or else that of `next_offset`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schemars(with = "Vec<String>")]
+    earlier_offsets: Vec<JsonPosition>,
     #[serde(flatten)]
     records: JsonRecordList<'a>,
     /// Only for a page: `first` in the form to give as `before`.
@@ -251,11 +256,13 @@ fn receipt(ack: &Ack) -> JsonReceipt {
 }
 
 fn page(chunk: &Chunk) -> JsonPage<'_> {
+    let boundaries = chunk.info.salts.boundaries(chunk.start..chunk.end());
     JsonPage {
         id: chunk.info.id.to_string(),
         first: chunk.start,
         next: chunk.end(),
         next_offset: JsonPosition(chunk.next_offset()),
+        earlier_offsets: boundaries.map(|seq| JsonPosition(chunk.info.offset(seq))).collect(),
         records: JsonRecordList::of(&chunk.spans, chunk.info.settings.content_type.is_json()),
         first_offset: None,
         more: None,
