@@ -1,13 +1,14 @@
 //! Carries out the requests for a subscription. Each change loads the state, changes it and saves it,
 //! and starts again if another change has come between.
 
-use std::collections::BTreeSet;
+use std::cmp;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_admission::cost;
-use freshet_core::StreamName;
 use freshet_core::feed::{FeedQuery, FeedStart};
 use freshet_core::stream::{Op, Refusal};
+use freshet_core::{Offset, StreamName};
 use http::StatusCode;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use serde::Deserialize;
@@ -23,7 +24,8 @@ use super::quota;
 use super::service::{SubscriptionService, subscription_id};
 use super::state::{MAX_LINKS, SubscriptionState, new_incarnation};
 use super::store::{
-    LoadedState, MAX_SAVE_ATTEMPTS, StateStream, inspect_tails, mark_in_use, records_since,
+    LoadedState, MAX_SAVE_ATTEMPTS, StateStream, accepted_offsets, inspect_tails, mark_in_use,
+    records_since,
 };
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
@@ -368,12 +370,19 @@ impl SubscriptionHandler<'_> {
             }
             self.service.catch_up().await?;
             self.service.check(state.wake_principal()).map_err(ApiError::unauthorized)?;
+            let era = self.service.node.era();
+            let mut doubtful = BTreeMap::<StreamName, Offset>::new();
             for AckedOffset { stream, offset } in &report.acks {
-                state.acknowledge(
-                    stream,
-                    notation::offset("each ack", offset.as_bytes())?.boundary,
-                    self.service.node.era(),
-                );
+                let offset = notation::offset("each ack", offset.as_bytes())?.boundary;
+                if state.links.get(stream).is_some_and(|link| link.has_doubt_about(offset, era)) {
+                    let furthest = doubtful.entry(stream.clone()).or_insert(offset);
+                    *furthest = cmp::max_by_key(*furthest, offset, |it| it.seq);
+                } else {
+                    state.acknowledge(stream, offset, era);
+                }
+            }
+            for (stream, offset) in accepted_offsets(self.store.streams, doubtful).await? {
+                state.acknowledge(&stream, offset, era);
             }
             state.note_delivered();
             state.renew_lease(now);

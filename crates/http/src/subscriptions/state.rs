@@ -125,8 +125,14 @@ impl StreamLink {
         self.stream.map_or(StreamTag::ANY, |id| StreamTag::in_era(id, era))
     }
 
-    /// Whether the offset is of the link's stream. A worker may have read further than the link knows, and clients give
-    /// the records of a page the salt of its end, so any salt will do.
+    /// Whether the offset has a salt that the link does not know for its number. The worker may have read further than the
+    /// link knows, or in a history that a snapshot has discarded. Only the stream can tell which.
+    pub fn has_doubt_about(&self, offset: Offset, era: Era) -> bool {
+        let salt = offset.tag.salt_over(self.tag(era));
+        salt.is_some_and(|salt| !self.salts.cover(salt, offset.seq))
+    }
+
+    /// Whether the offset is of the link's stream, in [any history](Self::has_doubt_about).
     fn has_tag(&self, tag: StreamTag, era: Era) -> bool {
         [StreamTag::ANY, self.tag(era)].contains(&tag) || tag.salt_over(self.tag(era)).is_some()
     }

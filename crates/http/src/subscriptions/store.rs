@@ -1,8 +1,8 @@
 //! The stream that holds a subscription's state: each record is the whole state, and the last counts.
 
 use freshet_core::listing::ListedStream;
-use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start};
-use freshet_core::{Bodies, Salts, Seq, Span, StreamId, StreamName, Timestamp};
+use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start, Terms};
+use freshet_core::{Bodies, Offset, Salts, Seq, Span, StreamId, StreamName, Timestamp};
 use freshet_node::{RESTORED_HEADER, Streams};
 use futures::future::try_join_all;
 
@@ -247,6 +247,22 @@ pub async fn inspect_tails(
         Ok(TailObservation { name, stream, first: tail, tail, salts })
     };
     try_join_all(names.into_iter().map(inspect)).await
+}
+
+/// Those of the offsets that their streams accept.
+pub async fn accepted_offsets(
+    streams: Streams<'_>,
+    offsets: impl IntoIterator<Item = (StreamName, Offset)>,
+) -> Result<Vec<(StreamName, Offset)>, Refusal> {
+    let ask = |(name, offset): (StreamName, Offset)| async move {
+        let terms = Terms::requiring(Some(offset));
+        match streams.call_conditional(name.clone(), Op::Inspect, terms).await {
+            Ok(_) => Ok(Some((name, offset))),
+            Err(Refusal::OtherStream | Refusal::NotFound | Refusal::Gone) => Ok(None),
+            Err(refusal) => Err(refusal),
+        }
+    };
+    Ok(try_join_all(offsets.into_iter().map(ask)).await?.into_iter().flatten().collect())
 }
 
 /// Like [`inspect_tails`], but leaves out the streams that are damaged, so that those hold up no others.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::stream::{Append, ContentType, Create, Op, Refusal};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, Offset, Seq, StreamName};
 use freshet_http::{AllowedHosts, AllowedOrigins, Port, WebhookTargets};
 use freshet_meta::{Database, Pairing};
 use freshet_node::{Adoption, CopyConsent, Node, StreamSelection, adopt};
@@ -17,8 +17,9 @@ use tokio_util::sync::CancellationToken;
 use crate::backups::Vault;
 use crate::http::{get, json_of, post, put, send};
 use crate::rebuild::lose_and_rebuild;
-use crate::restored_streams::{restore, select};
+use crate::restored_streams::{end_of, restore, select};
 use crate::rig::{Rig, append, create, name, name_at, owns, read_all};
+use crate::snapshots::snapshot;
 use crate::wal::{Harm, wal_objects};
 
 const PATH: &str = "/v1/stream/__ds/subscriptions/s";
@@ -460,4 +461,36 @@ async fn a_damaged_run_holds_up_no_wake_for_a_stream_of_another_shard() {
     let states = read_all(&node, &StreamName::new(STATE).unwrap()).await.unwrap();
     let saved: Value = serde_json::from_str(states.last().unwrap()).unwrap();
     assert_eq!(saved["links"][damaged.as_str()]["tail"], 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offset_that_a_snapshot_has_discarded_moves_no_cursor() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let config = json!({
+        "type": "pull-wake", "streams": [name(0)], "wake_stream": wake_stream(), "lease_ttl_ms": 600_000,
+    });
+    subscribe_with(&node, config).await;
+    append(&node, &name(0), 0, "kept").await;
+    let claim = json_of(post(&node, &format!("{PATH}/claim"), json!({"worker": "w"})).await).await;
+    let put_back = snapshot(&rig).await;
+    append(&node, &name(0), 1, "discarded").await;
+    let discarded = end_of(&node, name(0)).await;
+    drop(node);
+
+    let node = &put_back.start(1).await[0];
+    append(node, &name(0), 1, "new").await;
+    let cursor_after = async |offset: Offset| {
+        let acks = json!([{"stream": name(0), "offset": offset.to_string()}]);
+        let report =
+            json!({"wake_id": claim["wake_id"], "generation": claim["generation"], "acks": acks});
+        let request = Request::post(format!("{PATH}/ack"))
+            .header("authorization", format!("Bearer {}", claim["token"].as_str().unwrap()));
+        assert_eq!(send(node, request.body(report.to_string()).unwrap()).await.status(), 200);
+        stored_state(node).await["links"][name(0).as_str()]["acked"].clone()
+    };
+    assert_eq!(cursor_after(discarded).await, 0);
+    assert_eq!(cursor_after(discarded.at_most(Seq(1))).await, 1);
+    // The link has yet to hear of this record's owner.
+    assert_eq!(cursor_after(end_of(node, name(0)).await).await, 2);
 }
