@@ -9,7 +9,7 @@
 //! | After a CR | Loses an LF at its start | Gains that LF |
 
 use bytes::Bytes;
-use freshet_core::stream::{Chunk, Refusal};
+use freshet_core::stream::{Chunk, Refusal, add_salts};
 use freshet_core::{MarkedOffset, OffsetMark, Seq, StreamName};
 use freshet_node::{Node, Tail};
 
@@ -66,7 +66,10 @@ impl Edges {
             let from = chunk.info.offset(chunk.start).into();
             let mut tail = node.streams(context.requester()).tail(name.clone(), from);
             let edges = Self::read(chunk, start, before, charset, &mut tail).await;
-            edges.map_err(|refusal| ApiError::Refused(refusal, chunk.next_offset().tag))
+            edges.map_err(|refusal| {
+                let tag = add_salts(&mut Err(refusal.clone()), chunk.info.tag(), &chunk.info.salts);
+                ApiError::Refused(refusal, tag)
+            })
         };
         // Boxed, so that the other reads carry no room for it.
         Box::pin(read).await
