@@ -56,8 +56,8 @@ The review's script for exports cannot parse the feed's new 400. A copy that can
 
 [The manual](../docs/protocol.md#snapshots) lists what is not caught. Besides:
 
-- A subscription takes an acknowledgement with any salt. It would take one from a worker that outlives the rollback, if the new history has an open wake of the same generation.
 - A subscription's `acked_offset` has no salt until its first acknowledgement, if the feed made the link.
 - The first node of a cluster proposes no `Branch`, so a snapshot of a cluster that has never run can take the other history's positions.
 - If a snapshot of running nodes is put back and then rebuilt, it takes the positions that those same nodes gave out later.
 - [A record's key](bug-537-outbox-after-a-restore.md) has no salt, since a key must never change and salts are forgotten. It has the record's content instead. So a new record has a discarded one's key only if it has the same number, headers and body.
+- What [the trial](trial-of-salts.md#what-is-left) has left.
