@@ -83,5 +83,8 @@ fn main() -> ExitCode {
     let is_exhaustive = seed.is_none() && log_stores.is_none() && matches!(suite, Suite::Faults);
     let unreached = if is_exhaustive { total.never_reached() } else { Vec::new() };
     unreached.iter().for_each(|name| println!("never reached: {name}"));
-    if failures == 0 && unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let mean_load = if seed.is_none() { total.check_mean_load() } else { Ok(()) };
+    let is_cheap = mean_load.inspect_err(|error| println!("{error}")).is_ok();
+    let has_passed = failures == 0 && unreached.is_empty() && is_cheap;
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

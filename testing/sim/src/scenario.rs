@@ -63,7 +63,8 @@ pub async fn play(plan: Plan) -> Verdict {
         calm.check(&transcript.operations)?;
     }
     let operations = transcript.operations.len() as u64;
-    Ok(Tally { faults: tally::faults(), events: cluster.events(), operations })
+    let (faults, quiet_loads) = (tally::faults(), tally::quiet_loads());
+    Ok(Tally { faults, events: cluster.events(), operations, quiet_loads })
 }
 
 /// Returns the calm, if the cluster owed one.

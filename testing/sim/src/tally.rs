@@ -78,10 +78,16 @@ pub struct Tally {
     pub faults: BTreeMap<Fault, u64>,
     pub events: BTreeMap<Event, u64>,
     pub operations: u64,
+    /// For each seed at peak load, the thousandths of the cores' time that its load took before the trouble.
+    pub quiet_loads: Vec<u32>,
 }
+
+/// The mean of [`Tally::quiet_loads`] rises with the nodes' cost of a request, and must stay under this.
+const HIGHEST_MEAN_LOAD: f64 = 783.0;
 
 thread_local! {
     static FAULTS: RefCell<BTreeMap<Fault, u64>> = RefCell::default();
+    static QUIET_LOADS: RefCell<Vec<u32>> = RefCell::default();
 }
 
 pub(crate) fn count(fault: Fault) {
@@ -93,11 +99,30 @@ pub(crate) fn faults() -> BTreeMap<Fault, u64> {
     FAULTS.with_borrow(Clone::clone)
 }
 
+pub(crate) fn note_quiet_load(share: f64) {
+    QUIET_LOADS.with_borrow_mut(|loads| loads.push((share * 1000.0).round() as u32));
+}
+
+pub(crate) fn quiet_loads() -> Vec<u32> {
+    QUIET_LOADS.with_borrow(Clone::clone)
+}
+
 impl Tally {
     pub fn add(&mut self, other: &Self) {
         other.faults.iter().for_each(|(&key, n)| *self.faults.entry(key).or_default() += n);
         other.events.iter().for_each(|(&key, n)| *self.events.entry(key).or_default() += n);
         self.operations += other.operations;
+        self.quiet_loads.extend(&other.quiet_loads);
+    }
+
+    /// Fails if the nodes spend too much on a request. The load of a single seed scatters too far to tell.
+    pub fn check_mean_load(&self) -> Result<(), String> {
+        let seeds = self.quiet_loads.len();
+        let mean = f64::from(self.quiet_loads.iter().sum::<u32>()) / seeds.max(1) as f64;
+        if mean < HIGHEST_MEAN_LOAD {
+            return Ok(());
+        }
+        Err(format!("the load of {seeds} seeds took {:.1}% of the cores on average", mean / 10.0))
     }
 
     pub fn never_reached(&self) -> Vec<String> {

@@ -28,7 +28,9 @@ fn pages_claims_conditions_and_changes_of_settings_keep_every_promise() {
 
 #[test]
 fn a_cluster_at_peak_load_recovers_from_each_kind_of_trouble() {
-    keep_every_promise(Suite::Peak, 7);
+    let total = keep_every_promise(Suite::Peak, 7);
+    assert_eq!(total.quiet_loads.len(), 7);
+    assert_eq!(total.check_mean_load(), Ok(()));
 }
 
 #[test]

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use super::load::{Load, RetryPolicy};
 use super::mass;
 use super::trouble::{
-    self, REQUESTS_PER_S, STORE_BYTES_PER_S, UTILISATION, WARM_UP, wait_balanced,
+    self, JUST_OVER, REQUESTS_PER_S, STORE_BYTES_PER_S, UTILISATION, WARM_UP, wait_balanced,
 };
 use crate::clients::Workload;
 use crate::plan::{MassFailure, Plan, Trouble};
@@ -218,7 +218,8 @@ fn a_cluster_with_three_log_buckets_carries_the_peak_load() {
     let failure = first_failure(7, &["the load took", "not served"], async |_| {
         let trouble = Trouble::Blow(Fault::Crash);
         let plan = Plan { log_buckets: 3, log_buckets_percent: 100, ..trouble::plan(trouble) };
-        trouble::suffer(&start(plan), trouble).await
+        let (workload, check_quiet) = (start(plan), trouble::check_utilisation);
+        trouble::suffer_on_store(&workload, trouble, STORE_BYTES_PER_S, check_quiet).await.map(drop)
     });
     assert_eq!(failure, None, "bug 70");
 }
@@ -245,7 +246,7 @@ fn a_cluster_at_peak_load_on_a_narrow_store_is_soon_back_within_twice_its_quiet_
     thread_local!(static IS_JUST_OVER: Cell<bool> = const { Cell::new(false) });
     fn note_share(share: f64) -> Result<(), String> {
         QUIET_SHARES.lock().push(share);
-        IS_JUST_OVER.set((UTILISATION.end..UTILISATION.end + 0.02).contains(&share));
+        IS_JUST_OVER.set(JUST_OVER.contains(&share));
         if IS_JUST_OVER.get() { Ok(()) } else { trouble::check_utilisation(share) }
     }
     async fn recover(trouble: Trouble) -> Result<(), String> {

@@ -20,7 +20,7 @@ use crate::cluster::Cluster;
 use crate::plan::{Plan, Plot, Trouble};
 use crate::world::executor::{self, sleep};
 use crate::world::{Mishaps, dice};
-use crate::{demands, nemesis};
+use crate::{demands, nemesis, tally};
 
 /// The load for each machine, and the store's bandwidth for each.
 pub(super) const REQUESTS_PER_S: u64 = 120;
@@ -30,6 +30,8 @@ pub(super) const STORE_BYTES_PER_S: u64 = 400_000;
 const WRITER_LOAD: u32 = 160;
 /// The share of the cores' time that the load must take, or the seed would prove little.
 pub(super) const UTILISATION: Range<f64> = 0.5..0.8;
+/// A seed whose load is this far over that range by chance must recover like any other.
+pub(super) const JUST_OVER: Range<f64> = UTILISATION.end..UTILISATION.end + 0.02;
 
 pub(super) const WARM_UP: Duration = Duration::from_secs(3);
 /// Latency is measured for this long before the trouble, and again after the recovery.
@@ -79,7 +81,11 @@ pub fn plan(trouble: Trouble) -> Plan {
 }
 
 pub async fn suffer(workload: &Arc<Workload>, trouble: Trouble) -> Result<(), String> {
-    suffer_on_store(workload, trouble, STORE_BYTES_PER_S, check_utilisation).await.map(drop)
+    let note_load = |share| {
+        tally::note_quiet_load(share);
+        if JUST_OVER.contains(&share) { Ok(()) } else { check_utilisation(share) }
+    };
+    suffer_on_store(workload, trouble, STORE_BYTES_PER_S, note_load).await.map(drop)
 }
 
 /// Judges the share of the cores' time that the load takes before the trouble.
