@@ -125,9 +125,10 @@ impl Compactor {
             // Salvages come first, since their shards take no changes until they end.
             due.sort_by_key(|(it, _)| std::cmp::Reverse((it.is_read_only, it.manifest.runs.len())));
             for (shard, candidates) in due {
+                let slack = self.tiers().slack(&shard.manifest);
                 for (DueCompaction { runs, can_wait }, strategy) in candidates {
                     let reservation = self.reservation(shard, runs.clone());
-                    let rest = stagger.end_of_node_rest() - host.now();
+                    let rest = stagger.end_of_node_rest(slack) - host.now();
                     if can_wait && !reservation.is_large && !rest.is_zero() {
                         sleep = sleep.min(rest);
                     } else if reservation.fits_beside(&reserved, can_wait) {

@@ -13,7 +13,7 @@ use crate::timing::owner::{COMPACTION_BACKOFF_STEP, COMPACTION_MAX_STAGGER};
 /// A shard that is compacted only to check its forks or its overdue streams again first rests for this many times as long
 /// as its last compaction took.
 const REST_BEFORE_RECHECK: u32 = 9;
-/// After a small compaction, those that can wait do so for this many times as long as it took. Back to
+/// After a small compaction, those that can wait do so for up to this many times as long as it took. Back to
 /// back, they would take what a busy node has to spare. Large ones are too slow to rest and be in time.
 const NODE_REST: u32 = 3;
 
@@ -23,7 +23,8 @@ pub(super) struct Stagger {
     earliest_rechecks: BTreeMap<NameHash, Instant>,
     /// The wait after each shard's next abandoned compaction, if its last was abandoned too.
     backoffs: BTreeMap<NameHash, Duration>,
-    end_of_node_rest: Instant,
+    /// When the node's last rest began, and its full length.
+    node_rest: (Instant, Duration),
 }
 
 #[derive(Clone, Copy)]
@@ -59,14 +60,18 @@ impl Stagger {
         self.shards.insert(shard, StaggerState::Resting(now));
     }
 
-    /// When the node may begin its next small compaction that can wait.
-    pub fn end_of_node_rest(&self) -> Instant {
-        self.end_of_node_rest
+    /// When the node may begin a small compaction that can wait, in a shard with so much `slack` between 0 and 1.
+    ///
+    /// The rest shrinks with the slack. At its full length a busy node falls behind, since its compactions are slow.
+    /// The shards that are left then all become overfull with one checkpoint, and are compacted at once.
+    pub fn end_of_node_rest(&self, slack: f32) -> Instant {
+        let (since, length) = self.node_rest;
+        since + length.mul_f32(slack)
     }
 
     /// Begins the rest that follows a small compaction.
     pub fn rest_node(&mut self, begun: Instant, now: Instant) {
-        self.end_of_node_rest = now + ((now - begun) * NODE_REST).min(COMPACTION_MAX_STAGGER);
+        self.node_rest = (now, ((now - begun) * NODE_REST).min(COMPACTION_MAX_STAGGER));
     }
 
     /// Delays the next compaction of a shard whose last ones were abandoned, for longer each time. One
@@ -86,5 +91,19 @@ impl Stagger {
         self.shards.retain(|&shard, _| keep(shard));
         self.earliest_rechecks.retain(|&shard, _| keep(shard));
         self.backoffs.retain(|&shard, _| keep(shard));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_that_is_nearly_overfull_hardly_waits_for_the_nodes_rest() {
+        let at = |seconds| Instant(Duration::from_secs(seconds));
+        let mut stagger = Stagger::default();
+        stagger.rest_node(at(6), at(10));
+        let ends = [1.0, 0.5, 0.0].map(|slack| stagger.end_of_node_rest(slack));
+        assert_eq!(ends, [at(22), at(16), at(10)]);
     }
 }

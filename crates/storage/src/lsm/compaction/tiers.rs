@@ -71,10 +71,19 @@ impl Tiers {
             (first_idle == 0 && reclaim.is_none()).then(|| gather_from(manifest)).flatten();
         let gather =
             gather.map(|start| DueCompaction { runs: start..manifest.runs.len(), can_wait: true });
-        let overfull = self.fan_in_of(manifest, first_idle) * 5 / 4;
+        let overfull = overfull_at(self.fan_in_of(manifest, first_idle));
         let tier = self.full_tier(manifest, first_idle);
         let tier = tier.map(|runs| DueCompaction { can_wait: runs.len() < overfull, runs });
         reclaim.into_iter().chain(gather).chain(tier).collect()
+    }
+
+    /// The share of its wait that the shard's full tier has left, from 1 when it has just filled to 0 when it
+    /// can wait no longer. It is 1 if no tier is full.
+    pub fn slack(&self, manifest: &Manifest) -> f32 {
+        let Some(tier) = self.full_tier(manifest, 0) else { return 1.0 };
+        let fan_in = self.fan_in_of(manifest, 0);
+        let overfull = overfull_at(fan_in);
+        overfull.saturating_sub(tier.len()) as f32 / (overfull - fan_in).max(1) as f32
     }
 
     /// The newest tier that has too many runs. As in RocksDB's universal compaction, a tier ends
@@ -107,6 +116,11 @@ impl Tiers {
         let lowered = (self.fan_in / 3).max(LEAST_LOWERED_FAN_IN).min(self.fan_in);
         if bytes > self.checkpoint_bytes { lowered } else { self.fan_in }
     }
+}
+
+/// A tier with this many runs cannot wait for its compaction.
+fn overfull_at(fan_in: usize) -> usize {
+    fan_in * 5 / 4
 }
 
 /// The oldest run that must be rewritten to drop what has been dead for `patience`.
@@ -232,6 +246,12 @@ mod tests {
             due.first().map(|due| due.can_wait)
         };
         assert_eq!([19, 20, 24, 25].map(can_wait), [None, Some(true), Some(true), Some(false)]);
+    }
+
+    #[test]
+    fn a_full_tiers_slack_falls_with_each_further_run() {
+        let slack = |runs| TIERS.slack(&manifest_of(vec![100; runs]));
+        assert_eq!([19, 20, 21, 24, 25, 100].map(slack), [1.0, 1.0, 0.8, 0.2, 0.0, 0.0]);
     }
 
     #[test]
