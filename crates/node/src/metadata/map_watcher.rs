@@ -193,10 +193,12 @@ impl MapWatcher {
             let map = self.map();
             let known_end = map.position.max(self.queries.borrow().known_end);
             let (mut number, began) = (0, self.host.now());
-            self.queries.send_modify(|queries| {
+            // Tasks wait only for a query's answer, so its beginning wakes none of them.
+            self.queries.send_if_modified(|queries| {
                 queries.last_begun += 1;
                 number = queries.last_begun;
                 queries.unanswered_since.get_or_insert(self.host.now());
+                false
             });
             let answer = self.database.catch_up(map.position).await?;
             Ok((number, began, answer.incarnation, self.apply(&map, known_end, answer)))

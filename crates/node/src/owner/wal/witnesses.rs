@@ -150,7 +150,12 @@ impl WalWitnesses {
 
     /// Notes the peers that the next heartbeat names. Its durable prefix must be read afterwards.
     pub fn name_peers(&self, named: &[String]) {
-        self.state.send_modify(|state| state.name_peers(named));
+        // The peers are usually the same, and a batch that waits for this heartbeat would be woken for nothing.
+        self.state.send_if_modified(|state| {
+            let before = (state.peers.len(), state.is_alone);
+            state.name_peers(named);
+            (state.peers.len(), state.is_alone) != before
+        });
     }
 
     /// Notes the answer to the latest heartbeat.
