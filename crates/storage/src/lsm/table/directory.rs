@@ -436,8 +436,10 @@ mod tests {
 
     #[test]
     fn a_released_block_has_the_same_rows() {
-        let (rows, mut block) = (Vec::from_iter((0..1024).map(row)), Vec::new());
-        for (key, head, extents) in &rows {
+        let (mut rows, mut block) = (Vec::from_iter((0..1024).map(row)), Vec::new());
+        for (key, head, extents) in &mut rows {
+            // No release that wrote such blocks had salts.
+            head.salts = Default::default();
             let [mut state, mut listed] = [Vec::new(), Vec::new()];
             codec::encode(head, &mut state);
             codec::encode(extents, &mut listed);
