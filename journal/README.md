@@ -729,3 +729,5 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [A trial of chats and events](trial-of-chats-and-events.md): attempts to break the fixes of chats, text events and live responses.
 - [A trial of tokens and expiry](trial-of-tokens-and-expiry.md): what faults, floods and mixed releases did to the lease and to TTLs, and verdicts on the replaced tests.
 - [A trial of the restores](trial-of-restores.md): an unfinished copy gave out claims, keys ignored snapshots, and a refused restore left its note.
+- [A trial of salts](trial-of-salts.md): real processes of both releases under faults, which found that the clients' offsets were refused by forks and backups.
+- [A trial of the upgrade from 0.3.0](trial-of-the-upgrade-from-0-3-0.md): clients' records through upgrades and outages show no loss, and version 2 asks former members again.
