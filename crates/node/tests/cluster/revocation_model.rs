@@ -258,7 +258,9 @@ async fn an_idle_node_does_not_keep_a_request_waiting_for_the_settings_owner() {
     let cluster = TokenCluster::start().await;
     let ((keeper, _), relay) = (cluster.keeper_and_other(), &cluster.nodes[3]);
     let (host, token) = (&cluster.rig.host, cluster.token("alice"));
-    cluster.rig.split.cut_link([keeper.address(), relay.address()]);
+    // Without the database, that owner keeps its shards however long it is silent.
+    let _outage = cluster.database_outage();
+    cluster.rig.split.cut_off(keeper.address());
     let mut shortest_wait = Duration::MAX;
     for _ in 0..3 {
         host.sleep(Duration::from_secs(3)).await;
