@@ -23,7 +23,7 @@ Revocations, snapshots, copies and damaged objects were not tried.
 
 ## The runs
 
-The nodes were development builds of `4757bbf6`. Each run had 2,200 appends a second beside the recording clients.
+The nodes were development builds of `4757bbf6`. Each run had a load of 1,000 appends a second beside the recording clients.
 
 | Run | Faults and steps | Recorded acknowledgements | Lost or wrong |
 |---|---|---|---|
@@ -31,8 +31,11 @@ The nodes were development builds of `4757bbf6`. Each run had 2,200 appends a se
 | Upgrade: cuts, killed recoverers and a full restart while mixed, a step back, finalising beside a paused node | 14 | 51,829 | 0 |
 | Outages of the database as a node joins, leaves, dies, pauses or loses its peers | 7 | 50,837 | 0 |
 | Such outages between the steps of an upgrade | 10 | 55,903 | 0 |
+| The first upgrade again, with more CPU | 15 | 55,811 | 0 |
+| One release: a kill, a pause, each cut, a SIGTERM, a full restart and an outage | 8 | 47,015 | 0 |
 
 Two more runs had 17 outages each on one to three nodes, one of them with mixed releases. Two rolled forwards, back and forwards with changing log buckets, and compared over 1,500 streams with a model. Nothing was lost or wrong.
+A run of double faults has no verdict, since its script failed.
 The second of those also went back by a backup. The first one's script lacked the restore's new `--original`, and was refused.
 
 ## Findings
@@ -43,7 +46,8 @@ The second of those also went back by a backup. The first one's script lacked th
 - **Streams were away for 15 s in two outages.** The guess was that writers had found no witness. The maps show that just the moving shards waited, which is [bug 339](bug-339-move-during-a-database-outage.md).
 - **A wrong alarm.** After finalising, 45 of 914 names had no order that explained their answers. The checker still took a stream's offsets to have one tag. With one tag for each place, all have an order, and it still notices its 13 forgeries.
 - **TTLs ended up to 60 s late** around pauses, cuts and outages. The checker's limit was that of 0.3.0, and the promise is now 5 minutes.
-- **The four runs above missed the 2 s, and the 10 s too,** with tails of up to 10.3 s and streams away for up to 17.5 s. Compilers shared their cores, and each node waited for a core about twice as long as it ran. So they prove nothing about time.
+- **The first four runs missed the 2 s, and the 10 s too,** with tails of up to 10.3 s and streams away for up to 17.5 s. Compilers shared their cores, and each node waited for a core about twice as long as it ran. So they prove nothing about time.
+  In the last two, nodes waited less than they ran. No tail was late, and no recorded handoff took over 2.8 s. During one pause, appends to healthy streams took up to 2.5 s, and the cause was not found.
 
 ## Replaced tests
 
