@@ -732,3 +732,4 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [A trial of salts](trial-of-salts.md): real processes of both releases under faults, which found that the clients' offsets were refused by forks and backups.
 - [A trial of the upgrade from 0.3.0](trial-of-the-upgrade-from-0-3-0.md): clients' records through upgrades and outages show no loss, and version 2 asks former members again.
 - [Seeds at peak load](peak-seeds.md): why they failed by chance, and what gives them room.
+- [The cost of the fixes after 0.3.0](cost-of-the-fixes-after-0-3-0.md): latency and CPU stay within their ranges, and memory and requests rise by up to 3%.
