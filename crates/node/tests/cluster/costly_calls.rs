@@ -72,7 +72,7 @@ async fn a_batchs_call_costs_no_more_while_thousands_of_other_reads_wait_for_the
     let (node, faults) = rig.start_faulty().await;
     join(create(&node, &name(0)), create(&node, &name(1))).await;
     node.call(name(0), stamped(0, "x")).await.unwrap();
-    rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+    rig.until_spilled().await;
 
     let gets = faults.hold("get streams/");
     let batch = node.ordered_calls();
@@ -152,7 +152,7 @@ async fn reads_that_wait_for_the_store_are_charged_for_the_recent_appends_that_t
     create(&node, &name(0)).await;
     let append = Append { bodies: Bodies::one(b"x").unwrap(), ..Append::default() };
     node.call(name(0), Op::Append(append.clone())).await.unwrap();
-    rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+    rig.until_spilled().await;
 
     let (_checkpoints, gets) = (faults.hold("put runs/"), faults.hold("get streams/"));
     join_all((0..3000).map(|_| node.call(name(0), Op::Append(append.clone())))).await;

@@ -466,7 +466,7 @@ async fn a_damaged_stream_object_holds_up_no_compaction_and_its_loss_can_be_acce
     let scene = Scene::new(|config| config.stream_object_bytes = 0).await;
     create(&scene.node, &scene.names[0]).await;
     join_all(["a", "b", "c"].map(|body| scene.append(0, body))).await;
-    scene.rig.until("a stream object", async || scene.rig.keys("streams/").await.len() == 1).await;
+    scene.rig.until_spilled().await;
     let key = scene.rig.keys("streams/").await.remove(0);
     let bytes = scene.rig.store.get(&key, None).await.unwrap().len();
     scene.flip_bit(&key, bytes as u64 - 1).await;

@@ -229,7 +229,7 @@ async fn deleted_trimmed_and_expired_records_leave_the_bucket_untouched() {
     node.call(name(2), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
     join_all([0, 1].map(async |stream| create(node, &name(stream)).await)).await;
     join_all([0, 1, 2].map(async |stream| append(node, &name(stream), 0, "doomed").await)).await;
-    rig.until("stream objects", async || rig.keys("streams/").await.len() == 3).await;
+    rig.until("stream objects", async || rig.stream_objects().await == 3).await;
 
     assert_eq!(node.call(name(0), Op::Delete).await, Ok(Answer::Deleted));
     node.call(name(1), Op::Trim { before: Seq(1) }).await.unwrap();

@@ -25,7 +25,7 @@ async fn a_stream_object_stays_until_its_removal_is_committed() {
     let (node, faults) = rig.start_faulty().await;
     create(&node, &name(0)).await;
     append(&node, &name(0), 0, "doomed").await;
-    rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+    rig.until("a stream object", async || rig.stream_objects().await == 1).await;
 
     let compaction = faults.hold("sql commit compaction");
     node.call(name(0), Op::Trim { before: Seq(1) }).await.unwrap();
@@ -175,6 +175,6 @@ async fn the_largest_record_passes_through_links_failover_and_compaction_on_smal
     assert!(soon(tail.next()).await.unwrap().bodies().eq([record.as_bytes()]));
 
     drop(owner);
-    rig.until("a stream object", async || !rig.keys("streams/").await.is_empty()).await;
+    rig.until("a stream object", async || rig.stream_objects().await > 0).await;
     assert!(read_all(&relay, &name).await.unwrap() == [record]);
 }

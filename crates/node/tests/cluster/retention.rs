@@ -31,7 +31,7 @@ async fn old_records_leave_the_bucket_untouched_each_time_and_under_any_owner() 
         let written = rig.host.now();
         drop(node);
         node = rig.start(1).await.remove(0);
-        rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+        rig.until("a stream object", async || rig.stream_objects().await == 1).await;
         rig.until("no stream object", async || rig.keys("streams/").await.is_empty()).await;
         assert!(rig.host.now() - written >= Duration::from_secs(30));
     }

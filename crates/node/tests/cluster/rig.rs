@@ -199,6 +199,18 @@ impl Rig {
         self.store.list(folder, folder.."~").await.unwrap().into_iter().map(|o| o.key).collect()
     }
 
+    /// How many stream objects have been uploaded. A blank is none yet.
+    pub async fn stream_objects(&self) -> usize {
+        let listed = self.store.list("streams/", "streams/".."~").await.unwrap();
+        listed.iter().filter(|object| object.bytes > 0).count()
+    }
+
+    /// Waits until one stream object is in use. The run that names it is uploaded next, after a blank of its own.
+    pub async fn until_spilled(&self) {
+        self.until("a stream object", async || self.stream_objects().await == 1).await;
+        self.host.sleep(Duration::from_millis(500)).await;
+    }
+
     pub async fn verify(&self) -> Verification {
         self.try_verify(self.store.clone(), self.database.clone()).await.unwrap()
     }

@@ -32,7 +32,7 @@ pub struct Limits {
     pub log_gets_stuck_for: Option<Duration>,
     /// What each request takes beyond the usual, however few there are.
     pub extra_latency: Duration,
-    /// How long the PUTs of runs are stuck before they are served.
+    /// How long the uploads of runs are stuck before they are served. Their blanks are not.
     pub run_puts_stuck_for: Option<Duration>,
     pub slow_partition: Option<SlowPartition>,
     pub listings_take: Option<Duration>,
@@ -133,7 +133,7 @@ impl Store for ShortStore {
         let bytes = body.iter().map(Bytes::len).sum();
         let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
         let stuck_for = self.limits.lock().run_puts_stuck_for;
-        if let Some(stuck_for) = stuck_for.filter(|_| key.starts_with(keys::RUNS)) {
+        if let Some(stuck_for) = stuck_for.filter(|_| key.starts_with(keys::RUNS) && bytes > 0) {
             self.host.sleep(stuck_for).await;
         }
         self.wait_for_partition(key).await;

@@ -175,7 +175,7 @@ async fn more_objects_than_a_compaction_can_list_are_deleted_without_waiting_for
     let names = Vec::from_iter((0..400).map(name));
     join_all(names.iter().map(|name| create(node, name))).await;
     join_all(names.iter().map(|name| append(node, name, 0, "doomed"))).await;
-    rig.until("stream objects", async || rig.keys("streams/").await.len() == names.len()).await;
+    rig.until("stream objects", async || rig.stream_objects().await == names.len()).await;
 
     join_all(names.iter().map(|name| node.call(name.clone(), Op::Delete))).await;
     rig.host.sleep(2 * RECLAIM_WITHIN).await;

@@ -531,7 +531,7 @@ async fn a_stream_expires_though_its_reader_left_during_a_read_that_was_retried(
     append(&node, &name(0), 0, "trimmed").await;
     drop(node);
     let (node, faults) = rig.start_faulty().await;
-    rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
+    rig.until_spilled().await;
     rig.host.sleep(Duration::from_secs(1)).await;
 
     let read = faults.hold("get streams/");

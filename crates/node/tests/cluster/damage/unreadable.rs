@@ -174,7 +174,7 @@ async fn a_stream_object_stays_reported_while_reads_of_it_fail() {
     let scene = Scene::new(|config| config.stream_object_bytes = 0).await;
     create(&scene.node, &scene.names[0]).await;
     scene.append(0, "a").await;
-    scene.rig.until("a stream object", async || scene.rig.keys("streams/").await.len() == 1).await;
+    scene.rig.until_spilled().await;
     let key = scene.rig.keys("streams/").await.remove(0);
     let (scene, faults) = scene.restart_failing(&key, denied()).await;
     for _ in 0..20 {
