@@ -22,7 +22,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::faults::{Faults, Hold};
-use crate::http::batch;
+use crate::http::{json_of, post};
 use crate::revocation::{ask, serve_both_ports};
 use crate::rig::{Rig, name_at, owns, soon};
 
@@ -214,7 +214,9 @@ async fn tells_secret(mut events: Incoming) -> bool {
 
 async fn append_to(at: &ServingNode, stream: &str, record: &str) -> bool {
     let append = json!({ "stream": stream, "create": true, "records": [record] });
-    !batch(&at.node, json!([{ "append": append }])).await.to_string().contains("error")
+    let answer = post(&at.node, "/v1/batch", json!([{ "append": append }])).await;
+    // A node that is cut off may refuse the whole call, in plain text.
+    answer.status() != 503 && !json_of(answer).await.to_string().contains("error")
 }
 
 #[tokio::test]
