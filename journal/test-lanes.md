@@ -26,3 +26,8 @@ So a low priority does not protect a cluster, and now no lane that computes shar
 **A wrong guess.** Cargo does not turn incremental compilation off when `CI` is set, so `.ci/run` does.
 
 **Not done.** The cluster tests are still one binary. Their modules use each other's helpers in about a hundred places, which must move to a rig first.
+
+**The result.** With disjoint cores, a fresh clone of `3ebeb806` passed in 1,181 s, in one run. The build took 238 s. The clients' lane ended at 809 s, the loads' at 1,001 s, and the simulation's last.
+
+**Flakes.** Fresh seeds then showed five cluster tests that failed in 6 to 27% of runs. Four had not allowed for [the blank before an upload](bug-314-late-upload-outlives-a-purge.md), and one parsed a 503 as JSON.
+Waiting only for an object that is no blank changed nothing: the run that names it comes later. A reviewer who had not written the mends accepted them, once stuck blanks had a test of their own again.

@@ -322,6 +322,17 @@ async fn every_batch_gets_two_copies_while_only_the_uploads_of_runs_are_stuck() 
     assert!(cluster.rig.host.count(Event::StoreCongested) > 2);
 }
 
+/// A stuck blank holds back its upload, so the store need not look congested.
+#[tokio::test(start_paused = true)]
+async fn every_batch_gets_two_copies_while_every_put_of_runs_is_stuck() {
+    let cluster = Cluster::start(Floor::TwoObjects).await;
+    let run_puts_stuck_for = Some(Duration::from_secs(60));
+    let stuck = Limits { run_puts_stuck_for, sticks_blanks: true, ..Limits::default() };
+    for _ in 0..6 {
+        assert_new_batches_have_two_copies(&cluster, cluster.load(stuck, 3)).await;
+    }
+}
+
 async fn assert_new_batches_have_two_copies(cluster: &Cluster, load: impl Future) {
     let before = wal_objects(&*cluster.rig.store).await;
     load.await;

@@ -32,8 +32,10 @@ pub struct Limits {
     pub log_gets_stuck_for: Option<Duration>,
     /// What each request takes beyond the usual, however few there are.
     pub extra_latency: Duration,
-    /// How long the uploads of runs are stuck before they are served. Their blanks are not.
+    /// How long the uploads of runs are stuck before they are served.
     pub run_puts_stuck_for: Option<Duration>,
+    /// Whether the blanks before those uploads are stuck too.
+    pub sticks_blanks: bool,
     pub slow_partition: Option<SlowPartition>,
     pub listings_take: Option<Duration>,
     /// One in so many PUTs to WALs is throttled, whatever their rate.
@@ -132,8 +134,9 @@ impl Store for ShortStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let bytes = body.iter().map(Bytes::len).sum();
         let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
-        let stuck_for = self.limits.lock().run_puts_stuck_for;
-        if let Some(stuck_for) = stuck_for.filter(|_| key.starts_with(keys::RUNS) && bytes > 0) {
+        let limits = *self.limits.lock();
+        let stuck_for = limits.run_puts_stuck_for.filter(|_| bytes > 0 || limits.sticks_blanks);
+        if let Some(stuck_for) = stuck_for.filter(|_| key.starts_with(keys::RUNS)) {
             self.host.sleep(stuck_for).await;
         }
         self.wait_for_partition(key).await;
