@@ -1,0 +1,126 @@
+//! A response's head, in a form that is the same for every version of HTTP.
+
+use std::time::SystemTime;
+
+use http::{HeaderMap, StatusCode};
+use smallvec::SmallVec;
+
+use super::Name;
+use super::head::is_value;
+
+/// A response's status and headers. A usual head lies on the stack.
+///
+/// The connection adds `Date`, and the headers that frame the body or end the connection.
+#[derive(Clone, Debug)]
+pub struct ResponseHead {
+    pub status: StatusCode,
+    fields: SmallVec<[Stored; 16]>,
+    text: SmallVec<[u8; 256]>,
+}
+
+/// A [`Field`] whose bytes are the next ones in the head's text.
+#[derive(Clone, Copy, Debug)]
+enum Stored {
+    Constant(Name, &'static str),
+    Varying(Name, u32),
+    Unknown(u32, u32),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Field<'a> {
+    Constant(Name, &'static str),
+    Varying(Name, &'a [u8]),
+    Unknown(&'a [u8], &'a [u8]),
+}
+
+impl ResponseHead {
+    #[inline]
+    pub fn new(status: StatusCode) -> Self {
+        Self { status, fields: SmallVec::new(), text: SmallVec::new() }
+    }
+
+    /// Adds a header that many responses have. HTTP/2 sends it once, and then one byte for it.
+    #[inline]
+    pub fn constant(&mut self, name: Name, value: &'static str) -> &mut Self {
+        debug_assert!(is_value(value.as_bytes()));
+        self.fields.push(Stored::Constant(name, value));
+        self
+    }
+
+    /// Adds a header. Panics if `value` has control characters.
+    #[inline]
+    pub fn text(&mut self, name: Name, value: impl AsRef<[u8]>) -> &mut Self {
+        let value = value.as_ref();
+        assert!(is_value(value), "the value of {name} is printable");
+        self.text.extend_from_slice(value);
+        self.fields.push(Stored::Varying(name, value.len() as u32));
+        self
+    }
+
+    #[inline]
+    pub fn number(&mut self, name: Name, number: u64) -> &mut Self {
+        self.text(name, itoa::Buffer::new().format(number))
+    }
+
+    /// Adds the headers of an ordinary handler's response.
+    pub fn extend(&mut self, headers: &HeaderMap) -> &mut Self {
+        for (name, value) in headers {
+            let (name, value) = (name.as_str().as_bytes(), value.as_bytes());
+            if let Some(name) = Name::find(name) {
+                self.text(name, value);
+            } else {
+                self.text.extend_from_slice(name);
+                self.text.extend_from_slice(value);
+                self.fields.push(Stored::Unknown(name.len() as u32, value.len() as u32));
+            }
+        }
+        self
+    }
+
+    /// The value of the first header with this name.
+    pub fn get(&self, wanted: Name) -> Option<&[u8]> {
+        self.fields().find_map(|field| match field {
+            Field::Constant(name, value) => (name == wanted).then_some(value.as_bytes()),
+            Field::Varying(name, value) => (name == wanted).then_some(value),
+            Field::Unknown(..) => None,
+        })
+    }
+
+    /// Every header's name and value.
+    pub fn headers(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.fields().map(Field::as_bytes)
+    }
+
+    #[inline]
+    pub(super) fn fields(&self) -> impl Iterator<Item = Field<'_>> {
+        let mut text = &self.text[..];
+        let mut next = move |bytes: u32| text.split_off(..bytes as usize).unwrap_or_default();
+        self.fields.iter().map(move |field| match *field {
+            Stored::Constant(name, value) => Field::Constant(name, value),
+            Stored::Varying(name, value) => Field::Varying(name, next(value)),
+            Stored::Unknown(name, value) => Field::Unknown(next(name), next(value)),
+        })
+    }
+}
+
+impl<'a> Field<'a> {
+    #[inline]
+    pub fn as_bytes(self) -> (&'a [u8], &'a [u8]) {
+        match self {
+            Self::Constant(name, value) => (name.as_str().as_bytes(), value.as_bytes()),
+            Self::Varying(name, value) => (name.as_str().as_bytes(), value),
+            Self::Unknown(name, value) => (name, value),
+        }
+    }
+}
+
+/// The value of the `Date` header. Making it is slow, so make it once a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Date(pub(super) [u8; 29]);
+
+impl From<SystemTime> for Date {
+    fn from(time: SystemTime) -> Self {
+        let text = httpdate::fmt_http_date(time.max(SystemTime::UNIX_EPOCH));
+        Self(text.as_bytes().try_into().expect("such a date has a fixed length"))
+    }
+}

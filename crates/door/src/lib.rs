@@ -1,0 +1,3 @@
+//! The door: all that lies between clients' sockets and the API. It knows nothing of streams.
+
+pub mod framing;
