@@ -8,7 +8,9 @@ use siphasher::sip::SipHasher24;
 /// Subjects are hashed into a fixed number of slots, as in stochastic fair queueing, so that the
 /// state for tenants is bounded however many there are. Two subjects in one slot share one
 /// allowance.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Tenant(u16);
 
 impl Tenant {
