@@ -1,8 +1,8 @@
 //! The ID by which a client makes sure that a URL from the map leads to the cluster that it means.
 
+use freshet_door::framing::{Head, Name};
 use freshet_node::Node;
 use http::StatusCode;
-use http::request::Parts;
 
 use crate::error::ApiError;
 
@@ -19,8 +19,10 @@ fn all_of(node: &Node) -> impl DoubleEndedIterator<Item = String> {
 }
 
 /// Refuses a request that names another cluster.
-pub fn admit(head: &Parts, node: &Node) -> Result<(), ApiError> {
-    if head.headers.get("freshet-cluster").is_some_and(|named| all_of(node).all(|id| *named != id))
+pub fn admit(head: &Head, node: &Node) -> Result<(), ApiError> {
+    if head
+        .get(Name::FreshetCluster)
+        .is_some_and(|named| all_of(node).all(|id| named != id.as_bytes()))
     {
         let advice = "this node is of another cluster; check the --url of that cluster's nodes";
         return Err(ApiError::new(StatusCode::MISDIRECTED_REQUEST, advice));

@@ -5,9 +5,8 @@ use std::io::Write;
 
 use bytes::Bytes;
 use flate2::write::GzEncoder;
+use freshet_door::framing::{Head, Name};
 use freshet_host::{Host, ThreadPool};
-use http::HeaderMap;
-use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, VARY};
 use tokio::sync::Semaphore;
 
 use crate::response::ResponseBuilder;
@@ -32,12 +31,12 @@ pub enum ContentCoding {
 impl ContentCoding {
     /// The coding with the highest weight in `Accept-Encoding`. Between equals, zstd wins, as it
     /// costs less CPU.
-    pub fn accepted(headers: &HeaderMap) -> Self {
+    pub fn accepted(head: &Head) -> Self {
         let mut gzip = None;
         let mut zstd = None;
         let mut identity = None;
         let mut other = None;
-        let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|list| list.to_str().ok());
+        let lists = head.get_all(Name::AcceptEncoding).filter_map(|list| str::from_utf8(list).ok());
         for item in lists.flat_map(|list| list.split(',')) {
             let (name, weight) = item.split_once(';').unwrap_or((item, "q=1"));
             let weight = weight.trim().get(2..).and_then(|weight| weight.parse::<f32>().ok());
@@ -74,7 +73,7 @@ impl ContentCoding {
         };
         match compressed.filter(|(_, compressed)| compressed.len() < body.len()) {
             Some((name, compressed)) => {
-                vary(response).static_header(CONTENT_ENCODING, name).body(compressed)
+                vary(response).static_header(Name::ContentEncoding, name).body(compressed)
             }
             None => vary(response).body(body),
         }
@@ -100,7 +99,7 @@ impl ContentCoding {
 
 /// Tells caches that the response depends on `Accept-Encoding`.
 pub fn vary(response: ResponseBuilder) -> ResponseBuilder {
-    response.static_header(VARY, "accept-encoding")
+    response.static_header(Name::Vary, "accept-encoding")
 }
 
 #[cfg(test)]
@@ -119,8 +118,9 @@ mod tests {
             ("br, gzip;q=nan", ContentCoding::Identity),
             ("", ContentCoding::Identity),
         ] {
-            let headers = HeaderMap::from_iter([(ACCEPT_ENCODING, list.parse().unwrap())]);
-            assert_eq!(ContentCoding::accepted(&headers), coding, "{list}");
+            let request = http::Request::get("/").header(Name::AcceptEncoding, list).body(());
+            let head = Head::from_parts(&request.unwrap().into_parts().0).unwrap();
+            assert_eq!(ContentCoding::accepted(&head), coding, "{list}");
         }
     }
 }

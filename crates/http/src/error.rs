@@ -7,10 +7,9 @@ use axum::response::IntoResponse;
 use freshet_admission::{MIN_RETRY_AFTER_S, Patience};
 use freshet_core::StreamTag;
 use freshet_core::stream::{Refusal, Shortage};
-use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
-use http::{HeaderValue, Response, StatusCode};
+use freshet_door::framing::Name;
+use http::{Response, StatusCode};
 
-use crate::header::*;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::RETRY_AFTER_S;
 
@@ -90,19 +89,10 @@ impl ApiError {
 
     /// The 429 for a request that would wait too long for CPU. It has no body and few headers,
     /// since an overloaded node sends very many.
-    pub fn cpu_overload_response() -> Response<()> {
-        freshet_metrics::count_refusal(&Refusal::Overloaded(Shortage::Cpu));
-        let mut response = Response::new(());
-        *response.status_mut() = StatusCode::TOO_MANY_REQUESTS;
-        let headers = [
-            (RETRY_AFTER, RETRY_AFTER_S),
-            (FRESHET_OUTCOME, "refused"),
-            (FRESHET_REFUSAL_REASON, Shortage::Cpu.name()),
-        ];
-        response
-            .headers_mut()
-            .extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
-        response
+    pub fn cpu_overload_response() -> ResponseBuilder {
+        let refusal = Refusal::Overloaded(Shortage::Cpu);
+        response_for(&refusal, StreamTag::unknown())
+            .refused_for(freshet_metrics::count_refusal(&refusal))
     }
 }
 
@@ -118,26 +108,28 @@ impl From<ApiError> for ResponseBuilder {
         let (response, message) = match error {
             ApiError::MethodNotAllowed { allowed } => {
                 let response = ResponseBuilder::new(StatusCode::METHOD_NOT_ALLOWED)
-                    .static_header(ALLOW, allowed);
+                    .static_header(Name::Allow, allowed);
                 (response, format!("use a method that this path takes: {allowed}"))
             }
-            ApiError::Status(status @ StatusCode::UNAUTHORIZED, message) => {
-                (ResponseBuilder::new(status).static_header(WWW_AUTHENTICATE, "Bearer"), message)
-            }
+            ApiError::Status(status @ StatusCode::UNAUTHORIZED, message) => (
+                ResponseBuilder::new(status).static_header(Name::WwwAuthenticate, "Bearer"),
+                message,
+            ),
             ApiError::Status(status, message) => (ResponseBuilder::new(status), message),
             ApiError::OverLimit { unit, .. } => {
                 let response = ResponseBuilder::new(StatusCode::TOO_MANY_REQUESTS)
-                    .number(RETRY_AFTER, retry_after_s)
-                    .static_header(FRESHET_OUTCOME, "refused")
-                    .static_header(FRESHET_REFUSAL_REASON, "limit");
+                    .number(Name::RetryAfter, retry_after_s)
+                    .static_header(Name::FreshetOutcome, "refused")
+                    .static_header(Name::FreshetRefusalReason, "limit")
+                    .refused_for(Some("limit"));
                 (response, format!("the token's subject is at its limit on {unit}"))
             }
             ApiError::Paused { shortage, .. } => {
                 freshet_metrics::count_refusal(&Refusal::Overloaded(shortage));
                 let response = ResponseBuilder::new(StatusCode::TOO_MANY_REQUESTS)
-                    .number(RETRY_AFTER, retry_after_s)
-                    .static_header(FRESHET_OUTCOME, "refused")
-                    .static_header(FRESHET_REFUSAL_REASON, shortage.name());
+                    .number(Name::RetryAfter, retry_after_s)
+                    .static_header(Name::FreshetOutcome, "refused")
+                    .static_header(Name::FreshetRefusalReason, shortage.name());
                 let advice = "the node is overloaded; pause this producer, then send its appends again in order";
                 (response, advice.to_owned())
             }
@@ -147,10 +139,10 @@ impl From<ApiError> for ResponseBuilder {
             }
         };
         response
-            .static_header(CONTENT_TYPE, "text/plain; charset=utf-8")
+            .static_header(Name::ContentType, "text/plain; charset=utf-8")
             // Caches may keep a 404 or a 410 by default, and would then hide a stream that is
             // created later.
-            .static_header(CACHE_CONTROL, "no-store")
+            .static_header(Name::CacheControl, "no-store")
             .body(message + "\n")
     }
 }
@@ -168,11 +160,12 @@ impl IntoResponse for ApiError {
 fn response_for(refusal: &Refusal, tag: StreamTag) -> ResponseBuilder {
     let conflict = || ResponseBuilder::new(StatusCode::CONFLICT);
     // The header tells a stream's absence from a proxy's lack of a route.
-    let absent = |status| ResponseBuilder::new(status).static_header(FRESHET_OUTCOME, "refused");
+    let absent =
+        |status| ResponseBuilder::new(status).static_header(Name::FreshetOutcome, "refused");
     let retry = |status, outcome| {
         ResponseBuilder::new(status)
-            .static_header(RETRY_AFTER, RETRY_AFTER_S)
-            .static_header(FRESHET_OUTCOME, outcome)
+            .static_header(Name::RetryAfter, RETRY_AFTER_S)
+            .static_header(Name::FreshetOutcome, outcome)
     };
     match *refusal {
         Refusal::NotFound | Refusal::OtherStream => absent(StatusCode::NOT_FOUND),
@@ -180,38 +173,37 @@ fn response_for(refusal: &Refusal, tag: StreamTag) -> ResponseBuilder {
             conflict()
         }
         Refusal::Closed { next } => {
-            conflict().flag(STREAM_CLOSED, true).offset(STREAM_NEXT_OFFSET, tag.at(next))
+            conflict().flag(Name::StreamClosed, true).offset(Name::StreamNextOffset, tag.at(next))
         }
         Refusal::NotNext { next } => ResponseBuilder::new(StatusCode::PRECONDITION_FAILED)
-            .offset(STREAM_NEXT_OFFSET, tag.at(next)),
+            .offset(Name::StreamNextOffset, tag.at(next)),
         Refusal::DeletedSince { last_deletion } => {
             ResponseBuilder::new(StatusCode::PRECONDITION_FAILED)
-                .text(FRESHET_LAST_DELETION, last_deletion.to_string())
+                .text(Name::FreshetLastDeletion, last_deletion.to_string())
         }
         Refusal::StaleProducer { epoch } => {
-            ResponseBuilder::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
+            ResponseBuilder::new(StatusCode::FORBIDDEN).number(Name::ProducerEpoch, epoch)
         }
         Refusal::TooManyForks | Refusal::TimeStepped | Refusal::NoRetention => conflict(),
         Refusal::Unpinned { id } => ResponseBuilder::new(StatusCode::PRECONDITION_REQUIRED)
-            .text(FRESHET_STREAM_ID, id.to_string()),
+            .text(Name::FreshetStreamId, id.to_string()),
         Refusal::Gone => absent(StatusCode::GONE),
         Refusal::EpochStartsLate | Refusal::BeyondRecord | Refusal::ForkTooDeep => {
             ResponseBuilder::new(StatusCode::BAD_REQUEST)
         }
         Refusal::ProducerGap { expected, received } => conflict()
-            .number(PRODUCER_EXPECTED_SEQ, expected)
-            .number(PRODUCER_RECEIVED_SEQ, received),
+            .number(Name::ProducerExpectedSeq, expected)
+            .number(Name::ProducerReceivedSeq, received),
         Refusal::Trimmed { first } => {
-            absent(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, tag.at(first))
+            absent(StatusCode::GONE).offset(Name::FreshetFirstOffset, tag.at(first))
         }
         Refusal::Lost { first, next } => absent(StatusCode::GONE)
-            .offset(FRESHET_FIRST_OFFSET, tag.at(next))
-            .offset(FRESHET_PAGE_OFFSET, tag.at(first)),
-        Refusal::BeyondTail { next } => {
-            ResponseBuilder::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, tag.at(next))
-        }
+            .offset(Name::FreshetFirstOffset, tag.at(next))
+            .offset(Name::FreshetPageOffset, tag.at(first)),
+        Refusal::BeyondTail { next } => ResponseBuilder::new(StatusCode::BAD_REQUEST)
+            .offset(Name::StreamNextOffset, tag.at(next)),
         Refusal::Overloaded(shortage) => retry(StatusCode::TOO_MANY_REQUESTS, "refused")
-            .static_header(FRESHET_REFUSAL_REASON, shortage.name()),
+            .static_header(Name::FreshetRefusalReason, shortage.name()),
         Refusal::Unavailable => retry(StatusCode::SERVICE_UNAVAILABLE, "refused"),
         Refusal::StoreFull => retry(StatusCode::INSUFFICIENT_STORAGE, "refused"),
         Refusal::Unknown => retry(StatusCode::SERVICE_UNAVAILABLE, "unknown"),

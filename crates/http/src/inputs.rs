@@ -3,9 +3,8 @@
 //! The protocol demands that unknown parameters are ignored, and cache busters and proxies rely on that. So
 //! only those parameters and headers are refused whose names show that their sender expects an effect.
 
-use http::header::{CONTENT_LENGTH, IF_NONE_MATCH};
-use http::request::Parts;
-use http::{HeaderName, HeaderValue, Method};
+use freshet_door::framing::{Head, Name};
+use http::Method;
 
 use crate::error::ApiError;
 
@@ -112,11 +111,11 @@ impl RouteInputs {
     pub const LIST: Self = Self { parameters: &["prefix", "after", "limit"], ..Self::NONE };
     pub const ERASURE: Self = Self { parameters: &["stream", "prefix", "after"], ..Self::NONE };
 
-    pub fn of_stream(head: &Parts) -> Self {
+    pub fn of_stream(head: &Head) -> Self {
         // What an append's headers ask for does not concern a read.
         let read = Self { headers: &[APPEND_HEADERS, CREATION_HEADERS], ..Self::NONE };
-        match head.method {
-            Method::POST if head.headers.contains_key("freshet-claim") => {
+        match *head.method() {
+            Method::POST if head.contains(Name::FreshetClaim) => {
                 Self { headers: &[CLAIM_HEADERS], ..Self::NONE }
             }
             Method::PATCH => Self { headers: &[PATCH_HEADERS], ..Self::NONE },
@@ -145,14 +144,18 @@ impl RouteInputs {
         }
     }
 
-    pub fn check(&self, head: &Parts) -> Result<(), ApiError> {
-        if !self.has_body && head.headers.get(CONTENT_LENGTH).is_some_and(|length| length != "0") {
+    pub fn check(&self, head: &Head) -> Result<(), ApiError> {
+        if !self.has_body && head.get(Name::ContentLength).is_some_and(|length| length != b"0") {
             return Err(ApiError::bad_request("this request takes no body; use its query"));
         }
-        head.uri.query().map_or(Ok(()), |query| self.check_query(query))?;
+        head.query().map_or(Ok(()), |query| self.check_query(query))?;
         let mut headers =
-            head.headers.iter().filter(|(name, value)| !is_met_by_a_read(name, value, head));
-        headers.try_for_each(|(name, _)| self.check_header(name.as_str(), &head.method))
+            head.headers().filter(|&(known, _, value)| !is_met_by_a_read(known, value, head));
+        headers.try_for_each(|(known, name, _)| {
+            let name =
+                known.map_or_else(|| str::from_utf8(name).unwrap_or_default(), |it| it.as_str());
+            self.check_header(name, head.method())
+        })
     }
 
     fn check_query(&self, query: &str) -> Result<(), ApiError> {
@@ -203,10 +206,11 @@ impl RouteInputs {
 }
 
 /// Whether this is a header with which a read gets what it asks for.
-fn is_met_by_a_read(name: &HeaderName, value: &HeaderValue, head: &Parts) -> bool {
+fn is_met_by_a_read(name: Option<Name>, value: &[u8], head: &Head) -> bool {
     // `y-durable-streams` names the start in this way, and that is where a read without a query begins.
-    let names_the_start = name == "stream-offset" && value == "-1" && head.uri.query().is_none();
-    head.method.is_safe() && (name == IF_NONE_MATCH || names_the_start)
+    let names_the_start =
+        name == Some(Name::StreamOffset) && value == b"-1" && head.query().is_none();
+    head.method().is_safe() && (name == Some(Name::IfNoneMatch) || names_the_start)
 }
 
 fn expects_an_effect(key: &str) -> bool {

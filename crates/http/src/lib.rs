@@ -19,7 +19,6 @@ mod cluster_id;
 mod compression;
 mod error;
 mod explain;
-mod header;
 mod held;
 mod inputs;
 mod json_text;

@@ -6,12 +6,9 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
+use freshet_door::framing::{Head, Name};
 use freshet_host::{Duplex, Event};
 use freshet_node::{Node, RefusedStreams, Timeline};
-use http::header::{
-    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE,
-};
-use http::request::Parts;
 use http::{Method, Response, StatusCode};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,7 +19,7 @@ use crate::auth::{
 use crate::error::ApiError;
 use crate::explain::RequestOutline;
 use crate::inputs::RouteInputs;
-use crate::response::{ResponseBody, ResponseBuilder, forbid_buffering};
+use crate::response::{ResponseBody, ResponseBuilder};
 use crate::subscriptions::{
     SubscriptionRequest, SubscriptionService, WebhookTargets, take_over_forever,
 };
@@ -109,7 +106,7 @@ enum ParsedRequest {
 
 impl ParsedRequest {
     /// Refuses the parts of the request that would have no effect.
-    fn check_inputs(&self, head: &Parts) -> Result<(), ApiError> {
+    fn check_inputs(&self, head: &Head) -> Result<(), ApiError> {
         use streams::ErasureRequest::{EraseRoots, LinkForks};
         let inputs = match self {
             Self::Stream(_) => RouteInputs::of_stream(head),
@@ -117,7 +114,7 @@ impl ParsedRequest {
             Self::List(_) => RouteInputs::LIST,
             Self::Erasure(EraseRoots { .. } | LinkForks) => RouteInputs::BODY,
             Self::Erasure(_) => RouteInputs::ERASURE,
-            Self::Batch(_) | Self::Subscription(_) => match head.method {
+            Self::Batch(_) | Self::Subscription(_) => match *head.method() {
                 Method::POST | Method::PUT => RouteInputs::BODY,
                 _ => RouteInputs::NONE,
             },
@@ -129,20 +126,20 @@ impl ParsedRequest {
 
 impl ClientRouter {
     /// Checks the request's cluster, host, origin and token, and parses it.
-    fn admit(&self, head: &Parts, access: AuthResult) -> Result<(ParsedRequest, Access), ApiError> {
+    fn admit(&self, head: &Head, access: AuthResult) -> Result<(ParsedRequest, Access), ApiError> {
         cluster_id::admit(head, &self.node)?;
         self.hosts.admit(head)?;
         self.origins.admit(head)?;
         // Browsers send no token with a CORS preflight.
-        if head.method == Method::OPTIONS {
+        if head.method() == Method::OPTIONS {
             return Ok((ParsedRequest::Preflight, Access::EVERYTHING));
         }
         // The OpenAPI document is public: it reveals nothing of this cluster, and says how to
         // authenticate.
-        if head.method == Method::GET && head.uri.path() == openapi::PATH {
+        if head.method() == Method::GET && head.path() == openapi::PATH {
             return Ok((ParsedRequest::OpenApi, Access::EVERYTHING));
         }
-        if let Some(route) = SubscriptionRequest::route_in(head.uri.path()) {
+        if let Some(route) = SubscriptionRequest::route_in(head.path()) {
             return SubscriptionRequest::parse(
                 route,
                 head,
@@ -168,23 +165,23 @@ impl ClientRouter {
     }
 }
 
-fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequest, ApiError> {
-    match head.uri.path() {
+fn route(head: &Head, access: &Access, is_encrypted: bool) -> Result<ParsedRequest, ApiError> {
+    match head.path() {
         path if let Some(name) = streams::name_in(path) => {
             streams::StreamRequest::parse(name, head, access, is_encrypted)
                 .map(ParsedRequest::Stream)
         }
-        "/v1/streams" if head.method == Method::GET => {
+        "/v1/streams" if head.method() == Method::GET => {
             streams::ListStreamsRequest::parse(head, access).map(ParsedRequest::List)
         }
-        "/v1/forks" if matches!(head.method, Method::GET | Method::POST) => {
+        "/v1/forks" if matches!(*head.method(), Method::GET | Method::POST) => {
             streams::ErasureRequest::parse_forks(head, access).map(ParsedRequest::Erasure)
         }
         "/v1/streams" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
-        "/v1/erase" if head.method == Method::POST => {
+        "/v1/erase" if head.method() == Method::POST => {
             streams::ErasureRequest::parse_erase(head, access).map(ParsedRequest::Erasure)
         }
-        "/v1/erase" if head.method == Method::GET => {
+        "/v1/erase" if head.method() == Method::GET => {
             streams::ErasureRequest::parse_plan(head, access).map(ParsedRequest::Erasure)
         }
         "/v1/erase" | "/v1/forks" => Err(ApiError::MethodNotAllowed { allowed: "GET, POST" }),
@@ -236,10 +233,10 @@ async fn refuse_for_limit(
 /// The response to a CORS preflight request, which is the same for every path.
 fn preflight() -> ResponseBuilder {
     ResponseBuilder::new(StatusCode::NO_CONTENT)
-        .static_header(ACCESS_CONTROL_ALLOW_METHODS, streams::METHODS)
+        .static_header(Name::AccessControlAllowMethods, streams::METHODS)
         // Browsers do not count Authorization as part of the wildcard.
-        .static_header(ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
-        .static_header(ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MAX_AGE_S)
+        .static_header(Name::AccessControlAllowHeaders, "*, authorization")
+        .static_header(Name::AccessControlMaxAge, PREFLIGHT_MAX_AGE_S)
 }
 
 impl RequestHandler for ClientRouter {
@@ -247,7 +244,7 @@ impl RequestHandler for ClientRouter {
         &self.auth_cache
     }
 
-    fn authenticate(&self, head: &Parts) -> Authentication {
+    fn authenticate(&self, head: &Head) -> Authentication {
         let authentication = self.auth_cache.authenticate(head);
         if authentication.missed_cache {
             freshet_metrics::count_token_cache_miss();
@@ -255,22 +252,21 @@ impl RequestHandler for ClientRouter {
         authentication
     }
 
-    fn refuse(&self, head: &Parts) -> Response<()> {
-        let mut response = if head.method == Method::OPTIONS && self.origins.admit(head).is_ok() {
+    fn refuse(&self, head: &Head) -> ResponseBuilder {
+        let mut response = if head.method() == Method::OPTIONS && self.origins.admit(head).is_ok() {
             // A client that could not recognise a busy node would have others relay to it, which costs more.
-            let answer = match cluster_id::admit(head, &self.node) {
+            match cluster_id::admit(head, &self.node) {
                 Ok(()) => preflight(),
                 Err(_) => ResponseBuilder::new(StatusCode::MISDIRECTED_REQUEST),
-            };
-            Response::<ResponseBody>::from(answer).map(drop)
+            }
         } else {
             ApiError::cpu_overload_response()
         };
-        if response.status() == StatusCode::TOO_MANY_REQUESTS {
+        if response.head().status == StatusCode::TOO_MANY_REQUESTS {
             self.node.host().note(Event::Overloaded);
         }
         RequestOutline::of(head).explain_unadmitted(&mut response);
-        self.origins.cors(head).write_headers(response.headers_mut());
+        self.origins.cors(head).write_headers(response.head_mut());
         response
     }
 
@@ -284,7 +280,7 @@ impl RequestHandler for ClientRouter {
         router: Arc<ConnectionHandler<Self>>,
         context: Arc<RequestContext>,
         auth: AuthResult,
-        head: Parts,
+        head: Head,
         upload: Upload,
     ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static {
         let outline = RequestOutline::of(&head);
@@ -293,9 +289,9 @@ impl RequestHandler for ClientRouter {
             Err(error) => (Err(error), Access::EVERYTHING),
         };
         let cors = router.get().origins.cors(&head);
-        let is_read = head.method.is_safe();
-        let deletes = head.method == Method::DELETE;
-        let is_head = head.method == Method::HEAD;
+        let is_read = head.method().is_safe();
+        let deletes = head.method() == Method::DELETE;
+        let is_head = head.method() == Method::HEAD;
         Timeline::record(async move {
             let node = &router.get().node;
             let observer = outline.observe(node, &context);
@@ -358,18 +354,19 @@ impl RequestHandler for ClientRouter {
             let response = response.unwrap_or_else(ResponseBuilder::from);
             // Over HTTP/2, hyper would send an error's body even for a HEAD, which clients take for
             // a protocol error.
-            let response =
+            let mut response =
                 if is_head { response.content(ResponseBody::default()) } else { response };
-            let mut response = response.into();
             access.guard_frames(&mut response);
-            if matches!(response.body(), ResponseBody::Streaming(_)) {
-                context.begin_live_response(&access, ());
+            if is_read {
+                access.restrict_caching(response.head_mut());
             }
-            let mut response = access.restrict_caching(response, is_read);
-            forbid_buffering(&mut response);
-            cors.write_headers(response.headers_mut());
+            if matches!(response.body_mut(), ResponseBody::Streaming(_)) {
+                context.begin_live_response(&access, ());
+                response = response.unbuffered();
+            }
+            cors.write_headers(response.head_mut());
             observer.explain(&mut response);
-            response
+            response.into()
         })
     }
 }

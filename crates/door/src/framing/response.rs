@@ -47,6 +47,17 @@ impl ResponseHead {
         self
     }
 
+    /// Like [`Self::constant`], but takes the place of an earlier constant with this name.
+    pub fn set_constant(&mut self, name: Name, value: &'static str) -> &mut Self {
+        let is_earlier =
+            |field: &&mut Stored| matches!(field, Stored::Constant(own, _) if *own == name);
+        match self.fields.iter_mut().find(is_earlier) {
+            Some(earlier) => *earlier = Stored::Constant(name, value),
+            None => self.fields.push(Stored::Constant(name, value)),
+        }
+        self
+    }
+
     /// Adds a header. Panics if `value` has control characters.
     #[inline]
     pub fn text(&mut self, name: Name, value: impl AsRef<[u8]>) -> &mut Self {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use freshet_admission::{Admission, ClientMemory, TenantKey};
+use freshet_door::framing::{Head, Name};
 use freshet_host::{Host, RealMachine};
-use http::header::{ORIGIN, X_CONTENT_TYPE_OPTIONS};
-use http::request::Parts;
-use http::{HeaderValue, Method, Request, Response, StatusCode};
+use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY};
+use http::{Method, Request, Response, StatusCode};
 use tower_service::Service;
 
 use super::console;
@@ -20,7 +20,7 @@ use crate::auth::{
 };
 use crate::error::ApiError;
 use crate::inputs::RouteInputs;
-use crate::response::{ResponseBody, ResponseBuilder, sandbox};
+use crate::response::{ResponseBody, ResponseBuilder, SANDBOX};
 use crate::transport::{self, ConnectionHandler, RequestContext, RequestHandler, Upload};
 use crate::{AllowedHosts, AllowedOrigins, Port};
 
@@ -63,7 +63,7 @@ impl RequestHandler for AdminHandler {
         &self.auth_cache
     }
 
-    fn refuse(&self, _: &Parts) -> Response<()> {
+    fn refuse(&self, _: &Head) -> ResponseBuilder {
         ApiError::cpu_overload_response()
     }
 
@@ -71,11 +71,11 @@ impl RequestHandler for AdminHandler {
         handler: Arc<ConnectionHandler<Self>>,
         context: Arc<RequestContext>,
         auth: AuthResult,
-        head: Parts,
+        head: Head,
         upload: Upload,
     ) -> Response<ResponseBody> {
         let answer = handler.get().answer(auth, head, upload, &context).await;
-        answer.unwrap_or_else(|error| ResponseBuilder::from(error).into())
+        answer.unwrap_or_else(ResponseBuilder::from).into()
     }
 }
 
@@ -83,21 +83,22 @@ impl AdminHandler {
     async fn answer(
         &self,
         auth: AuthResult,
-        mut head: Parts,
+        head: Head,
         upload: Upload,
         context: &RequestContext,
-    ) -> Result<Response<ResponseBody>, ApiError> {
+    ) -> Result<ResponseBuilder, ApiError> {
         let access = match self.admit(&head, auth) {
             Ok(access) => access,
             Err(error) => return Err(upload.refuse(error).await),
         };
         let body = Body::from(upload.read(MAX_REQUEST_BYTES, context).await?.bytes);
-        let is_needed_in_outages = self.state.is_needed_in_outages(head.uri.path());
+        let is_needed_in_outages = self.state.is_needed_in_outages(head.path());
         match is_needed_in_outages {
-            true => self.state.check_as_far_as_known(&access, head.uri.path()).await?,
+            true => self.state.check_as_far_as_known(&access, head.path()).await?,
             false => access.check_current().await?,
         }
-        let is_read = head.method.is_safe();
+        let is_read = head.method().is_safe();
+        let mut head = head.to_parts().map_err(ApiError::bad_request)?;
         head.extensions.insert(access.clone());
         let answering = self.routes.clone().call(Request::from_parts(head, body));
         // A read ends when its token does, because the console's live tail is a long-poll.
@@ -110,20 +111,31 @@ impl AdminHandler {
             access.check_current().await?;
         }
         let (mut head, body) = response.into_parts();
-        sandbox(&mut head.headers);
-        head.headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         let body = to_bytes(body, usize::MAX).await;
         let body = body.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
-        Ok(access.restrict_caching(Response::from_parts(head, ResponseBody::Full(body)), is_read))
+        let mut response = ResponseBuilder::new(head.status);
+        *response.body_mut() = ResponseBody::Full(body);
+        if !head.headers.contains_key(CONTENT_SECURITY_POLICY) {
+            response = response.static_header(Name::ContentSecurityPolicy, SANDBOX);
+        }
+        // The routes' only rule for caches is this one, which a token tightens.
+        if head.headers.remove(CACHE_CONTROL).is_some() {
+            response = response.static_header(Name::CacheControl, "no-cache");
+        }
+        response.head_mut().extend(&head.headers);
+        if is_read {
+            access.restrict_caching(response.head_mut());
+        }
+        Ok(response)
     }
 
-    fn admit(&self, head: &Parts, auth: AuthResult) -> Result<Access, ApiError> {
-        let path = head.uri.path();
-        if head.method.is_safe() && (OPEN_PATHS.contains(&path) || console::is_file(path)) {
+    fn admit(&self, head: &Head, auth: AuthResult) -> Result<Access, ApiError> {
+        let path = head.path();
+        if head.method().is_safe() && (OPEN_PATHS.contains(&path) || console::is_file(path)) {
             return Ok(Access::EVERYTHING);
         }
         self.hosts.admit(head)?;
-        if !head.method.is_safe() && self.is_cross_site(head) {
+        if !head.method().is_safe() && self.is_cross_site(head) {
             return Err(forbidden_origin());
         }
         let access = auth?;
@@ -131,11 +143,11 @@ impl AdminHandler {
         self.state.check_revocations_known(path)?;
         // An order that was meant to be narrower, or only a trial, must not be carried out whole. Those
         // about tenants check their own queries.
-        if !head.method.is_safe() {
-            if head.uri.query().is_some() && !path.starts_with("/tenant") {
+        if !head.method().is_safe() {
+            if head.query().is_some() && !path.starts_with("/tenant") {
                 return Err(ApiError::bad_request("this order takes no query"));
             }
-            if head.method == Method::PUT { RouteInputs::BODY } else { RouteInputs::NONE }
+            if head.method() == Method::PUT { RouteInputs::BODY } else { RouteInputs::NONE }
                 .check(head)?;
         }
         Ok(access)
@@ -146,11 +158,11 @@ impl AdminHandler {
     /// With DNS rebinding, any site can pass for the same origin. If tokens are required that gains
     /// it nothing. Otherwise the origin counts as the console's only under a name that no site can
     /// own.
-    fn is_cross_site(&self, head: &Parts) -> bool {
+    fn is_cross_site(&self, head: &Head) -> bool {
         let is_unownable = |host: &str| host == "localhost" || ip_address(host).is_some();
         let is_own = same_origin(head).is_some_and(|page| {
             self.auth_cache.requires_token() || page.host().is_some_and(is_unownable)
         });
-        head.headers.contains_key(ORIGIN) && !is_own && self.origins.listed(head).is_none()
+        head.contains(Name::Origin) && !is_own && self.origins.listed(head).is_none()
     }
 }

@@ -11,9 +11,9 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
 use freshet_core::stream::{Append, Expiry, Op, ProducerId, Retention, Settings};
 use freshet_core::{StreamName, batch, erasure_log};
+use freshet_door::framing::{Name, ResponseHead};
 use futures::{StreamExt, stream};
-use http::header::{CACHE_CONTROL, CONTENT_TYPE, VARY};
-use http::{HeaderValue, Response, StatusCode};
+use http::StatusCode;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +21,7 @@ use super::clock::TokenClock;
 use super::grant::{Permissions, Right};
 use super::keys::VerifyingKey;
 use crate::error::ApiError;
-use crate::response::ResponseBody;
+use crate::response::{ResponseBody, ResponseBuilder};
 use crate::tenancy::{Account, Principal, RevocationWatch, Tenants};
 
 pub const SUBSCRIPTION_PREFIX: &str = StreamName::SUBSCRIPTION_PREFIX;
@@ -363,11 +363,10 @@ impl Access {
     ///
     /// The rest of a server-sent event passes too, since its records were read before its first frame was checked.
     /// If the response ended there, the protocol's npm client would deliver that part, and then the whole event again.
-    pub fn guard_frames(&self, response: &mut Response<ResponseBody>) {
+    pub fn guard_frames(&self, response: &mut ResponseBuilder) {
         let Some(presented) = &self.0 else { return };
-        let content_type = response.headers().get(CONTENT_TYPE);
-        let has_events =
-            content_type.is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
+        let content_type = response.head().get(Name::ContentType);
+        let has_events = content_type.is_some_and(|it| it.starts_with(b"text/event-stream"));
         *response.body_mut() = match std::mem::take(response.body_mut()) {
             ResponseBody::Streaming(frames) => {
                 let state = (frames, presented.clone(), false);
@@ -412,28 +411,21 @@ impl Access {
         }
     }
 
-    /// Sets the headers that keep a cache from serving the response without a valid token.
-    pub fn restrict_caching(
-        self,
-        mut response: Response<ResponseBody>,
-        is_read: bool,
-    ) -> Response<ResponseBody> {
+    /// Sets the headers that keep a cache from serving the response to a read without a valid token. No other response
+    /// is cached by default.
+    pub fn restrict_caching(&self, head: &mut ResponseHead) {
+        let may_be_stored = head.get(Name::CacheControl) == Some(b"no-cache");
         // A page can make its browser use a cached response without revalidating it, so the token
         // must be part of the cache's key. That holds with authentication off too, since a proxy in
         // front of the node may be checking tokens.
-        if is_read && response.headers().get(CACHE_CONTROL).is_some_and(|it| it == "no-cache") {
-            response.headers_mut().append(VARY, HeaderValue::from_static("authorization"));
+        if may_be_stored {
+            head.constant(Name::Vary, "authorization");
         }
-        // Only responses to reads are cached by default.
-        if is_read && self.0.is_some() {
-            let headers = response.headers_mut();
-            let caching = match headers.get(CACHE_CONTROL) {
-                Some(caching) if caching == "no-cache" => "private, no-cache",
-                _ => "private, no-cache, no-store",
-            };
-            headers.insert(CACHE_CONTROL, HeaderValue::from_static(caching));
+        if self.has_token() {
+            let caching =
+                if may_be_stored { "private, no-cache" } else { "private, no-cache, no-store" };
+            head.set_constant(Name::CacheControl, caching);
         }
-        response
     }
 }
 

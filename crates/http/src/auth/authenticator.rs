@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use freshet_admission::{Tenant, TenantKey};
+use freshet_door::framing::{Head, Name};
 use http::Method;
-use http::header::AUTHORIZATION;
-use http::request::Parts;
 use parking_lot::Mutex;
 
 use super::access::{PresentedToken, VerifiedToken};
@@ -94,7 +93,7 @@ impl ConnectionAuthCache {
         if self.requires_token() { Tenant::UNAUTHENTICATED } else { Tenant::DEFAULT }
     }
 
-    pub fn authenticate(&self, head: &Parts) -> Authentication {
+    pub fn authenticate(&self, head: &Head) -> Authentication {
         let mut missed_cache = false;
         let auth = self.admit(head, &mut missed_cache);
         let tenant = match &auth {
@@ -104,7 +103,7 @@ impl ConnectionAuthCache {
         Authentication { tenant, auth, missed_cache }
     }
 
-    fn admit(&self, head: &Parts, missed_cache: &mut bool) -> Result<Access, ApiError> {
+    fn admit(&self, head: &Head, missed_cache: &mut bool) -> Result<Access, ApiError> {
         let Some(authenticator) = &self.authenticator else { return Ok(Access::EVERYTHING) };
         let in_header = bearer(head);
         let token = in_header.or_else(|| in_query(head)).ok_or_else(|| {
@@ -135,14 +134,14 @@ impl ConnectionAuthCache {
     }
 }
 
-fn bearer(head: &Parts) -> Option<&[u8]> {
-    let (scheme, token) = head.headers.get(AUTHORIZATION)?.as_bytes().split_at_checked(7)?;
+fn bearer(head: &Head) -> Option<&[u8]> {
+    let (scheme, token) = head.get(Name::Authorization)?.split_at_checked(7)?;
     scheme.eq_ignore_ascii_case(b"bearer ").then(|| token.trim_ascii())
 }
 
 /// The token in the query string of a GET. That is for a browser's `EventSource`, which cannot send
 /// headers. A JWT has nothing that needs unescaping.
-fn in_query(head: &Parts) -> Option<&[u8]> {
-    let query = head.uri.query().filter(|_| head.method == Method::GET)?;
+fn in_query(head: &Head) -> Option<&[u8]> {
+    let query = head.query().filter(|_| head.method() == Method::GET)?;
     query.split('&').find_map(|pair| pair.strip_prefix("access_token=")).map(str::as_bytes)
 }

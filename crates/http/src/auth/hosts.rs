@@ -7,8 +7,7 @@ use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use http::header::HOST;
-use http::request::Parts;
+use freshet_door::framing::{Head, Name};
 use http::{StatusCode, Uri};
 
 use crate::error::ApiError;
@@ -54,7 +53,7 @@ impl AllowedHosts {
 
     /// Fails with a 403 unless the request's host is allowed. A request that names no host is not
     /// from a browser, and is let in.
-    pub(crate) fn admit(&self, head: &Parts) -> Result<(), ApiError> {
+    pub(crate) fn admit(&self, head: &Head) -> Result<(), ApiError> {
         let Self::Only(names) = self else { return Ok(()) };
         let Some(host) = authority(head).map(without_port) else { return Ok(()) };
         let is_listed = || names.iter().any(|name| name.eq_ignore_ascii_case(host));
@@ -66,9 +65,16 @@ impl AllowedHosts {
 }
 
 /// The host and port that the request was sent to. It is empty if they are not ASCII.
-pub(crate) fn authority(head: &Parts) -> Option<&str> {
-    let in_uri = head.uri.authority().map(|authority| authority.as_str());
-    in_uri.or_else(|| Some(head.headers.get(HOST)?.to_str().unwrap_or_default()))
+pub(crate) fn authority(head: &Head) -> Option<&str> {
+    let in_header = || {
+        Some(
+            str::from_utf8(head.get(Name::Host)?)
+                .ok()
+                .filter(|it| it.is_ascii())
+                .unwrap_or_default(),
+        )
+    };
+    head.authority().or_else(in_header)
 }
 
 pub(crate) fn is_loopback(host: &str) -> bool {
@@ -102,9 +108,12 @@ mod tests {
         let hosts =
             "listed".parse::<AllowedHosts>().unwrap().with("http://own:4437").with("peer:4439");
         let admits = |host: &str| {
-            let (head, ()) =
-                Request::get("/").header(HOST, host.as_bytes()).body(()).unwrap().into_parts();
-            hosts.admit(&head).is_ok()
+            let (head, ()) = Request::get("/")
+                .header(Name::Host, host.as_bytes())
+                .body(())
+                .unwrap()
+                .into_parts();
+            hosts.admit(&Head::from_parts(&head).unwrap()).is_ok()
         };
         for host in ["localhost", "a.localhost:1", "10.0.0.7:80", "[::1]", "[::1]:1"] {
             assert!(admits(host), "{host}");

@@ -3,13 +3,11 @@
 use std::str::FromStr;
 use std::sync::Arc;
 
-use http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS, ORIGIN, VARY};
-use http::request::Parts;
-use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
+use freshet_door::framing::{Head, Name, ResponseHead};
+use http::{HeaderValue, Method, StatusCode, Uri};
 
 use super::hosts::{authority, is_loopback};
 use crate::error::ApiError;
-use crate::header::{CROSS_ORIGIN_RESOURCE_POLICY, TIMING_ALLOW_ORIGIN};
 
 /// The value of `--allow-origins`: `*`, `loopback`, `none`, or origins with commas between them.
 #[derive(Clone, Debug)]
@@ -50,48 +48,46 @@ pub(crate) enum CorsPolicy {
     AnyPage,
     /// Only allowed origins may read the response. This holds the request's origin if it is one of
     /// them.
-    Listed(Option<Box<HeaderValue>>),
+    Listed(Option<Box<[u8]>>),
 }
 
 impl AllowedOrigins {
-    pub(crate) fn cors(&self, head: &Parts) -> CorsPolicy {
+    pub(crate) fn cors(&self, head: &Head) -> CorsPolicy {
         match self {
             // A cached read may be handed to a browser, whoever fetched it first.
-            _ if head.method != Method::GET && !head.headers.contains_key(ORIGIN) => {
+            _ if head.method() != Method::GET && !head.contains(Name::Origin) => {
                 CorsPolicy::NoBrowser
             }
             Self::Any => CorsPolicy::AnyPage,
-            Self::Loopback | Self::Only(_) => {
-                CorsPolicy::Listed(self.allowed(head).cloned().map(Box::new))
-            }
+            Self::Loopback | Self::Only(_) => CorsPolicy::Listed(self.allowed(head).map(Box::from)),
         }
     }
 
     /// Fails with a 403 if the request comes from a page that is not allowed. CORS headers alone
     /// would not do: a browser sends a simple POST without a preflight, and only hides the response
     /// from the page.
-    pub(crate) fn admit(&self, head: &Parts) -> Result<(), ApiError> {
+    pub(crate) fn admit(&self, head: &Head) -> Result<(), ApiError> {
         let is_allowed = matches!(self, Self::Any)
-            || !head.headers.contains_key(ORIGIN)
+            || !head.contains(Name::Origin)
             || self.allowed(head).is_some()
             // The conformance suite wants any origin's preflight answered. It is granted nothing.
-            || matches!(self, Self::Loopback) && head.method == Method::OPTIONS
+            || matches!(self, Self::Loopback) && head.method() == Method::OPTIONS
             || same_origin(head).is_some();
         is_allowed.then_some(()).ok_or_else(forbidden_origin)
     }
 
     /// The request's origin, if it is in the list, or is on loopback and `loopback` is allowed.
-    fn allowed<'a>(&self, head: &'a Parts) -> Option<&'a HeaderValue> {
+    fn allowed<'a>(&self, head: &'a Head) -> Option<&'a [u8]> {
         let Self::Loopback = self else { return self.listed(head) };
-        head.headers.get(ORIGIN).filter(|origin| {
-            Uri::try_from(origin.as_bytes()).is_ok_and(|page| page.host().is_some_and(is_loopback))
+        head.get(Name::Origin).filter(|origin| {
+            Uri::try_from(*origin).is_ok_and(|page| page.host().is_some_and(is_loopback))
         })
     }
 
     /// The request's origin, if it is in an explicit list.
-    pub(crate) fn listed<'a>(&self, head: &'a Parts) -> Option<&'a HeaderValue> {
+    pub(crate) fn listed<'a>(&self, head: &'a Head) -> Option<&'a [u8]> {
         let Self::Only(origins) = self else { return None };
-        head.headers.get(ORIGIN).filter(|origin| origins.contains(origin))
+        head.get(Name::Origin).filter(|origin| origins.iter().any(|listed| listed == *origin))
     }
 }
 
@@ -100,29 +96,27 @@ pub(crate) fn forbidden_origin() -> ApiError {
 }
 
 /// The request's origin, if that is the host and port that it was sent to.
-pub(crate) fn same_origin(head: &Parts) -> Option<Uri> {
-    let origin = Uri::try_from(head.headers.get(ORIGIN)?.as_bytes()).ok()?;
+pub(crate) fn same_origin(head: &Head) -> Option<Uri> {
+    let origin = Uri::try_from(head.get(Name::Origin)?).ok()?;
     (origin.authority()? == authority(head)?).then_some(origin)
 }
 
 impl CorsPolicy {
-    pub fn write_headers(self, headers: &mut HeaderMap) {
-        let value = HeaderValue::from_static;
-        let origin = match self {
+    pub fn write_headers(&self, head: &mut ResponseHead) {
+        let names = [Name::TimingAllowOrigin, Name::AccessControlAllowOrigin];
+        match self {
             Self::NoBrowser => return,
-            Self::AnyPage => value("*"),
+            Self::AnyPage => names.into_iter().for_each(|name| _ = head.constant(name, "*")),
             Self::Listed(origin) => {
-                headers.append(VARY, value("origin"));
+                head.constant(Name::Vary, "origin");
                 let Some(origin) = origin else {
-                    headers.insert(CROSS_ORIGIN_RESOURCE_POLICY, value("same-origin"));
+                    head.constant(Name::CrossOriginResourcePolicy, "same-origin");
                     return;
                 };
-                *origin
+                names.into_iter().for_each(|name| _ = head.text(name, origin));
             }
-        };
-        headers.insert(TIMING_ALLOW_ORIGIN, origin.clone());
-        headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-        headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, value("*"));
-        headers.insert(CROSS_ORIGIN_RESOURCE_POLICY, value("cross-origin"));
+        }
+        head.constant(Name::AccessControlExposeHeaders, "*");
+        head.constant(Name::CrossOriginResourcePolicy, "cross-origin");
     }
 }

@@ -5,9 +5,8 @@ use freshet_core::codec::DecodeError;
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName};
 use freshet_core::stream::{Answer, Chunk, Outcome, Refusal, Terms};
 use freshet_core::{BadHeaders, Record, StreamName};
+use freshet_door::framing::{Head, Name};
 use http::StatusCode;
-use http::header::{ACCEPT, CONTENT_TYPE};
-use http::request::Parts;
 use serde::de::DeserializeOwned;
 
 use super::json;
@@ -35,13 +34,13 @@ pub enum BatchEncoding {
 }
 
 impl BatchEncoding {
-    pub fn of(head: &Parts) -> Result<Self, ApiError> {
-        let given = head.headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    pub fn of(head: &Head) -> Result<Self, ApiError> {
+        let given = head.get(Name::ContentType).and_then(|value| str::from_utf8(value).ok());
         let essence = given.and_then(|given| given.split(';').next()).unwrap_or_default().trim();
         if essence.eq_ignore_ascii_case(batch::MEDIA_TYPE) {
-            let accepted = head.headers.get(ACCEPT);
+            let accepted = head.get(Name::Accept);
             Ok(Self::Binary {
-                tagged: accepted.is_some_and(|it| it == batch::TAGGED_MEDIA_TYPE),
+                tagged: accepted.is_some_and(|it| it == batch::TAGGED_MEDIA_TYPE.as_bytes()),
                 salted: given == Some(batch::SALTED_MEDIA_TYPE),
             })
         } else if essence.eq_ignore_ascii_case(json::MEDIA_TYPE) {

@@ -16,10 +16,9 @@ use freshet_core::StreamName;
 use freshet_core::batch::{self, Item, Routes};
 use freshet_core::cluster::Moment;
 use freshet_core::stream::{Op, Refusal, Terms};
+use freshet_door::framing::{Head, Name};
 use freshet_node::{Node, RefusedStreams, Timeline};
 use futures::StreamExt;
-use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
-use http::request::Parts;
 use http::{Method, StatusCode};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -30,7 +29,6 @@ use crate::auth::{Access, Right};
 use crate::cluster_id;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
-use crate::header::{FRESHET_AS_OF, FRESHET_ERA};
 use crate::held::{is_unsafe_when_late, refuse_if_held};
 use crate::notation;
 use crate::records;
@@ -58,10 +56,10 @@ pub enum BatchCall {
 
 impl BatchCall {
     /// Parses a request. Returns `None` if its path is not that of a batch call.
-    pub fn parse(head: &Parts) -> Option<Result<Self, ApiError>> {
-        Some(match (head.uri.path(), &head.method) {
+    pub fn parse(head: &Head) -> Option<Result<Self, ApiError>> {
+        Some(match (head.path(), head.method()) {
             ("/v1/batch", &Method::POST) => BatchEncoding::of(head)
-                .map(|encoding| Self::Batch(encoding, ContentCoding::accepted(&head.headers))),
+                .map(|encoding| Self::Batch(encoding, ContentCoding::accepted(head))),
             ("/v1/tail", &Method::POST) => Self::parse_tail(head),
             ("/v1/feed", &Method::POST) => Self::parse_feed(head),
             ("/v1/feed/commit", &Method::POST) => BatchEncoding::of(head).map(Self::FeedCommit),
@@ -75,8 +73,8 @@ impl BatchCall {
         })
     }
 
-    fn parse_feed(head: &Parts) -> Result<Self, ApiError> {
-        let mut parameters = head.uri.query().unwrap_or_default().split('&');
+    fn parse_feed(head: &Head) -> Result<Self, ApiError> {
+        let mut parameters = head.query().unwrap_or_default().split('&');
         let with_keys = match parameters.find_map(|it| it.strip_prefix("keys=")) {
             None | Some("false") => false,
             Some("true") => true,
@@ -85,9 +83,9 @@ impl BatchCall {
         Ok(Self::Feed(BatchEncoding::of(head)?, with_keys))
     }
 
-    fn parse_tail(head: &Parts) -> Result<Self, ApiError> {
-        let as_of = head.headers.get(FRESHET_AS_OF);
-        let as_of = as_of.map(|it| notation::moment("Freshet-As-Of", it.as_bytes()));
+    fn parse_tail(head: &Head) -> Result<Self, ApiError> {
+        let as_of = head.get(Name::FreshetAsOf);
+        let as_of = as_of.map(|it| notation::moment("Freshet-As-Of", it));
         Ok(Self::Tail(BatchEncoding::of(head)?, as_of.transpose()?))
     }
 
@@ -168,8 +166,8 @@ impl BatchCall {
         access.check_current().await?;
         let response = |media_type| {
             let response =
-                ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-store");
-            response.static_header(CONTENT_TYPE, media_type)
+                ResponseBuilder::new(StatusCode::OK).static_header(Name::CacheControl, "no-store");
+            response.static_header(Name::ContentType, media_type)
         };
         Ok(match self {
             Self::Batch(encoding, coding) => {
@@ -230,17 +228,17 @@ impl BatchCall {
                 let mut response = response(encoding.media_type(json::LINES_MEDIA_TYPE));
                 // The tail's end may close its connection, and only the head can announce that.
                 if !context.is_multiplexed() {
-                    response = response.static_header(CONNECTION, "close");
+                    response = response.static_header(Name::Connection, "close");
                 }
                 response
-                    .text(FRESHET_AS_OF, notation::write_moment(beginning.moment()))
+                    .text(Name::FreshetAsOf, notation::write_moment(beginning.moment()))
                     .content(ResponseBody::Streaming(frames))
             }
             Self::Feed(encoding, with_keys) => {
                 let frames =
                     feed::frames(encoding.feed(&body)?, encoding, with_keys, access, node, context);
                 response(encoding.media_type(json::LINES_MEDIA_TYPE))
-                    .text(FRESHET_ERA, node.era().0.to_string())
+                    .text(Name::FreshetEra, node.era().0.to_string())
                     .content(ResponseBody::Streaming(frames.await?))
             }
             Self::FeedCommit(encoding) => {

@@ -1,15 +1,15 @@
 //! Tells a request's kind from its headers, so that it has one even if it is refused before it is parsed.
 
+use freshet_door::framing::{Head, Name};
 use freshet_metrics::RequestKind;
 use http::Method;
-use http::request::Parts;
 
 use crate::subscriptions::SubscriptionRequest;
 use crate::{openapi, streams};
 
-pub fn of(head: &Parts) -> RequestKind {
-    match head.uri.path() {
-        _ if head.method == Method::OPTIONS => RequestKind::Preflight,
+pub fn of(head: &Head) -> RequestKind {
+    match head.path() {
+        _ if head.method() == Method::OPTIONS => RequestKind::Preflight,
         path if SubscriptionRequest::route_in(path).is_some() => RequestKind::Subscription,
         path if streams::name_in(path).is_some() => of_stream_request(head),
         "/v1/batch" => RequestKind::Batch,
@@ -26,12 +26,12 @@ pub fn of(head: &Parts) -> RequestKind {
     }
 }
 
-fn of_stream_request(head: &Parts) -> RequestKind {
-    let query = head.uri.query();
-    match head.method {
-        Method::POST if head.headers.contains_key("freshet-claim") => RequestKind::Claim,
+fn of_stream_request(head: &Head) -> RequestKind {
+    let query = head.query();
+    match *head.method() {
+        Method::POST if head.contains(Name::FreshetClaim) => RequestKind::Claim,
         Method::POST => RequestKind::Append,
-        Method::PUT if head.headers.contains_key("stream-forked-from") => RequestKind::Fork,
+        Method::PUT if head.contains(Name::StreamForkedFrom) => RequestKind::Fork,
         Method::PUT => RequestKind::Create,
         Method::GET if query.is_some_and(|query| query.contains("live=")) => RequestKind::Live,
         Method::GET => RequestKind::Read,

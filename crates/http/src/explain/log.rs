@@ -43,7 +43,7 @@ pub fn write(request: &RequestSummary, mishap: Mishap, trace_id: impl FnOnce() -
         call = request.kind.label(),
         status = request.status.map(|status| status.as_u16()),
         reason = request.refusal,
-        timing = timing.to_str().ok(),
+        timing = str::from_utf8(&timing).ok(),
         owner = request.timeline.owner().map(|owner| owner.0),
         stream_hash = request.timeline.stream().map(display),
         trace_id = trace_id().map(display),

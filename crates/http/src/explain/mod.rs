@@ -10,19 +10,18 @@ mod log;
 mod summary;
 mod trace;
 
+use std::ops::Range;
 use std::time::Duration;
 
+use freshet_door::framing::{Head, Name};
 use freshet_host::Instant;
 use freshet_metrics::{RequestKind, count_response};
 use freshet_node::{Node, Timeline};
-use http::request::Parts;
-use http::{Response, StatusCode};
 
 use self::summary::{RequestId, RequestSummary};
 use self::trace::CallersTrace;
 pub use self::trace::export_spans_to;
-use crate::header::{FRESHET_REFUSAL_REASON, FRESHET_REQUEST_ID, SERVER_TIMING};
-use crate::response::RefusalReason;
+use crate::response::ResponseBuilder;
 use crate::transport::RequestContext;
 
 /// What is kept of a request's headers until it ends.
@@ -39,8 +38,8 @@ pub struct RequestObserver<'a> {
 }
 
 impl RequestOutline {
-    pub fn of(head: &Parts) -> Self {
-        Self { kind: kind::of(head), caller: CallersTrace::of(&head.headers) }
+    pub fn of(head: &Head) -> Self {
+        Self { kind: kind::of(head), caller: CallersTrace::of(head) }
     }
 
     /// The observer must live in a future that [records a timeline](Timeline::record).
@@ -53,69 +52,67 @@ impl RequestOutline {
     }
 
     /// Explains a request that is answered by its headers alone, and so has no timing.
-    pub fn explain_unadmitted(&self, response: &mut Response<()>) {
-        count_response(self.kind, response.status().as_u16(), None);
-        let summary = self.summary(Some(response), Instant::default(), Instant::default());
-        self.report(&summary, Duration::MAX);
-        let id = summary.id.to_header();
-        response.headers_mut().insert(FRESHET_REQUEST_ID, id);
+    pub fn explain_unadmitted(&self, response: &mut ResponseBuilder) {
+        count_response(self.kind, response.head().status.as_u16(), None);
+        let never = Instant::default();
+        let summary = self.report(Some(response), never..never, Timeline::default(), Duration::MAX);
+        response.head_mut().text(Name::FreshetRequestId, summary.id.to_ascii());
     }
 
-    fn summary<'a, B>(
+    /// Explains a request that has lasted for this `span`. It has no `response` if its client has given up.
+    pub fn explain(
         &self,
-        response: Option<&'a Response<B>>,
-        arrived: Instant,
-        ended: Instant,
-    ) -> RequestSummary<'a> {
-        RequestSummary {
+        response: Option<&mut ResponseBuilder>,
+        span: Range<Instant>,
+        timeline: Timeline,
+        node: &Node,
+    ) {
+        let summary = self.report(response.as_deref(), span, timeline, node.config().slow_request);
+        let Some(head) = response.map(ResponseBuilder::head_mut) else { return };
+        count_response(self.kind, head.status.as_u16(), Some(summary.total()));
+        head.text(Name::FreshetRequestId, summary.id.to_ascii());
+        head.text(Name::ServerTiming, summary.server_timing());
+    }
+
+    fn report(
+        &self,
+        response: Option<&ResponseBuilder>,
+        span: Range<Instant>,
+        timeline: Timeline,
+        slow_from: Duration,
+    ) -> RequestSummary {
+        let summary = RequestSummary {
             id: RequestId::random(),
             kind: self.kind,
-            status: response.map(Response::status),
-            refusal: response.and_then(refusal_in),
-            arrived,
-            ended,
-            timeline: Timeline::take(),
-        }
-    }
-
-    fn report(&self, summary: &RequestSummary, slow_from: Duration) {
+            status: response.map(|it| it.head().status),
+            refusal: response.and_then(ResponseBuilder::refusal),
+            arrived: span.start,
+            ended: span.end,
+            timeline,
+        };
         let mishap = summary.mishap(slow_from);
-        let trace_id = trace::export(summary, &self.caller, mishap.is_some());
+        let trace_id = trace::export(&summary, &self.caller, mishap.is_some());
         if let Some(mishap) = mishap {
-            log::write(summary, mishap, || trace_id.or_else(|| self.caller.id()));
+            log::write(&summary, mishap, || trace_id.or_else(|| self.caller.id()));
         }
-    }
-}
-
-fn refusal_in<B>(response: &Response<B>) -> Option<&str> {
-    match response.status() {
-        StatusCode::TOO_MANY_REQUESTS => {
-            response.headers().get(FRESHET_REFUSAL_REASON)?.to_str().ok()
-        }
-        _ => response.extensions().get().map(|&RefusalReason(reason)| reason),
+        summary
     }
 }
 
 impl RequestObserver<'_> {
-    pub fn explain<B>(self, response: &mut Response<B>) {
-        let summary = self.report(Some(response));
-        count_response(summary.kind, response.status().as_u16(), Some(summary.total()));
-        let (id, timing) = (summary.id.to_header(), summary.server_timing());
-        response.headers_mut().insert(FRESHET_REQUEST_ID, id);
-        response.headers_mut().insert(SERVER_TIMING, timing);
+    pub fn explain(self, response: &mut ResponseBuilder) {
+        self.end(Some(response));
         std::mem::forget(self);
     }
 
-    fn report<'a, B>(&self, response: Option<&'a Response<B>>) -> RequestSummary<'a> {
+    fn end(&self, response: Option<&mut ResponseBuilder>) {
         let Self { outline, node, context } = self;
-        let summary = outline.summary(response, context.received_at(), node.host().now());
-        outline.report(&summary, node.config().slow_request);
-        summary
+        outline.explain(response, context.received_at()..node.host().now(), Timeline::take(), node);
     }
 }
 
 impl Drop for RequestObserver<'_> {
     fn drop(&mut self) {
-        self.report::<()>(None);
+        self.end(None);
     }
 }

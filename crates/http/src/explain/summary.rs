@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_host::Instant;
 use freshet_metrics::RequestKind;
 use freshet_node::Timeline;
-use http::{HeaderValue, StatusCode};
+use http::StatusCode;
 use smallvec::SmallVec;
 
 /// It is random, since a counter would tell each tenant of the others' traffic.
@@ -18,10 +18,10 @@ impl RequestId {
         Self(rand::random())
     }
 
-    pub fn to_header(self) -> HeaderValue {
+    pub fn to_ascii(self) -> [u8; 16] {
         let mut digits = [0; 16];
         hex::encode_to_slice(self.0.to_be_bytes(), &mut digits).expect("a byte has two digits");
-        HeaderValue::from_bytes(&digits).expect("digits are printable")
+        digits
     }
 }
 
@@ -39,19 +39,19 @@ pub enum Mishap {
     Refused,
 }
 
-pub struct RequestSummary<'a> {
+pub struct RequestSummary {
     pub id: RequestId,
     pub kind: RequestKind,
     /// `None` if the client has given up.
     pub status: Option<StatusCode>,
     /// Why the cluster could not serve the request, or one of its items.
-    pub refusal: Option<&'a str>,
+    pub refusal: Option<&'static str>,
     pub arrived: Instant,
     pub ended: Instant,
     pub timeline: Timeline,
 }
 
-impl RequestSummary<'_> {
+impl RequestSummary {
     pub fn total(&self) -> Duration {
         self.ended - self.arrived
     }
@@ -75,14 +75,15 @@ impl RequestSummary<'_> {
     }
 
     /// The value of `Server-Timing`, such as `relay;dur=3,wal;dur=61,total;dur=64`.
-    pub fn server_timing(&self) -> HeaderValue {
-        let mut text = SmallVec::<[u8; 128]>::new();
+    pub fn server_timing(&self) -> SmallVec<[u8; 128]> {
+        let mut text = SmallVec::new();
         self.phases().chain([("total", self.total())]).for_each(|(name, took)| {
             text.extend_from_slice(name.as_bytes());
             text.extend_from_slice(b";dur=");
             text.extend_from_slice(itoa::Buffer::new().format(took.as_millis() as u64).as_bytes());
             text.push(b',');
         });
-        HeaderValue::from_bytes(&text[..text.len() - 1]).expect("the text is printable")
+        text.pop();
+        text
     }
 }

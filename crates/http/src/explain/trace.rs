@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 use std::time::SystemTime;
 
-use http::{HeaderMap, HeaderName};
+use freshet_door::framing::{Head, Name};
 use opentelemetry::global::{self, BoxedTracer};
 use opentelemetry::propagation::Extractor;
 use opentelemetry::trace::{Span, SpanKind, Status, TraceContextExt, Tracer};
@@ -11,7 +11,6 @@ use opentelemetry::{Context, KeyValue, TraceId};
 
 use super::allowance::ReportAllowance;
 use super::summary::RequestSummary;
-use crate::header::{TRACEPARENT, TRACESTATE};
 use crate::timing::TRACE_INTERVAL;
 
 /// The most that W3C Trace Context asks a server to pass on.
@@ -31,17 +30,21 @@ pub fn export_spans_to(tracer: BoxedTracer) {
 }
 
 /// A request's `traceparent` and `tracestate`, with a line break between them. They are parsed only if the request is
-/// traced or logged. They are copied, since a header's value would keep the connection's whole buffer alive.
+/// traced or logged.
 pub struct CallersTrace(Option<Box<str>>);
 
 impl CallersTrace {
-    pub fn of(headers: &HeaderMap) -> Self {
-        let text = |name: HeaderName| {
-            headers.get(name).filter(|it| it.len() <= MAX_HEADER_BYTES)?.to_str().ok()
+    pub fn of(head: &Head) -> Self {
+        let text = |name| {
+            str::from_utf8(
+                head.get(name).filter(|it| it.len() <= MAX_HEADER_BYTES && it.is_ascii())?,
+            )
+            .ok()
         };
         Self(
-            text(TRACEPARENT)
-                .map(|parent| [parent, text(TRACESTATE).unwrap_or_default()].join("\n").into()),
+            text(Name::Traceparent).map(|parent| {
+                [parent, text(Name::Tracestate).unwrap_or_default()].join("\n").into()
+            }),
         )
     }
 

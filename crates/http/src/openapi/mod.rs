@@ -7,8 +7,8 @@ mod schemas;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use freshet_door::framing::Name;
 use http::StatusCode;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use serde_json::{Value, json};
 
 use self::schemas::Schemas;
@@ -18,8 +18,9 @@ pub const PATH: &str = "/openapi.json";
 
 pub fn respond() -> ResponseBuilder {
     static DOCUMENT: LazyLock<Bytes> = LazyLock::new(|| document().to_string().into());
-    let response = ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-cache");
-    response.static_header(CONTENT_TYPE, "application/json").body(DOCUMENT.clone())
+    let response =
+        ResponseBuilder::new(StatusCode::OK).static_header(Name::CacheControl, "no-cache");
+    response.static_header(Name::ContentType, "application/json").body(DOCUMENT.clone())
 }
 
 fn document() -> Value {
@@ -85,17 +86,23 @@ mod tests {
     #[test]
     fn every_header_and_path_that_the_code_knows_is_in_an_operation() {
         let paths = document()["paths"].to_string().to_lowercase();
+        let changes = include_str!("../streams/write.rs");
+        for name in Name::ALL {
+            let is_listed = |place: &&str| paths.contains(&format!("{place}/{name}"));
+            let is_own =
+                ["freshet-", "producer-", "stream-"].iter().any(|it| name.as_str().starts_with(it));
+            if is_own && changes.contains(&format!("Name::{name:?} => &mut fields.")) {
+                assert!(is_listed(&"parameters"), "{name}");
+            } else if is_own && ![Name::FreshetCluster, Name::StreamOffset].contains(name) {
+                assert!(is_listed(&"headers"), "{name}");
+            }
+        }
         for (source, marker, place) in [
-            (include_str!("../streams/write.rs"), "=> &mut fields.", "parameters/"),
-            (include_str!("../header.rs"), "FRESHET_", "headers/"),
-            (include_str!("../header.rs"), "PRODUCER_", "headers/"),
-            (include_str!("../header.rs"), "STREAM_", "headers/"),
             (include_str!("../router.rs"), "\"/v1/", "\""),
             (include_str!("../batch/mod.rs"), "(\"/v1/", "\""),
         ] {
             assert_ne!(literals(source, marker).count(), 0, "{marker}");
-            // OpenAPI has the content type in a place of its own.
-            for word in literals(source, marker).filter(|&word| word != "content-type") {
+            for word in literals(source, marker) {
                 let word = word.split('{').next().unwrap().trim_start_matches("streams are at ");
                 assert!(paths.contains(&format!("{place}{word}")), "{word}");
             }

@@ -3,13 +3,13 @@
 use freshet_core::StreamName;
 use freshet_core::batch::Invalid;
 use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Refusal, Terms};
+use freshet_door::framing::Name;
 use freshet_node::Node;
 use http::StatusCode;
 
 use super::write::{WriteHeaders, receive};
 use crate::auth::Access;
 use crate::error::ApiError;
-use crate::header::*;
 use crate::held::{is_unsafe_when_late, refuse_if_held};
 use crate::records;
 use crate::response::ResponseBuilder;
@@ -155,17 +155,17 @@ fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
     let status =
         if stored && producer_epoch.is_some() { StatusCode::OK } else { StatusCode::NO_CONTENT };
     let mut response = ResponseBuilder::new(status)
-        .number(FRESHET_STREAM_EPOCH, ack.epoch.0)
-        .flag(STREAM_CLOSED, ack.closed_at.is_some());
+        .number(Name::FreshetStreamEpoch, ack.epoch.0)
+        .flag(Name::StreamClosed, ack.closed_at.is_some());
     if let Some(records) = &ack.records {
         response = response
-            .offset(STREAM_NEXT_OFFSET, ack.offset(records.end))
-            .number(FRESHET_FIRST_SEQ, records.start.0)
-            .number(FRESHET_RECORD_COUNT, records.end - records.start);
+            .offset(Name::StreamNextOffset, ack.offset(records.end))
+            .number(Name::FreshetFirstSeq, records.start.0)
+            .number(Name::FreshetRecordCount, records.end - records.start);
     }
     match producer_epoch.zip(ack.highest_counter) {
         Some((epoch, counter)) => {
-            response.number(PRODUCER_EPOCH, epoch).number(PRODUCER_SEQ, counter)
+            response.number(Name::ProducerEpoch, epoch).number(Name::ProducerSeq, counter)
         }
         None => response,
     }

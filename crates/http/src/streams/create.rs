@@ -3,17 +3,15 @@
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Create, Op, Refusal, Settings};
 use freshet_core::{LogicalTime, StreamName};
+use freshet_door::framing::{Head, Name};
 use freshet_node::Node;
-use http::header::{HOST, LOCATION};
-use http::request::Parts;
-use http::{HeaderValue, StatusCode};
+use http::StatusCode;
 
 use super::describe::describe;
 use super::fork;
 use super::write::{WriteHeaders, receive};
 use crate::auth::Access;
 use crate::error::ApiError;
-use crate::header::*;
 use crate::held::refuse_if_held;
 use crate::records;
 use crate::response::ResponseBuilder;
@@ -31,11 +29,11 @@ pub struct CreateRequest {
 impl CreateRequest {
     pub fn parse(
         name: &StreamName,
-        head: &Parts,
+        head: &Head,
         access: &Access,
         is_encrypted: bool,
     ) -> Result<Self, ApiError> {
-        let fields = WriteHeaders::of(&head.headers)?;
+        let fields = WriteHeaders::of(head)?;
         if fields.creates()? == Some(false) {
             return Err(ApiError::bad_request("a PUT creates its stream, despite Freshet-Create"));
         }
@@ -80,17 +78,17 @@ impl CreateRequest {
         };
         match outcome {
             Ok(Answer::Created(info)) if is_fork => {
-                Ok(describe(StatusCode::CREATED, &info).text(LOCATION, location))
+                Ok(describe(StatusCode::CREATED, &info).text(Name::Location, location))
             }
             Ok(Answer::Created(info)) => Ok(describe(StatusCode::CREATED, &info)
-                .text(LOCATION, location)
-                .number(FRESHET_FIRST_SEQ, 0)
-                .number(FRESHET_RECORD_COUNT, info.next.0)),
+                .text(Name::Location, location)
+                .number(Name::FreshetFirstSeq, 0)
+                .number(Name::FreshetRecordCount, info.next.0)),
             Ok(Answer::Found(info)) => Ok(describe(StatusCode::OK, &info)),
             Ok(_) => Err(ApiError::unexpected_answer()),
             // The protocol wants a 409, as for a stream that exists.
             Err(gone @ Refusal::Gone) => Ok(ResponseBuilder::from(ApiError::conflict(gone))
-                .static_header(FRESHET_REFUSAL_REASON, "gone")),
+                .static_header(Name::FreshetRefusalReason, "gone")),
             Err(refusal) => Err(ApiError::Refused(refusal, tag)),
         }
     }
@@ -98,14 +96,13 @@ impl CreateRequest {
 
 /// The request's URL, as for the `Location` header. It uses the host that the client asked for, which
 /// behind a load balancer is not this node's own.
-pub fn location(head: &Parts, is_encrypted: bool) -> Vec<u8> {
-    let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
-    let path = head.uri.path().as_bytes();
-    let authority = head.uri.authority().map(|authority| authority.as_str().as_bytes());
-    let Some(host) = authority.or_else(|| header(HOST.as_str())) else { return path.to_vec() };
+pub fn location(head: &Head, is_encrypted: bool) -> Vec<u8> {
+    let path = head.path().as_bytes();
+    let Some(host) = head.authority().map(str::as_bytes).or_else(|| head.get(Name::Host)) else {
+        return path.to_vec();
+    };
     // Only HTTP/2 has a scheme in its requests.
-    let secure = is_encrypted
-        || head.uri.scheme_str() == Some("https")
-        || header("x-forwarded-proto") == Some(b"https");
+    let secure =
+        is_encrypted || head.is_https() || head.get(Name::XForwardedProto) == Some(b"https");
     [if secure { b"https://" } else { &b"http://"[..] }, host, path].concat()
 }

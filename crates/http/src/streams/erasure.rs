@@ -9,9 +9,8 @@ use freshet_core::erasure::{
 use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
 use freshet_core::{StreamId, StreamName, stand_in};
+use freshet_door::framing::{Head, Name};
 use freshet_node::Node;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use http::request::Parts;
 use http::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -50,8 +49,8 @@ pub enum ErasureRequest {
 }
 
 impl ErasureRequest {
-    pub fn parse_forks(head: &Parts, access: &Access) -> Result<Self, ApiError> {
-        if head.method == Method::POST {
+    pub fn parse_forks(head: &Head, access: &Access) -> Result<Self, ApiError> {
+        if head.method() == Method::POST {
             access.may_administer()?;
             return parameters(head, []).map(|[]| Self::LinkForks);
         }
@@ -63,7 +62,7 @@ impl ErasureRequest {
         Ok(Self::ShowForks { name, after })
     }
 
-    pub fn parse_plan(head: &Parts, access: &Access) -> Result<Self, ApiError> {
+    pub fn parse_plan(head: &Head, access: &Access) -> Result<Self, ApiError> {
         match Self::parse_erase(head, access)? {
             Self::ErasePrefix { prefix, after } => Ok(Self::PlanErasure { prefix, after }),
             Self::EraseStream(name) => Ok(Self::PlanErasureOfName(name)),
@@ -73,7 +72,7 @@ impl ErasureRequest {
         }
     }
 
-    pub fn parse_erase(head: &Parts, access: &Access) -> Result<Self, ApiError> {
+    pub fn parse_erase(head: &Head, access: &Access) -> Result<Self, ApiError> {
         match parameters(head, ["stream", "prefix", "after", "planned"])? {
             [None, None, None, planned] => {
                 let planned = planned.map(PlannedErasure::try_from).transpose();
@@ -214,11 +213,11 @@ fn parse_roots(body: &[u8], access: &Access) -> Result<Vec<ErasureRoot>, ApiErro
 /// The values of these query parameters, unless they are empty. Any other parameter is an error, so
 /// that a misspelt one cannot widen an erasure.
 fn parameters<const N: usize>(
-    head: &Parts,
+    head: &Head,
     keys: [&str; N],
 ) -> Result<[Option<String>; N], ApiError> {
     let mut values = [const { None }; N];
-    for pair in head.uri.query().unwrap_or_default().split('&').filter(|pair| !pair.is_empty()) {
+    for pair in head.query().unwrap_or_default().split('&').filter(|pair| !pair.is_empty()) {
         let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
         match keys.iter().position(|own| *own == key) {
             Some(_) if value.is_empty() => {}
@@ -245,6 +244,7 @@ fn respond_with(
 ) -> Result<ResponseBuilder, ApiError> {
     let body = serde_json::to_vec(page).expect("a page is plain data");
     context.room_for(body.len())?;
-    let response = ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-store");
-    Ok(response.static_header(CONTENT_TYPE, "application/json").body(body))
+    let response =
+        ResponseBuilder::new(StatusCode::OK).static_header(Name::CacheControl, "no-store");
+    Ok(response.static_header(Name::ContentType, "application/json").body(body))
 }

@@ -3,10 +3,9 @@
 use freshet_admission::cost;
 use freshet_core::StreamName;
 use freshet_core::listing::MAX_LIMIT;
+use freshet_door::framing::{Head, Name};
 use freshet_node::Node;
 use http::StatusCode;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use http::request::Parts;
 
 use crate::auth::Access;
 use crate::compression::ContentCoding;
@@ -23,10 +22,10 @@ pub struct ListStreamsRequest {
 }
 
 impl ListStreamsRequest {
-    pub fn parse(head: &Parts, access: &Access) -> Result<Self, ApiError> {
-        let coding = ContentCoding::accepted(&head.headers);
+    pub fn parse(head: &Head, access: &Access) -> Result<Self, ApiError> {
+        let coding = ContentCoding::accepted(head);
         let mut parsed = Self { prefix: String::new(), after: None, limit: MAX_LIMIT, coding };
-        for pair in head.uri.query().unwrap_or_default().split('&') {
+        for pair in head.query().unwrap_or_default().split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
             // A `+` is a space here, since that is how `URLSearchParams` and its like encode one.
             let value = value.replace('+', " ");
@@ -70,8 +69,8 @@ impl ListStreamsRequest {
             }
         };
         let response =
-            ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-store");
-        let response = response.static_header(CONTENT_TYPE, "application/json");
+            ResponseBuilder::new(StatusCode::OK).static_header(Name::CacheControl, "no-store");
+        let response = response.static_header(Name::ContentType, "application/json");
         Ok(self.coding.fill(response, body.into(), node.host()).await)
     }
 }

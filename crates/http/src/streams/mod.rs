@@ -26,8 +26,8 @@ use std::sync::Arc;
 use freshet_admission::cost;
 use freshet_core::StreamName;
 use freshet_core::stream::{Answer, Op, ProducerId, Terms};
+use freshet_door::framing::{Head, Name};
 use freshet_node::{Node, RefusedStreams};
-use http::request::Parts;
 use http::{Method, StatusCode};
 
 pub use self::create::location;
@@ -37,7 +37,6 @@ pub use self::path::name_in;
 use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
-use crate::header::{PRODUCER_EPOCH, PRODUCER_ID};
 use crate::notation;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
@@ -69,15 +68,15 @@ impl StreamRequest {
     /// Parses a request. `name` is what [`name_in`] found in its path.
     pub fn parse(
         name: &str,
-        head: &Parts,
+        head: &Head,
         access: &Access,
         is_encrypted: bool,
     ) -> Result<Self, ApiError> {
         let name = StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)?;
         access.may(right_needed_for(head), &name)?;
-        let operation = match head.method {
+        let operation = match *head.method() {
             Method::POST => {
-                let fields = WriteHeaders::of(&head.headers)?;
+                let fields = WriteHeaders::of(head)?;
                 match claim::parse(&fields)? {
                     Some(claim) => StreamOperation::bare(claim, fields.last_deletion()?.into()),
                     None => StreamOperation::Append(append::AppendRequest::parse(
@@ -86,7 +85,7 @@ impl StreamRequest {
                 }
             }
             Method::PATCH => {
-                let fields = WriteHeaders::of(&head.headers)?;
+                let fields = WriteHeaders::of(head)?;
                 StreamOperation::bare(configure::parse(&fields)?, fields.last_deletion()?.into())
             }
             Method::GET => StreamOperation::Read(read::ReadRequest::parse(head)?),
@@ -97,7 +96,7 @@ impl StreamRequest {
                 is_encrypted,
             )?),
             Method::HEAD => StreamOperation::bare(Op::Inspect, Terms::default()),
-            Method::DELETE => match head.uri.query() {
+            Method::DELETE => match head.query() {
                 Some(query) => {
                     let before = query::trim_point(query)?;
                     let trim = Op::Trim { before: before.first_needed() };
@@ -149,8 +148,8 @@ impl StreamRequest {
         let (outcome, tag) = streams.call_conditional(self.name, op, terms).tagged().await;
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
             Answer::Claimed { epoch, info } => Ok(describe::describe(StatusCode::OK, &info)
-                .text(PRODUCER_ID, ProducerId::of_claims(info.id).as_str())
-                .number(PRODUCER_EPOCH, epoch)),
+                .text(Name::ProducerId, ProducerId::of_claims(info.id).as_str())
+                .number(Name::ProducerEpoch, epoch)),
             Answer::Found(info) => Ok(describe::describe(status, &info)),
             Answer::Deleted => Ok(ResponseBuilder::new(status)),
             _ => Err(ApiError::unexpected_answer()),
@@ -158,15 +157,15 @@ impl StreamRequest {
     }
 }
 
-fn right_needed_for(head: &Parts) -> Right {
-    match head.method {
+fn right_needed_for(head: &Head) -> Right {
+    match *head.method() {
         Method::POST => Right::Append,
-        Method::PUT if head.headers.contains_key("stream-forked-from") => Right::Fork,
+        Method::PUT if head.contains(Name::StreamForkedFrom) => Right::Fork,
         Method::PUT => Right::Append,
         Method::PATCH => Right::Trim,
-        Method::DELETE if head.uri.query().is_some() => Right::Trim,
+        Method::DELETE if head.query().is_some() => Right::Trim,
         Method::DELETE => Right::Delete,
-        _ if head.method.is_safe() => Right::Read,
+        _ if head.method().is_safe() => Right::Read,
         _ => Right::Write,
     }
 }

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use freshet_core::stream::{Answer, Chunk, Op, Read, Refusal, Start};
 use freshet_core::{Offset, StreamName};
+use freshet_door::framing::{Head, Name};
 use freshet_host::Host;
 use freshet_node::{Node, Tail};
 use http::StatusCode;
-use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
-use http::request::Parts;
 use tokio::time::Instant;
 
 use super::cursor;
@@ -20,7 +19,6 @@ use super::text::{Charset, UnfinishedCharacter, has_no_news};
 use crate::auth::Access;
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
-use crate::header::*;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::LONG_POLL_TIMEOUT;
@@ -42,22 +40,22 @@ pub struct ReadRequest {
 }
 
 impl ReadRequest {
-    pub fn parse(head: &Parts) -> Result<Self, ApiError> {
-        let mut query = ReadQuery::parse(head.uri.query().unwrap_or_default())?;
-        let resumes = sse::last_event_id(&head.headers)?;
+    pub fn parse(head: &Head) -> Result<Self, ApiError> {
+        let mut query = ReadQuery::parse(head.query().unwrap_or_default())?;
+        let resumes = sse::last_event_id(head)?;
         if resumes.is_some() && query.live != Some(LiveMode::Sse) {
             return Err(ApiError::bad_request("send Last-Event-ID only with live=sse"));
         }
         query.offset = resumes.or(query.offset);
         query.check_marks()?;
         let resumes = resumes.map(|offset| offset.boundary);
-        let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
+        let cached = head.get(Name::IfNoneMatch).map(|tags| tags.into());
         Ok(Self {
             query,
             cached,
-            coding: ContentCoding::accepted(&head.headers),
+            coding: ContentCoding::accepted(head),
             resumes,
-            quirks: sse::ReaderQuirks::of(&head.headers),
+            quirks: sse::ReaderQuirks::of(head),
         })
     }
 
@@ -137,7 +135,7 @@ impl ReadRequest {
             let edges = Edges::of(&chunk, &self.query, tail.name(), node, context).await?;
             if chunk.spans.is_empty() && edges.keep_the_body() {
                 break position_headers(StatusCode::NO_CONTENT, &chunk, &edges)
-                    .static_header(CACHE_CONTROL, "no-store");
+                    .static_header(Name::CacheControl, "no-store");
             }
             let response = self.render(chunk, edges, None, host, context).await;
             if response.is_ok() || !context.wait_for_room().await {
@@ -145,7 +143,7 @@ impl ReadRequest {
             }
             tail.continue_at(start);
         };
-        Ok(response.number(STREAM_CURSOR, cursor::after(self.query.cursor, host)))
+        Ok(response.number(Name::StreamCursor, cursor::after(self.query.cursor, host)))
     }
 
     /// Builds the response for a chunk, or a 304. A page also says whether there is `more`.
@@ -176,15 +174,15 @@ impl ReadRequest {
         );
         let response = match more {
             Some(more) => response
-                .static_header(FRESHET_MORE, if more { "true" } else { "false" })
-                .text(FRESHET_PAGE_OFFSET, edges.first_offset(&chunk).to_ascii()),
+                .static_header(Name::FreshetMore, if more { "true" } else { "false" })
+                .text(Name::FreshetPageOffset, edges.first_offset(&chunk).to_ascii()),
             None => response,
         };
         let needs_bytes = live.is_none()
             && Charset::of(format.content_type(&chunk))
                 .is_some_and(|it| it != Charset::Utf8 || UnfinishedCharacter::may_end(&chunk));
         let response = if needs_bytes {
-            response.static_header(STREAM_CURSOR, cursor::FIRST_BYTEWISE)
+            response.static_header(Name::StreamCursor, cursor::FIRST_BYTEWISE)
         } else {
             response
         };
@@ -192,19 +190,19 @@ impl ReadRequest {
         let caching = if tag.is_none() || chunk.spans.is_empty() { "no-store" } else { "no-cache" };
         let response = match tag {
             // The tag is weak, since it identifies the records and not the compressed bytes.
-            Some(tag) if compresses => response.text(ETAG, format!("W/{tag}")),
-            Some(tag) => response.text(ETAG, tag),
+            Some(tag) if compresses => response.text(Name::Etag, format!("W/{tag}")),
+            Some(tag) => response.text(Name::Etag, tag),
             None => response,
         };
-        let response = response.static_header(CACHE_CONTROL, caching);
+        let response = response.static_header(Name::CacheControl, caching);
         if is_cached {
             return Ok(response);
         }
         context.room_for(size)?;
         let response = response
             .content_type(format.content_type(&chunk))
-            .number(FRESHET_FIRST_SEQ, chunk.start.0)
-            .number(FRESHET_RECORD_COUNT, chunk.end() - chunk.start);
+            .number(Name::FreshetFirstSeq, chunk.start.0)
+            .number(Name::FreshetRecordCount, chunk.end() - chunk.start);
         if format == ReadFormat::Plain
             && !compresses
             && edges.keep_the_body()
@@ -247,10 +245,10 @@ async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, R
 /// A response with the headers that give the reader's position after this chunk.
 fn position_headers(status: StatusCode, chunk: &Chunk, edges: &Edges) -> ResponseBuilder {
     let next = edges.next_offset(chunk);
-    ResponseBuilder::for_read(status)
-        .text(STREAM_NEXT_OFFSET, next.to_ascii())
-        .flag(STREAM_UP_TO_DATE, chunk.is_up_to_date())
-        .flag(STREAM_CLOSED, chunk.is_final() && next.between_records().is_ok())
+    ResponseBuilder::new(status)
+        .text(Name::StreamNextOffset, next.to_ascii())
+        .flag(Name::StreamUpToDate, chunk.is_up_to_date())
+        .flag(Name::StreamClosed, chunk.is_final() && next.between_records().is_ok())
 }
 
 /// The `ETag` of a chunk. It covers the headers too, since a 304 cannot remove a cached

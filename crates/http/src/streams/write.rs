@@ -4,7 +4,7 @@ use bytes::Bytes;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
 use freshet_core::{Bodies, LogicalTime, Offset};
-use http::HeaderMap;
+use freshet_door::framing::{Head, Name};
 
 use crate::auth::Access;
 use crate::error::ApiError;
@@ -37,33 +37,33 @@ pub struct WriteHeaders<'a> {
 }
 
 impl<'a> WriteHeaders<'a> {
-    pub fn of(headers: &'a HeaderMap) -> Result<Self, ApiError> {
+    pub fn of(head: &'a Head) -> Result<Self, ApiError> {
         let mut fields = Self::default();
-        for (name, value) in headers {
-            let field = match name.as_str() {
-                "content-type" => &mut fields.content_type,
-                "producer-id" => &mut fields.producer_id,
-                "producer-epoch" => &mut fields.producer_epoch,
-                "producer-seq" => &mut fields.producer_seq,
-                "stream-seq" => &mut fields.writer_seq,
-                "stream-closed" => &mut fields.closed,
-                "stream-ttl" => &mut fields.ttl,
-                "stream-expires-at" => &mut fields.expires_at,
-                "freshet-retention" => &mut fields.retention,
-                "freshet-create" => &mut fields.create,
-                "freshet-if-next" => &mut fields.if_next,
-                "stream-forked-from" => &mut fields.fork[0],
-                "stream-fork-offset" => &mut fields.fork[1],
-                "stream-fork-sub-offset" => &mut fields.fork[2],
-                "freshet-last-deletion" => &mut fields.last_deletion,
-                "freshet-keep-last" => &mut fields.keep_last,
-                "freshet-stream-id" => &mut fields.stream_id,
-                "freshet-claim" => &mut fields.claim,
-                "freshet-if-epoch" => &mut fields.if_epoch,
-                "freshet-trim" => &mut fields.trim,
+        for (name, value) in head.headers().filter_map(|(known, _, value)| Some((known?, value))) {
+            let field = match name {
+                Name::ContentType => &mut fields.content_type,
+                Name::ProducerId => &mut fields.producer_id,
+                Name::ProducerEpoch => &mut fields.producer_epoch,
+                Name::ProducerSeq => &mut fields.producer_seq,
+                Name::StreamSeq => &mut fields.writer_seq,
+                Name::StreamClosed => &mut fields.closed,
+                Name::StreamTtl => &mut fields.ttl,
+                Name::StreamExpiresAt => &mut fields.expires_at,
+                Name::FreshetRetention => &mut fields.retention,
+                Name::FreshetCreate => &mut fields.create,
+                Name::FreshetIfNext => &mut fields.if_next,
+                Name::StreamForkedFrom => &mut fields.fork[0],
+                Name::StreamForkOffset => &mut fields.fork[1],
+                Name::StreamForkSubOffset => &mut fields.fork[2],
+                Name::FreshetLastDeletion => &mut fields.last_deletion,
+                Name::FreshetKeepLast => &mut fields.keep_last,
+                Name::FreshetStreamId => &mut fields.stream_id,
+                Name::FreshetClaim => &mut fields.claim,
+                Name::FreshetIfEpoch => &mut fields.if_epoch,
+                Name::FreshetTrim => &mut fields.trim,
                 _ => continue,
             };
-            if field.replace(value.as_bytes()).is_some() {
+            if field.replace(value).is_some() {
                 return Err(ApiError::bad_request(format_args!(
                     "send the header {name} only once"
                 )));

@@ -9,8 +9,8 @@ use freshet_admission::cost;
 use freshet_core::feed::{FeedQuery, FeedStart};
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{Offset, StreamName};
+use freshet_door::framing::Name;
 use http::StatusCode;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -458,8 +458,8 @@ fn conflict(error: Value) -> ResponseBuilder {
 }
 
 fn json_response(status: StatusCode, body: &Value) -> ResponseBuilder {
-    let response = ResponseBuilder::new(status).static_header(CACHE_CONTROL, "no-store");
-    response.static_header(CONTENT_TYPE, "application/json").body(body.to_string())
+    let response = ResponseBuilder::new(status).static_header(Name::CacheControl, "no-store");
+    response.static_header(Name::ContentType, "application/json").body(body.to_string())
 }
 
 fn check_explicit_count(streams: usize) -> Result<(), ApiError> {

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use freshet_core::StreamName;
+use freshet_door::framing::{Head, Name};
 use http::StatusCode;
-use http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE};
-use http::request::Parts;
 
 use super::config::MAX_TEXT_BYTES;
 use super::handlers::SubscriptionHandler;
@@ -55,14 +54,14 @@ impl SubscriptionRequest {
     /// The public keys need no token, and a wake has a token of its own, so `auth` may be an error.
     pub fn parse(
         route: &str,
-        head: &Parts,
+        head: &Head,
         auth: AuthResult,
         service: &SubscriptionService,
         is_encrypted: bool,
     ) -> Result<(Self, Access), ApiError> {
         use SubscriptionOperation::*;
         let not_allowed = |allowed| Err(ApiError::MethodNotAllowed { allowed });
-        let method = head.method.as_str();
+        let method = head.method().as_str();
         let Some(rest) = route.strip_prefix("subscriptions/") else {
             let keys = (Self::PublicKeys, Access::EVERYTHING);
             return if method == "GET" { Ok(keys) } else { not_allowed("GET") };
@@ -113,8 +112,8 @@ impl SubscriptionRequest {
         let Self::On(name, operation) = self else {
             upload.ignore(freshet_admission::cost::REQUEST, context).await;
             return Ok(ResponseBuilder::new(StatusCode::OK)
-                .static_header(CONTENT_TYPE, "application/jwk-set+json")
-                .static_header(CACHE_CONTROL, "public, max-age=300")
+                .static_header(Name::ContentType, "application/jwk-set+json")
+                .static_header(Name::CacheControl, "public, max-age=300")
                 .body(service.keys().jwks().to_string()));
         };
         let body = upload.read(MAX_BODY_BYTES, context).await?;
@@ -140,11 +139,12 @@ impl SubscriptionRequest {
 
 /// Returns the ID of the wake that the request's token is for.
 fn verify_wake_token(
-    head: &Parts,
+    head: &Head,
     name: &StreamName,
     service: &SubscriptionService,
 ) -> Result<String, ApiError> {
-    let header = head.headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+    let header =
+        head.get(Name::Authorization).and_then(|it| str::from_utf8(it).ok()?.split_once(' '));
     let bearer = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let wake_id = bearer.and_then(|(_, token)| service.keys().verify(name, token.trim()));
     wake_id.map(str::to_owned).ok_or_else(|| {

@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_admission::{Patience, Tenant, cost};
+use freshet_door::framing::{Head, Name};
 use futures::FutureExt;
 use http::header::RETRY_AFTER;
-use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use hyper::body::Incoming;
 
@@ -16,8 +16,7 @@ use super::executor::ResetHandle;
 use super::state::ConnectionState;
 use super::{RequestContext, Upload, priority};
 use crate::auth::{AuthResult, Authentication, ConnectionAuthCache};
-use crate::header::PREFER;
-use crate::response::ResponseBody;
+use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::PATIENT_FROM_S;
 
 /// The application behind a port. Each connection gets a clone.
@@ -25,7 +24,7 @@ pub trait RequestHandler: Clone + Send + Sync + 'static {
     /// This connection's cache of its last token.
     fn auth_cache(&self) -> &ConnectionAuthCache;
 
-    fn authenticate(&self, head: &Parts) -> Authentication {
+    fn authenticate(&self, head: &Head) -> Authentication {
         self.auth_cache().authenticate(head)
     }
 
@@ -34,12 +33,12 @@ pub trait RequestHandler: Clone + Send + Sync + 'static {
         handler: Arc<ConnectionHandler<Self>>,
         context: Arc<RequestContext>,
         auth: AuthResult,
-        head: Parts,
+        head: Head,
         upload: Upload,
     ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static;
 
     /// The response to a request that is not admitted. It has no body, so that it holds no memory.
-    fn refuse(&self, head: &Parts) -> Response<()>;
+    fn refuse(&self, head: &Head) -> ResponseBuilder;
 
     /// Is told that an authenticated client has got that response, and has been asked to wait this long. So it is if
     /// the port can take no connection.
@@ -69,10 +68,11 @@ pub(super) fn admit_and_handle<H: RequestHandler>(
     reset: &dyn Fn() -> Option<ResetHandle>,
 ) -> impl Future<Output = Response<MeteredBody>> + use<H> {
     let (head, body) = request.into_parts();
+    let upload = Upload::new(&head, body);
+    let head = Head::from_parts(&head).unwrap_or_default();
     let Authentication { tenant, auth, missed_cache } = handler.get().authenticate(&head);
     let signature = if missed_cache { cost::VERIFY_SIGNATURE } else { 0 };
     connection.cpu_debt.fetch_add(cost::PARSE_HEADERS + signature, Relaxed);
-    let upload = Upload::new(&head, body);
     let open = connection.open_request(tenant);
     let declared = preference(&head);
     if declared == Some(Patience::Waits) {
@@ -86,7 +86,8 @@ pub(super) fn admit_and_handle<H: RequestHandler>(
             .map(|response| meter(response, context))
             .left_future(),
         Err((open, retry_after_s)) => {
-            let mut refusal = handler.get().refuse(&head).map(|()| MeteredBody::default());
+            let mut refusal =
+                Response::from(handler.get().refuse(&head)).map(|_| MeteredBody::default());
             if let Some(seconds) = refusal.headers_mut().get_mut(RETRY_AFTER) {
                 *seconds = retry_after_s.into();
                 if auth.is_ok() {
@@ -111,8 +112,8 @@ fn meter(response: Response<ResponseBody>, context: Arc<RequestContext>) -> Resp
 }
 
 /// The patience that the client declares with `Prefer: wait=SECONDS` (RFC 7240), if it does.
-fn preference(head: &Parts) -> Option<Patience> {
-    let mut preferences = head.headers.get(PREFER)?.to_str().ok()?.split([',', ';']);
+fn preference(head: &Head) -> Option<Patience> {
+    let mut preferences = str::from_utf8(head.get(Name::Prefer)?).ok()?.split([',', ';']);
     let seconds: u64 = preferences.find_map(|it| it.trim().strip_prefix("wait="))?.parse().ok()?;
     Some(if seconds < PATIENT_FROM_S { Patience::GivesUp } else { Patience::Waits })
 }

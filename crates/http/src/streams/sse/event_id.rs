@@ -2,16 +2,16 @@
 //! reconnects. It is the offset after the event, a colon, and the stream's ID.
 
 use freshet_core::{MarkedOffset, StreamId, StreamTag};
-use http::HeaderMap;
+use freshet_door::framing::{Head, Name};
 
 use crate::error::ApiError;
 
-pub fn last_event_id(headers: &HeaderMap) -> Result<Option<MarkedOffset>, ApiError> {
-    let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) else {
+pub fn last_event_id(head: &Head) -> Result<Option<MarkedOffset>, ApiError> {
+    let Some(id) = head.get(Name::LastEventId).filter(|id| !id.is_empty()) else {
         return Ok(None);
     };
     let advice = "give Last-Event-ID an id that this stream has sent, or leave it out";
-    id.to_str().ok().and_then(parse).map(Some).ok_or_else(|| ApiError::bad_request(advice))
+    str::from_utf8(id).ok().and_then(parse).map(Some).ok_or_else(|| ApiError::bad_request(advice))
 }
 
 fn parse(id: &str) -> Option<MarkedOffset> {

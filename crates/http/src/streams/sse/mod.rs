@@ -12,10 +12,10 @@ use std::task::Poll;
 use bytes::Bytes;
 use freshet_core::OffsetMark;
 use freshet_core::stream::{Chunk, Expiry, Refusal};
+use freshet_door::framing::Name;
 use freshet_node::{Node, Tail};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use http::StatusCode;
-use http::header::{CONNECTION, CONTENT_TYPE};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -28,7 +28,6 @@ use super::query::ReadQuery;
 use super::text::{Charset, UnfinishedCharacter};
 use crate::auth::Access;
 use crate::error::ApiError;
-use crate::header::STREAM_SSE_DATA_ENCODING;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::SSE_COMMENT_INTERVAL;
 use crate::transport::{RequestContext, only_when_woken};
@@ -84,14 +83,14 @@ pub async fn respond(
     let content_type =
         if quirks.needs_charset { "text/event-stream; charset=utf-8" } else { "text/event-stream" };
     let mut response =
-        ResponseBuilder::new(StatusCode::OK).static_header(CONTENT_TYPE, content_type);
+        ResponseBuilder::new(StatusCode::OK).static_header(Name::ContentType, content_type);
     if !is_text {
-        response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
+        response = response.static_header(Name::StreamSseDataEncoding, "base64");
     }
     // A stand-in would close the connection, and only the head can announce that. For a TTL that comes
     // later, the connection is closed all the same, as HTTP allows.
     if has_ttl && !context.is_multiplexed() {
-        response = response.static_header(CONNECTION, "close");
+        response = response.static_header(Name::Connection, "close");
     }
     // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
     // a fan-out.

@@ -1,6 +1,6 @@
 //! Where one response cannot suit every reader.
 
-use http::HeaderMap;
+use freshet_door::framing::{Head, Name};
 
 #[derive(Clone, Copy)]
 pub struct ReaderQuirks {
@@ -10,7 +10,7 @@ pub struct ReaderQuirks {
 }
 
 impl ReaderQuirks {
-    pub fn of(headers: &HeaderMap) -> Self {
-        Self { needs_charset: !headers.contains_key("sec-fetch-mode") }
+    pub fn of(head: &Head) -> Self {
+        Self { needs_charset: !head.contains(Name::SecFetchMode) }
     }
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_admission::{Admission, ClientMemory, Tenant};
 use freshet_core::cluster::relief::CLIENT_GROUPS;
+use freshet_door::framing::Head;
 use freshet_host::{Host, RealMachine};
 use futures::future::{AbortHandle, AbortRegistration, Abortable, join_all};
 use h2::SendStream;
 use h2::client::ResponseFuture;
-use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http2::SendRequest;
@@ -44,7 +44,7 @@ impl RequestHandler for Bulky {
         &self.0
     }
 
-    fn refuse(&self, _: &Parts) -> Response<()> {
+    fn refuse(&self, _: &Head) -> crate::response::ResponseBuilder {
         ApiError::cpu_overload_response()
     }
 
@@ -52,17 +52,17 @@ impl RequestHandler for Bulky {
         _: Arc<ConnectionHandler<Self>>,
         context: Arc<RequestContext>,
         _: AuthResult,
-        head: Parts,
+        head: Head,
         upload: Upload,
     ) -> Response<ResponseBody> {
-        let response_bytes = if head.method == "GET" { 10 * BUDGET_BYTES } else { 0 };
+        let response_bytes = if head.method() == "GET" { 10 * BUDGET_BYTES } else { 0 };
         let answer = async {
             // A batch call waits for the CPU of its items later, and in another queue.
-            let _body = match head.uri.path() {
+            let _body = match head.path() {
                 "/batch" => upload.receive(1 << 20, &context).await?,
                 _ => upload.read(1 << 20, &context).await?,
             };
-            if head.uri.path() == "/slow" {
+            if head.path() == "/slow" {
                 sleep(SLOW).await;
             }
             while let Err(refusal) = context.room_for(response_bytes) {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_admission::{Admission, ClientMemory, Tenant};
+use freshet_door::framing::Head;
 use futures::future::Abortable;
 use futures::{StreamExt, stream};
-use http::request::Parts;
 use tokio::io::{AsyncReadExt, DuplexStream, duplex};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -32,7 +32,7 @@ impl RequestHandler for EventSource {
         &self.0
     }
 
-    fn refuse(&self, _: &Parts) -> Response<()> {
+    fn refuse(&self, _: &Head) -> crate::response::ResponseBuilder {
         unreachable!("no test overloads the CPU")
     }
 
@@ -40,10 +40,10 @@ impl RequestHandler for EventSource {
         _: Arc<ConnectionHandler<Self>>,
         context: Arc<RequestContext>,
         _: AuthResult,
-        head: Parts,
+        head: Head,
         upload: Upload,
     ) -> Response<ResponseBody> {
-        let events = match head.uri.path() {
+        let events = match head.path() {
             "/two" => {
                 let last = stream::once(sleep(PAUSE).map(|()| "last"));
                 stream::iter(["0123456789abcdef", ""]).chain(last).map(Bytes::from).boxed()

@@ -17,7 +17,7 @@ impl RequestHandler for Recorder {
         &self.0
     }
 
-    fn refuse(&self, _: &Parts) -> Response<()> {
+    fn refuse(&self, _: &Head) -> crate::response::ResponseBuilder {
         ApiError::cpu_overload_response()
     }
 
@@ -25,14 +25,14 @@ impl RequestHandler for Recorder {
         handler: Arc<ConnectionHandler<Self>>,
         context: Arc<RequestContext>,
         _: AuthResult,
-        head: Parts,
+        head: Head,
         _: Upload,
     ) -> Response<ResponseBody> {
-        if head.uri.path() == "/tail" {
+        if head.path() == "/tail" {
             context.reserve_tails(1).await.unwrap();
             std::future::pending::<()>().await;
         }
-        handler.get().1.lock().push(head.uri.path().as_bytes()[1]);
+        handler.get().1.lock().push(head.path().as_bytes()[1]);
         sleep(SLOW).await;
         ResponseBuilder::new(StatusCode::OK).into()
     }
