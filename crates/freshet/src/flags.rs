@@ -171,6 +171,11 @@ pub struct ServeFlags {
     /// same [default: 20000 with one thread, and 40000 with more]
     #[arg(long, env = "FRESHET_WRITER_LOAD", value_name = "N")]
     writer_load: Option<u32>,
+    /// The fewest nodes that own shards, however small the load is. With 3, a failure interrupts a
+    /// third of the streams at most, and a small cluster's bill is up to three times as high. Give
+    /// every node the same
+    #[arg(long, env = "FRESHET_MIN_WRITERS", value_name = "N", default_value = "3")]
+    min_writers: NonZeroUsize,
     /// The largest record, from 1KiB to 8MiB. A larger JSON value is refused, and a larger body of
     /// text or bytes becomes several records. Give every node the same
     #[arg(long, env = "FRESHET_MAX_RECORD_SIZE", value_name = "SIZE", default_value = "8MiB")]
@@ -263,6 +268,7 @@ impl ServeFlags {
             writer_load: NonZeroU32::new(
                 self.writer_load.unwrap_or(default_writer_load(self.threads())),
             ),
+            min_writers: self.min_writers.get(),
             threads: self.threads(),
             memory_bytes: memory_bytes.try_into()?,
             max_record_bytes: self.max_record_size,

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
-use freshet_core::cluster::writers::FEWEST_WRITERS;
 use freshet_storage::RetryingStore;
 use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
 use freshet_storage::lsm::compaction::{PackPolicy, SpillPolicy, Tiers};
@@ -47,6 +46,9 @@ pub struct NodeConfig {
     /// The requests a second that a writer should take before another is added. With `None`, every
     /// node that has weight is a writer.
     pub writer_load: Option<NonZero<u32>>,
+    /// The fewest writers, however small the load is. Unlike its flag, this defaults to three, which the tests of
+    /// faults need: one to fail, one to take over, and one that must not notice.
+    pub min_writers: usize,
     /// The number of threads that serve requests.
     pub threads: usize,
     /// The memory that the node's pools and caches share: `--memory`, less the process's fixed needs.
@@ -154,6 +156,7 @@ impl Default for NodeConfig {
             zone: String::new(),
             weight: 1,
             writer_load: None,
+            min_writers: 3,
             threads: 1,
             memory_bytes: 2 << 30,
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
@@ -197,7 +200,7 @@ impl Default for Tuning {
 impl NodeConfig {
     /// The number of writers to place shards on, where the load calls for `wanted`.
     pub(crate) fn writers(&self, wanted: usize) -> usize {
-        if self.writer_load.is_some() { wanted.max(FEWEST_WRITERS) } else { usize::MAX }
+        if self.writer_load.is_some() { wanted.max(self.min_writers) } else { usize::MAX }
     }
 
     /// A ring lasts a busy writer for five checkpoint intervals, or for half as long on a store so quick

@@ -96,6 +96,7 @@ class Cluster:
             "PATH": os.environ["PATH"],
             "NO_COLOR": "1",
             "FRESHET_CREATE": "true",
+            "FRESHET_MIN_WRITERS": "3",
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.routes[f'store{node}'][0]}",
             "AWS_REGION": "us-east-1",
             "AWS_ACCESS_KEY_ID": "any",

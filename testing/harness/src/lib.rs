@@ -24,7 +24,7 @@ pub mod wait;
 
 pub use admin::{Admin, ClusterView, NodeView, ShardView};
 pub use cluster::inspect::{Gauges, Verification};
-pub use cluster::{Cluster, ClusterOptions, EVERY_NODE_A_WRITER};
+pub use cluster::{Cluster, ClusterOptions, EVERY_NODE_A_WRITER, FEWEST_WRITERS};
 pub use cores::{Cores, Pinning};
 pub use network::{Direction, Link};
 pub use port::Port;

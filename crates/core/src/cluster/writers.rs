@@ -16,8 +16,6 @@ use crate::timing::{
     ADD_WRITERS_AFTER, ADD_WRITERS_AFTER_LAG, KEEP_WRITERS_AFTER_LAG, REMOVE_WRITERS_AFTER,
 };
 
-/// One for each of three zones. So no failure touches over a third of the streams.
-pub const FEWEST_WRITERS: usize = 3;
 /// A failover spreads shards over this many times the usual number of writers, so they go to several
 /// standbys. Those have the threads to spare for cold loads and a backlog, and no other streams to
 /// delay. A writer has little to spare, so four are needed to clear a backlog in less time than it took
@@ -90,6 +88,7 @@ impl Demand {
 #[derive(Clone, Debug)]
 pub struct WriterCount {
     wanted: usize,
+    fewest: usize,
     /// Since when the demand has been above `wanted`, and the lowest that it has been since.
     above: Option<(Duration, f64)>,
     /// Since when fewer writers would have done, and the highest that the average has been since.
@@ -100,9 +99,16 @@ pub struct WriterCount {
 }
 
 impl WriterCount {
-    pub fn new(writers: usize) -> Self {
-        let wanted = writers.max(FEWEST_WRITERS);
-        Self { wanted, above: None, below: None, lagging_since: None, keep_until: Duration::ZERO }
+    pub fn new(writers: usize, fewest: usize) -> Self {
+        let wanted = writers.max(fewest);
+        Self {
+            wanted,
+            fewest,
+            above: None,
+            below: None,
+            lagging_since: None,
+            keep_until: Duration::ZERO,
+        }
     }
 
     pub fn wanted(&self) -> usize {
@@ -117,7 +123,7 @@ impl WriterCount {
             (writers_for(latest, nodes) > self.wanted).then_some((since, lowest.min(latest)));
         // Single samples scatter by more than the headroom, and one would keep a writer for ever.
         let (since, highest) = self.below.unwrap_or((now, average));
-        let has_spare = writers_for(average * HEADROOM, nodes) < self.wanted
+        let has_spare = writers_for(average * HEADROOM, nodes).max(self.fewest) < self.wanted
             && !demand.is_lagging
             && !demand.is_busy;
         self.below = has_spare.then_some((since, highest.max(average)));
@@ -139,15 +145,14 @@ impl WriterCount {
     }
 
     fn set(&mut self, wanted: usize) {
-        *self = Self { keep_until: self.keep_until, ..Self::new(wanted) };
+        *self = Self { keep_until: self.keep_until, ..Self::new(wanted, self.fewest) };
     }
 }
 
 /// The writers that `load` needs, of so many `nodes`. If that is over half of them the cluster is busy,
 /// and all are used: a standby would save little, and leave the load uneven.
 fn writers_for(load: f64, nodes: usize) -> usize {
-    let needed = if load * 2.0 > nodes as f64 { nodes } else { load.ceil() as usize };
-    needed.max(FEWEST_WRITERS)
+    if load * 2.0 > nodes as f64 { nodes } else { load.ceil() as usize }
 }
 
 /// How many writers there will be once the planned moves are done.

@@ -18,7 +18,7 @@ struct Scaler {
 
 impl Scaler {
     fn new(writers: usize) -> Self {
-        Self { count: WriterCount::new(writers), now: Duration::ZERO }
+        Self { count: WriterCount::new(writers, 3), now: Duration::ZERO }
     }
 
     /// Keeps up the demand for so many seconds, and returns the count after that.
@@ -63,7 +63,7 @@ fn writers_are_removed_after_minutes_and_by_halves() {
 
 #[test]
 fn noise_in_single_samples_keeps_no_writer() {
-    let mut count = WriterCount::new(13);
+    let mut count = WriterCount::new(13, 3);
     for second in 0..130 {
         let latest = if second % 5 == 0 { 12.0 } else { 7.0 };
         count.update(
@@ -175,7 +175,7 @@ fn writers_are_added_while_they_are_nearly_full_and_kept_while_they_are_busy() {
                 if is_standby { standbys_percent } else { writers_percent };
         }
         let demand = Demand::measure(&fleet.map, &heartbeats, NonZero::new(100).unwrap()).unwrap();
-        let mut count = WriterCount::new(6);
+        let mut count = WriterCount::new(6, 3);
         (0..200).for_each(|second| count.update(Duration::from_secs(second), demand, 9));
         count.wanted()
     };

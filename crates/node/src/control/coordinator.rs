@@ -67,7 +67,7 @@ impl Coordinator {
         // A cluster's first node is the coordinator before its failure detector has seen any map.
         let heartbeats = self.failure_detector.heartbeats();
         self.expected_nodes.observe(map, &heartbeats, self.context.host.now());
-        WriterCount::new(self.expected_nodes.writers())
+        WriterCount::new(self.expected_nodes.writers(), self.context.config.min_writers)
     }
 
     /// Adjusts the number of writers to the load.

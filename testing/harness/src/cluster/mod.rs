@@ -29,10 +29,14 @@ use crate::wait::Patience;
 const ZONES: usize = 3;
 /// The flag for a cluster in which every node owns shards, however light the load is.
 pub const EVERY_NODE_A_WRITER: &str = "--writer-load=0";
+/// The writers of a cluster under test: one to fail, one to take over, and one that must not notice.
+pub const FEWEST_WRITERS: usize = 3;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     pub nodes: usize,
+    /// The nodes' `--min-writers`, unless [`Self::node_flags`] has it. With `None` they have their own default.
+    pub min_writers: Option<usize>,
     /// Added to every `freshet serve`. A `--sql` among them takes the place of the cluster's database.
     pub node_flags: Vec<String>,
     pub node_env: Vec<(&'static str, String)>,
@@ -63,6 +67,7 @@ impl Default for ClusterOptions {
     fn default() -> Self {
         Self {
             nodes: 3,
+            min_writers: Some(FEWEST_WRITERS),
             node_flags: Vec::new(),
             node_env: Vec::new(),
             server: None,
@@ -114,6 +119,8 @@ impl Cluster {
         let issuer = (options.tenants > 0).then(Issuer::new).transpose()?;
         let admin_token = issuer.as_ref().map(Issuer::admin_token).transpose()?;
         let admin = Admin::with_token(admin_token.as_deref().map(str::parse).transpose()?)?;
+        // Not a flag, so that older servers still start.
+        let min_writers = options.min_writers.map(|it| ("FRESHET_MIN_WRITERS", it.to_string()));
         let recipe = Recipe {
             server: options.server.map_or_else(programs::freshet, |it| Ok(path::absolute(it)?))?,
             store: options.store,
@@ -123,7 +130,7 @@ impl Cluster {
                 .chain(options.log_stores.node_flag())
                 .chain(options.node_flags)
                 .collect(),
-            env: options.node_env,
+            env: min_writers.into_iter().chain(options.node_env).collect(),
             nice: options.nice_nodes,
         };
         let mut cluster = Self {

@@ -121,6 +121,7 @@ impl OwnCluster {
     pub fn options(self, nodes: usize) -> ClusterOptions {
         ClusterOptions {
             nodes,
+            min_writers: None,
             node_flags: self.node_flags,
             store: StoreChoice::Lab(self.conditions),
             log_stores: self.log_stores,

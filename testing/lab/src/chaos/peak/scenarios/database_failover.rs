@@ -4,7 +4,7 @@
 //! three stand for them here, each with a writer's share of that load.
 
 use anyhow::Result;
-use freshet_core::cluster::writers::FEWEST_WRITERS;
+use freshet_harness::FEWEST_WRITERS;
 
 use crate::chaos::peak::report::Limit::AtMost;
 use crate::chaos::peak::report::PeakReport;

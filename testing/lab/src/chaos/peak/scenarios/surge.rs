@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use freshet_core::cluster::writers::FEWEST_WRITERS;
+use freshet_harness::FEWEST_WRITERS;
 
 use crate::chaos::Size;
 use crate::chaos::peak::report::Limit::{AtLeast, AtMost};
