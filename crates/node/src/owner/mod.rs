@@ -24,9 +24,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::MemoryPool;
-use freshet_core::NodeEpoch;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::cluster::LogBuckets;
+use freshet_core::{BatchNo, NodeEpoch};
+use freshet_host::Host;
 use freshet_host::ThreadPool::{Background, Compute, Helpers, Requests};
 use futures::FutureExt;
 use futures::future::select_all;
@@ -41,6 +42,8 @@ use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::{Acknowledger, SealWatch, WalBuffer};
 use crate::context::NodeContext;
+use crate::peer::wire::{Call, FeedPoll, ListRequest, OwnerTime};
+use crate::peer::{Caller, LocalOwner};
 use crate::third_bucket;
 use crate::timing::owner::BEHIND_AFTER_LAG;
 
@@ -220,6 +223,40 @@ impl Owner {
         self.context.pause_detector.is_busy()
             || lag > BEHIND_AFTER_LAG
             || cold_loads > BEHIND_ABOVE_COLD_LOADS
+    }
+}
+
+impl LocalOwner for Owner {
+    fn epoch(&self) -> NodeEpoch {
+        self.epoch
+    }
+
+    fn host(&self) -> &Host {
+        &self.context.host
+    }
+
+    fn submit_calls(
+        &self,
+        calls: &mut dyn Iterator<Item = (Call, Option<OwnerTime>)>,
+        caller: &Caller,
+    ) {
+        self.server.submit(calls, caller);
+    }
+
+    fn submit_list(&self, request: ListRequest, caller: &Caller) {
+        self.lister.submit(request, caller);
+    }
+
+    fn submit_feed_poll(&self, poll: FeedPoll, caller: &Caller) {
+        self.feeds.submit(poll, caller);
+    }
+
+    fn note_clients_kept_away(&self, left: Duration) {
+        self.server.note_clients_kept_away(left);
+    }
+
+    fn durable_prefix(&self) -> BatchNo {
+        self.wal.durable()
     }
 }
 

@@ -11,6 +11,7 @@ pub(crate) mod cut_schedule;
 pub(crate) mod deadline;
 pub(crate) mod feed_cursor;
 pub(crate) mod handshake;
+mod local_owner;
 pub(crate) mod outbox;
 mod packets;
 pub(crate) mod probe;
@@ -22,3 +23,4 @@ pub mod wire;
 pub(crate) mod witness;
 
 pub(crate) use caller::{Caller, KeyedUpdates, OwnRelay};
+pub(crate) use local_owner::LocalOwner;

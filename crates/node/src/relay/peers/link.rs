@@ -13,14 +13,13 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::gathering::GatheringTimer;
-use crate::owner::Owner;
 use crate::peer::KeyedUpdates;
 use crate::peer::deadline::{OwnerClock, OwnerTime};
 use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{
     Call, CallAnswer, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse, Update,
 };
-use crate::peer::{Caller, OwnRelay};
+use crate::peer::{Caller, LocalOwner, OwnRelay};
 use crate::timing::relay::{CHANGE_LEASE, HOLD_CALLS_AFTER_TICKS};
 
 /// The number of unanswered pings at which a link is backlogged. A busy link gets a ping in each
@@ -91,7 +90,7 @@ pub(crate) struct PeerLink {
 }
 
 enum LinkTransport {
-    Local(Arc<Owner>, Caller),
+    Local(Arc<dyn LocalOwner>, Caller),
     Remote(Arc<RemoteLink>),
 }
 
@@ -223,8 +222,8 @@ fn remembering_last(translate: impl Fn(Instant) -> OwnerTime) -> impl FnMut(Inst
 }
 
 impl PeerLink {
-    pub(super) fn local(owner: Arc<Owner>, relay: Arc<OwnRelay>) -> Arc<Self> {
-        Self::new(owner.epoch, LinkTransport::Local(owner, Caller::Own(relay)))
+    pub(super) fn local(owner: Arc<dyn LocalOwner>, relay: Arc<OwnRelay>) -> Arc<Self> {
+        Self::new(owner.epoch(), LinkTransport::Local(owner, Caller::Own(relay)))
     }
 
     pub(super) fn remote(peer: NodeEpoch, remote: Arc<RemoteLink>) -> Arc<Self> {
@@ -246,10 +245,10 @@ impl PeerLink {
         let calls = calls.into_iter();
         match &self.transport {
             LinkTransport::Local(owner, caller) => {
-                let mut translate = remembering_last(|it| OwnerTime::at(it, &owner.context.host));
-                let calls =
+                let mut translate = remembering_last(|it| OwnerTime::at(it, owner.host()));
+                let mut calls =
                     calls.map(|(call, deadline)| (call.clone(), deadline.map(&mut translate)));
-                owner.server.submit(calls, caller)
+                owner.submit_calls(&mut calls, caller)
             }
             LinkTransport::Remote(remote) => remote.send_calls(calls),
         }
@@ -257,14 +256,14 @@ impl PeerLink {
 
     pub fn send_list(&self, request: ListRequest) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.lister.submit(request, caller),
+            LinkTransport::Local(owner, caller) => owner.submit_list(request, caller),
             LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::List(request)),
         }
     }
 
     pub fn send_feed_poll(&self, poll: FeedPoll) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.feeds.submit(poll, caller),
+            LinkTransport::Local(owner, caller) => owner.submit_feed_poll(poll, caller),
             LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::Feed(poll)),
         }
     }
@@ -279,7 +278,7 @@ impl PeerLink {
     /// Sends a [report](PeerRequest::KeptAway) for `owner`. Another node as the peer passes it on.
     pub fn report_kept_away(&self, owner: NodeEpoch, left: Duration) {
         match &self.transport {
-            LinkTransport::Local(own, _) => own.server.note_clients_kept_away(left),
+            LinkTransport::Local(own, _) => own.note_clients_kept_away(left),
             LinkTransport::Remote(remote) if remote.speaks(ClusterVersion::V3) => {
                 remote.send_request(&PeerRequest::KeptAway(owner, left))
             }
@@ -297,7 +296,7 @@ impl PeerLink {
     /// The owner's durable prefix, as last heard. A call that is sent now can be logged only after it.
     pub fn durable_prefix(&self) -> BatchNo {
         match &self.transport {
-            LinkTransport::Local(owner, _) => owner.wal.durable(),
+            LinkTransport::Local(owner, _) => owner.durable_prefix(),
             LinkTransport::Remote(remote) => BatchNo(remote.durable_prefix.load(Relaxed)),
         }
     }
@@ -348,7 +347,7 @@ impl PeerLink {
     /// which it can only if the owner is this node's own.
     pub fn revoke_leases(&self) -> bool {
         let LinkTransport::Local(owner, caller) = &self.transport else { return false };
-        caller.revoke_leases(OwnerTime::now(&owner.context.host).plus(CHANGE_LEASE))
+        caller.revoke_leases(OwnerTime::now(owner.host()).plus(CHANGE_LEASE))
     }
 
     pub(super) fn close(&self) {

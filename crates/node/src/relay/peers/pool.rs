@@ -11,8 +11,8 @@ use super::connection::PeerConnection;
 use super::link::{LinkObserver, PeerLink, ResponseRelay};
 use super::table::PeerTable;
 use crate::context::NodeContext;
-use crate::owner::Owner;
 use crate::peer::KeyedUpdates;
+use crate::peer::LocalOwner;
 use crate::peer::OwnRelay;
 use crate::peer::handshake::Dialer;
 
@@ -64,7 +64,7 @@ impl PeerPool {
     }
 
     /// Links the relay to this node's own owner, until the future is dropped.
-    pub async fn run_local_link(&self, owner: Arc<Owner>) {
+    pub async fn run_local_link(&self, owner: Arc<dyn LocalOwner>) {
         let Some(observer) = self.table.observer.upgrade() else { return };
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let own_link = Arc::new(OnceLock::<Weak<PeerLink>>::new());
