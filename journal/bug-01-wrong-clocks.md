@@ -9,7 +9,7 @@ retention of 12 hours. One that was a day behind set deadlines that made the nex
 
 ## The fix
 
-`Host::wall` is the cluster's time, which [`ClusterClock`](../crates/node/src/metadata/clock.rs) keeps. A node sees three clocks: its machine's, the database's and the
+`Host::wall` is the cluster's time, which [`ClusterClock`](../crates/membership/src/metadata/clock.rs) keeps. A node sees three clocks: its machine's, the database's and the
 store's (a directory has none). The command log holds the time's distance from the database's clock, so every node has the same time, and a jump of that clock changes only the distance.
 
 1. **The time runs with the machine's uptime.** While no node runs, it advances by the least that any clock shows. The log records how far each clock

@@ -7,7 +7,7 @@ Nothing was lost or repeated.
 **The cause.** A relay took any byte for a sign that its link works, since a pong can wait behind other messages for long. Only the owner's idle timeout ended the link.
 
 **The fix.** The owner knows what the relay cannot: whether anything arrives. If its packets have had no reaction for 400 ms while it is reading, it
-[says so](../crates/node/src/peer/silence.rs) in each packet. The relay counts such packets as silence, and the rest is as for any silent link: tails move, and after 3 s
+[says so](../crates/peer/src/silence.rs) in each packet. The relay counts such packets as silence, and the rest is as for any silent link: tails move, and after 3 s
 the link is closed unless the owner is busy. Only a failed probe accuses a node, as before. A relay whose pong is overdue sends no more pings, so it now sends a
 keep-alive in each tick while the owner is sending.
 

@@ -21,7 +21,7 @@ and a deletion behind it ran long after its answer. That is [bug 115](bug-115-ch
 
 Found by the same trial. The link no longer looked dead, so a new tail that had been on time was 39.6 s late. Behind a queue of smaller calls it was as late at 070fa5e.
 
-Now a link counts as [jammed](../crates/node/src/relay/peers/jam.rs) while its pong is late and its owner reports that it is receiving without a break. Tails then subscribe over a tail link, unless the
+Now a link counts as [jammed](../crates/relay/src/peers/jam.rs) while its pong is late and its owner reports that it is receiving without a break. Tails then subscribe over a tail link, unless the
 owner is short of CPU. Those that have subscribed already stay, since their updates travel the other way. A late pong alone would not do: it may wait behind pushes, which a second link would only double.
 
 `a_new_tail_is_in_time_although_a_long_call_fills_its_link` failed before, and `tails_are_in_time_before_during_and_after_a_queue_of_small_calls_on_their_link` too.

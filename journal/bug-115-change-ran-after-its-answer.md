@@ -9,7 +9,7 @@ and removed the acknowledged record. With 80 appends of 100 kB in place of the l
 **What failed.** At first the relay gave up its link 0.8 s before a stuck change's deadline, so that the next link would fence it. That did nothing if no new link could be
 made, if the change was young, or if it already waited at the owner. It has been removed.
 
-**Fix.** The owner decides no change whose [deadline](../crates/node/src/peer/deadline.rs) has come, or whose link has closed. It checks that once, under the stream's lock and after every wait:
+**Fix.** The owner decides no change whose [deadline](../crates/peer/src/deadline.rs) has come, or whose link has closed. It checks that once, under the stream's lock and after every wait:
 for room, the shard, a cold load or a predecessor. A change that passes is in the WAL's queue, ahead of every later change of its stream.
 
 The deadline is in the owner's own uptime. Each of its packets has a stamp, and the relay adds the time that is left to a stamp, less a tenth for drift. That errs early,

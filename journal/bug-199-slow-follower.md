@@ -27,7 +27,7 @@ So a successor repeated all that was done of a page: 1,132 of 1,132 changes in o
 | A place in the WAL as part of the position | It means nothing once that batch is in a run, 5 s later. |
 | **The relay divides the page** | Chosen. Polls and the position's format stay as they are. |
 
-With `limit` in the request, the relay [sorts a page](../crates/node/src/relay/feed/page.rs) by shard and name. A beginning of that order is a scan that has got as far as some name, which a position can already say.
+With `limit` in the request, the relay [sorts a page](../crates/relay/src/feed/page.rs) by shard and name. A beginning of that order is a scan that has got as far as some name, which a position can already say.
 Such a scan may claim changes that are still only in the WAL, while a scan reads only runs. Finishing it as it stands would skip the WAL's later names. So the owner cuts the claim back to its runs, and keeps the whole one as a filter on its WAL.
 
 The stride begins at one change, and grows by one for every four that are sent, so even the shortest session advances. The clients' workers ask for 32, and TypeScript and Python feeds that save positions for 256.

@@ -22,7 +22,7 @@ Ending every such tail instead would not reach a client that has stalled, nor he
 
 A client that has stalled is not told that its tail has ended before it reads again. So its stream still expired if its node was cut from both the database and the owner.
 
-Now a sealed node with such readers [reports](../crates/node/src/relay/tails/cut_off.rs) the cut to three of its peers each second, and they pass that on to the owner, which keeps its `RelayOutage` open.
+Now a sealed node with such readers [reports](../crates/relay/src/tails/cut_off.rs) the cut to three of its peers each second, and they pass that on to the owner, which keeps its `RelayOutage` open.
 `a_stalled_reader_keeps_its_stream_at_a_node_that_is_cut_from_the_owner_and_the_database` failed before. The cost is a new message in the peer protocol, and that such a cut delays expiry as a live node's does.
 
 A node that reaches neither the database nor any peer that reaches the owner is like a dead one to that owner, which must let a dead node's streams expire. Its readers are *cut off*: they

@@ -20,7 +20,7 @@ Its other readers take that time only as a lower bound.
 
 A call that an owner refuses for a full WAL renews the TTL as any other call does.
 
-So does a request that a tenant's limit refuses. Its relay [collects the names](../crates/node/src/refusals.rs), and reads nothing from each stream, at up to 1,000 streams a second for each subject.
+So does a request that a tenant's limit refuses. Its relay [collects the names](../crates/membership/src/refusals.rs), and reads nothing from each stream, at up to 1,000 streams a second for each subject.
 For that it now parses the body of a refused batch call, which it used to read and drop. To count such refusals as an outage would have let one tenant stop all expiry.
 The tests are `a_read_that_a_tenants_limit_refuses_renews_the_ttl`, which was expected to fail, and the two after it.
 

@@ -41,6 +41,6 @@ That p99 is mostly noise. Run side by side three times, release 0.3.0 had 1,375,
 | Encrypt each object with a key that only its commit records | It costs no PUT, and is the one to try next. But it changes the formats of tables, markers and backups. |
 
 **What is left.** The copy of a WAL's end, under `progress/`, has no blank: recoveries share its key, and each round trip there delays a failover. It lands late only if one node dies and its recoverer then freezes.
-Nor have the uploads of a rebuild, which are late only if another rebuild has overtaken it. So a node that joins again still [requests a purge](../crates/node/src/control/missed_purge.rs) if one has passed while it was sealed.
+Nor have the uploads of a rebuild, which are late only if another rebuild has overtaken it. So a node that joins again still [requests a purge](../crates/control/src/missed_purge.rs) if one has passed while it was sealed.
 
 **The tests** are `no_upload_lands_after_a_confirmed_purge` and `a_node_fills_no_blank_until_it_knows_that_it_has_not_been_recovered_since`. The review's script `late_upload_outlives_a_confirmed_purge.py` finds no harm.

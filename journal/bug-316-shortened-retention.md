@@ -4,7 +4,7 @@
 
 **The cause.** A cohort spans a sixteenth of the old retention, and knows no ages within that.
 
-**The fix.** Before the owner decides such a change, it [looks up](../crates/node/src/owner/serve/record_ages.rs) where 33 times fall among the records, and divides the cohorts there.
+**The fix.** Before the owner decides such a change, it [looks up](../crates/owner/src/serve/record_ages.rs) where 33 times fall among the records, and divides the cohorts there.
 The change's entry has always carried all cohorts, so no format changes. To cap the cohorts by the last write would have needed no reads, but helps only streams that have gone quiet.
 
 **The cost.** The stream's calls wait for up to 33 parallel reads of the runs, once for each such change. An append has one more test of its kind.

@@ -4,7 +4,7 @@
 
 **The cause.** Each erasure read a snapshot and proposed a command. Seals, recoveries and commits queued behind those.
 
-**The fix.** A node's [`PrefixFencer`](../crates/node/src/relay/forks/prefix_fence.rs) sets one fence at a time, for up to 32 waiting prefixes, which it takes from the tenants in turn. A fence could always hold several marks, so no format changes.
+**The fix.** A node's [`PrefixFencer`](../crates/relay/src/forks/prefix_fence.rs) sets one fence at a time, for up to 32 waiting prefixes, which it takes from the tenants in turn. A fence could always hold several marks, so no format changes.
 
 **The cost.** An erasure may wait for the fence before its own, which is two WAL commits and a command. A node fences at most 32 prefixes in that time.
 

@@ -4,7 +4,7 @@
 
 **The cause.** Only the body was charged. The erasure then kept a future and a call for each root, and no request waited for that memory.
 
-**The fix.** [`FanOut`](../crates/node/src/relay/forks/fan_out.rs) reserves 3 KiB for each stream before the work begins. A request waits for it, or gets 429 with nothing done.
+**The fix.** [`FanOut`](../crates/relay/src/forks/fan_out.rs) reserves 3 KiB for each stream before the work begins. A request waits for it, or gets 429 with nothing done.
 It comes from the pool for responses. In the pool for requests, the waiting requests' own bodies would have kept every reservation out.
 
 Each call that is new since `67822936` was read for the same mistake:

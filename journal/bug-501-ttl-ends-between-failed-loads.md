@@ -4,7 +4,7 @@
 
 **The cause.** The fix of bug 449 noted each slow load as an outage of its own, when the load ended. By then the grace of the load before could be over, and that outage forgotten. A pause longer than a load broke the chain in any case.
 
-**The fix.** A shard is now out from a failed load until that head can be read. The owner [tries that itself](../crates/node/src/owner/jobs/outage_watch.rs), so no client's pace matters.
+**The fix.** A shard is now out from a failed load until that head can be read. The owner [tries that itself](../crates/owner/src/jobs/outage_watch.rs), so no client's pace matters.
 
 Every outage is noted some seconds after its start, as for a WAL's lag or a relay that is cut off. So an owner also remembers an outage for 10 s beyond its grace, in memory only. And slow loads of producers and of ages now count, as those of heads do. Neither has a test of its own.
 

@@ -8,7 +8,7 @@ The same rules close what was left of [311](bug-311-ttl-ends-in-an-outage.md), [
 
 ## Refusals
 
-**The rule.** Whoever refuses a request calls [`Refusals::note`](../crates/node/src/refusals.rs), with the streams if it knows them, and with the wait that it has asked for.
+**The rule.** Whoever refuses a request calls [`Refusals::note`](../crates/membership/src/refusals.rs), with the streams if it knows them, and with the wait that it has asked for.
 There are three callers: the relay when a call fails, the router when a response has a `Retry-After`, and the transport when it refuses a request unread or can take no connection.
 The function renews each stream by name. If it cannot, the owners get an outage that ends when the client is due back.
 
@@ -27,7 +27,7 @@ A stream's head names no tenant, so an outage cannot be confined to one. While t
 
 ## Cuts
 
-**The rule** now states the good case. A TTL runs while every other node is accounted for: it reaches the owner, it has no process, or it has been sealed for five minutes ([`RelayWatch`](../crates/node/src/control/relay_watch.rs)).
+**The rule** now states the good case. A TTL runs while every other node is accounted for: it reaches the owner, it has no process, or it has been sealed for five minutes ([`RelayWatch`](../crates/control/src/relay_watch.rs)).
 A heartbeat shows that a node reaches the owner. A node that can write none says so on its own link, and only while that link answers its pings. So a silent database delays no TTL by itself (368).
 
 | Option | Why not |

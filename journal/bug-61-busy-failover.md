@@ -8,7 +8,7 @@ late, and at 85% up to 9.7 s. Appends to streams that never moved waited up to 6
 **Causes.** The calls that were held during the failover were all sent at once, and everything else queued behind them. And once a link was backlogged, its
 pacer halved its window in every slow round. A busy owner's rounds are slow however little it is sent, so the window fell to one call, and healthy streams waited up to 6 s in the relay.
 
-**Fix.** The held changes of shards that have moved leave through [a delay line](../crates/node/src/relay/calls/catch_up.rs). The first second of them goes at once, and
+**Fix.** The held changes of shards that have moved leave through [a delay line](../crates/relay/src/calls/catch_up.rs). The first second of them goes at once, and
 the rest at 1.1 times the pace at which they came, or twice that pace while the tenant has no queue for CPU. Later changes to those shards join the line, so their order
 is kept. The delay never grows, and is at most 7 s, so the line refuses nothing. Reads, batch calls and clients that give up pass it. Slow rounds no longer shrink a window below 64 KiB.
 

@@ -6,7 +6,7 @@ between nodes for [bug 28](bug-28-full-links.md), and was never seen to abort a 
 
 **The cause.** A link made room for whatever its peer announced. A call or an answer was charged only once it was whole.
 
-**The fix** is [flow control](../crates/node/src/receive_memory.rs). Each end of a link announces a window, and all windows together take 1% of the memory, or 64 KiB
+**The fix** is [flow control](../crates/membership/src/receive_memory.rs). Each end of a link announces a window, and all windows together take 1% of the memory, or 64 KiB
 each if that is more. For a larger message the sender asks for room, of which there is another 1%, and at least 25 MiB. A link goes on reading while it waits for room.
 
 | Message | While it waits for room | If none comes |

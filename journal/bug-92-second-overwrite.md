@@ -31,7 +31,7 @@ before.
 
 Found by a trial. The second run replaced such a stream. Only a stream's own memory of the producer said that it was restored, and its deletion took that away.
 
-**The fix.** Before its first write, a restore looks up the live streams that have the names in the backup, and adds [a version vector](../crates/node/src/restore_streams/survey.rs)
+**The fix.** Before its first write, a restore looks up the live streams that have the names in the backup, and adds [a version vector](../crates/recovery/src/restore_streams/survey.rs)
 of their IDs to its note. A later run deletes only streams that every such survey includes, and reports the others as skipped. That also spares a stream which was created
 since under a name that no run had reached. A list of the finished streams would have grown with the restore.
 

@@ -11,10 +11,10 @@ which may be another node, and which handles a thousand calls for each reading o
 
 ## The design
 
-A call's [counters](../crates/node/src/waits.rs) move on with readings that many calls share: one for a submission, a lane's turn, a durable batch, a check and a packet of answers.
+A call's [counters](../crates/peer/src/waits.rs) move on with readings that many calls share: one for a submission, a lane's turn, a durable batch, a check and a packet of answers.
 The relay keeps only those of a submission's last answer, and takes the rest of that round trip for `relay`. So no two nodes' clocks are compared.
 
-The request's [timeline](../crates/node/src/timeline.rs) is local to its future. A handle in `Requester` would have cost an allocation, and a change to every function that copies one.
+The request's [timeline](../crates/relay/src/timeline.rs) is local to its future. A handle in `Requester` would have cost an allocation, and a change to every function that copies one.
 
 Headers, log lines and spans are [all made at the end](../crates/http/src/explain/mod.rs), by the node that answers. So owners know nothing of traces, and the simulation has none.
 What that gives up:

@@ -52,6 +52,6 @@ The forgotten bytes stay lost: the gain is a report, and that no number is used 
 
 ## The tests
 
-[The model](../crates/node/src/owner/wal/witnesses/model.rs) runs the writer's real state against a database, two peers and a recovery, in every order: 354,818 states for one batch. Two batches did not end within a minute. `unwitnessed.rs` has the tests of whole nodes, and 100 seeds of random faults among the peers.
+[The model](../crates/owner/src/wal/witnesses/model.rs) runs the writer's real state against a database, two peers and a recovery, in every order: 354,818 states for one batch. Two batches did not end within a minute. `unwitnessed.rs` has the tests of whole nodes, and 100 seeds of random faults among the peers.
 
 The three expected failures had a lone writer, and now have a peer that cannot be told. Three other tests had staged their faults with a write that no witness knew of, beside a peer. Two now use a lone writer, and one creates its stream before the outage.

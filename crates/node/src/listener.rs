@@ -12,20 +12,21 @@ use std::time::Duration;
 
 use freshet_core::{NodeEpoch, codec};
 use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool, map_in_parallel, watch};
+use freshet_membership::timing::control::WITNESS_TIMEOUT;
+use freshet_membership::timing::relay::{
+    LINK_IDLE_TIMEOUT, LINK_STALL_TIMEOUT, PEER_HANDSHAKE_TIMEOUT,
+};
+use freshet_membership::wait::until;
+use freshet_owner::{Owner, lane_bits};
+use freshet_peer::handshake::{self, Dialer, GreetedConnection, Purpose};
+use freshet_peer::receiver::{LinkEnd, LinkReceiver};
+use freshet_peer::send_buffer::SendBuffer;
+use freshet_peer::silence::SilenceTimer;
+use freshet_peer::wire::{Call, OwnerTime, PeerRequest, PeerResponse};
+use freshet_peer::{Caller, probe, wal_witness, witness};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-
-use crate::owner::{Owner, lane_bits};
-use crate::peer::handshake::{self, Dialer, GreetedConnection, Purpose};
-use crate::peer::receiver::{LinkEnd, LinkReceiver};
-use crate::peer::send_buffer::SendBuffer;
-use crate::peer::silence::SilenceTimer;
-use crate::peer::wire::{Call, OwnerTime, PeerRequest, PeerResponse};
-use crate::peer::{Caller, probe, wal_witness, witness};
-use crate::timing::control::WITNESS_TIMEOUT;
-use crate::timing::relay::{LINK_IDLE_TIMEOUT, LINK_STALL_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
-use crate::wait::until;
 
 /// Those of peers, and those that are still in their handshake.
 const MAX_CONNECTIONS: usize = 4096 + Newcomers::MAX;

@@ -14,8 +14,19 @@ use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_core::{ClusterLife, Era, HashSeed, LogPosition, NodeEpoch, StreamName, Timestamp};
 use freshet_host::{Host, Network, Task, ThreadPool};
+use freshet_membership::config::NodeConfig;
+use freshet_membership::context::NodeContext;
+use freshet_membership::fatal::Fatal;
+use freshet_membership::metadata::{Claimant, IfEmpty, ReleaseCheck};
+use freshet_membership::timing::control::{
+    DRAIN_SPREAD, DRAIN_TIMEOUT, OPERATORS_MAP_QUERY_TIMEOUT,
+};
+use freshet_membership::wait::until;
 use freshet_meta::Wanted;
 use freshet_meta::{Database, Unavailable};
+use freshet_peer::admission::Requester;
+use freshet_relay::streams::Streams;
+use freshet_relay::{OrderedCalls, Tail, TailSet};
 use freshet_storage::Store;
 use freshet_storage::wal::StoreOpener;
 use futures::future::{OptionFuture, join};
@@ -23,16 +34,7 @@ use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use sha2::Sha256;
 
-use crate::admission::Requester;
-use crate::config::NodeConfig;
-use crate::context::NodeContext;
-use crate::fatal::Fatal;
-use crate::metadata::{Claimant, IfEmpty, ReleaseCheck};
-use crate::relay::{OrderedCalls, Tail, TailSet};
-use crate::streams::Streams;
 use crate::supervisor::Supervisor;
-use crate::timing::control::{DRAIN_SPREAD, DRAIN_TIMEOUT, OPERATORS_MAP_QUERY_TIMEOUT};
-use crate::wait::until;
 
 /// Everything outside the node. The simulation replaces each of these.
 #[derive(Clone)]

@@ -10,14 +10,13 @@ use std::sync::Arc;
 use freshet_core::NodeEpoch;
 use freshet_core::timing::late_after;
 use freshet_host::{Network, Task, ThreadPool};
+use freshet_membership::fatal::Mismatch;
+use freshet_membership::timing::control::WITNESS_TIMEOUT;
+use freshet_owner::Owner;
+use freshet_peer::handshake::{Dialer, Purpose};
+use freshet_peer::witness;
 use freshet_storage::markers::ProgressMarker;
 use futures::future::select_ok;
-
-use crate::fatal::Mismatch;
-use crate::owner::Owner;
-use crate::peer::handshake::{Dialer, Purpose};
-use crate::peer::witness;
-use crate::timing::control::WITNESS_TIMEOUT;
 
 /// How many of the oldest nodes are asked. The first answer counts.
 const WITNESSES: usize = 3;

@@ -4,23 +4,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_control::{Controller, RelayWatch, recover};
 use freshet_core::cluster::{ClusterVersion, Command, LogBuckets, Member, SupportedVersions};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Network, Task, ThreadPool, watch};
+use freshet_membership::context::NodeContext;
+use freshet_membership::fatal::{Fatal, Mismatch};
+use freshet_membership::metadata::{ReleaseCheck, begin_era_of_upgrade};
+use freshet_membership::timing::control::{LEAVE_TIMEOUT, PROBATION};
 use freshet_meta::Wanted;
+use freshet_owner::third_bucket;
+use freshet_owner::{ForkRefTask, Owner};
+use freshet_relay::Relay;
 use freshet_storage::wal::{WalBuckets, last_epoch_after, note_epoch};
 use tokio::sync::Notify;
 
-use crate::context::NodeContext;
-use crate::control::{Controller, RelayWatch, recover};
-use crate::fatal::{Fatal, Mismatch};
 use crate::listener::PeerListener;
-use crate::metadata::{ReleaseCheck, begin_era_of_upgrade};
-use crate::owner::{ForkRefTask, Owner};
-use crate::relay::Relay;
-use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
-use crate::{same_bucket, third_bucket};
+use crate::same_bucket;
 
 pub(crate) struct Supervisor {
     pub context: Arc<NodeContext>,

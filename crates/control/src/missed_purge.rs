@@ -1,0 +1,28 @@
+//! Repeats a purge that has passed while this node was sealed.
+//!
+//! A purge does not wait for a sealed node. If that node was only frozen or cut off, its uploads land when it is back,
+//! and may hold records that the purge has removed.
+
+use freshet_core::cluster::{ClusterMap, Command};
+use freshet_core::{LogPosition, NodeEpoch};
+use freshet_membership::context::NodeContext;
+
+fn last_completed(map: &ClusterMap) -> LogPosition {
+    map.purges().completed.map_or(LogPosition(0), |purge| purge.id)
+}
+
+/// Requests a purge if the node's last epoch has missed one. Then notes those that complete while `node` is live.
+pub(super) async fn repeat_and_watch_forever(context: &NodeContext, node: NodeEpoch) -> ! {
+    let (map, mut seen) = (context.map(), *context.last_purge_seen.lock());
+    if seen.is_some_and(|id| id != last_completed(&map) || map.purges().running.is_some()) {
+        tracing::warn!("a purge has not waited for this node's uploads; requesting another");
+        context.metadata.propose_with_retries(&Command::RequestPurge(context.host.wall())).await;
+    }
+    drop(map);
+    loop {
+        let has_news = |map: &ClusterMap| map.is_live(node) && Some(last_completed(map)) != seen;
+        let map = context.map_watcher.wait_for(has_news).await;
+        seen = Some(last_completed(&map));
+        *context.last_purge_seen.lock() = seen;
+    }
+}

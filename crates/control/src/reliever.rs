@@ -1,0 +1,64 @@
+//! Measures how busy this node is, and carries out its [relief](freshet_core::cluster::relief).
+
+use std::sync::Arc;
+
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::relief::{Relief, Standing, WEIGHT_PARTS};
+use freshet_membership::context::NodeContext;
+use freshet_membership::timing::control::{BUSY_AVERAGE_WINDOW, BUSY_SAMPLE_INTERVAL};
+
+use super::failure_detector::FailureDetector;
+use super::heartbeater::Heartbeater;
+
+pub(super) struct Reliever {
+    pub context: Arc<NodeContext>,
+    pub own: NodeEpoch,
+    pub heartbeater: Arc<Heartbeater>,
+    pub failure_detector: Arc<FailureDetector>,
+}
+
+impl Reliever {
+    pub async fn run_forever(self) -> ! {
+        let host = &self.context.host;
+        let mut relief = Relief::default();
+        let (mut sampled_at, mut worked) = (host.now(), host.busy_time());
+        let (mut busy, mut waived_parts) = (0.0, 0);
+        loop {
+            host.sleep(BUSY_SAMPLE_INTERVAL).await;
+            let (now, busy_time) = (host.now(), host.busy_time());
+            let elapsed = now - std::mem::replace(&mut sampled_at, now);
+            let work = busy_time.saturating_sub(std::mem::replace(&mut worked, busy_time));
+            let weight = elapsed.div_duration_f64(BUSY_AVERAGE_WINDOW).min(1.0);
+            busy += (work.div_duration_f64(elapsed) - busy) * weight;
+            let busy_percent = (busy * 100.0).min(100.0) as u8;
+            waived_parts = self.relieve(&mut relief, busy_percent, waived_parts);
+            self.heartbeater.set_strain(busy_percent, waived_parts);
+        }
+    }
+
+    /// Returns how many parts of its weight the node waives from now on.
+    fn relieve(&self, relief: &mut Relief, busy_percent: u8, waived_before: u8) -> u8 {
+        let NodeContext { host, admission, .. } = &*self.context;
+        let (map, heartbeats) = (self.context.map(), self.failure_detector.heartbeats());
+        let Some(mut standing) = Standing::of(&map, &heartbeats, self.own) else {
+            return waived_before;
+        };
+        // In a large cluster that reading may be many seconds old.
+        standing.busy_percent = standing.busy_percent.min(busy_percent);
+        if relief.must_dismiss_clients(host.now().0, standing) {
+            tracing::info!(
+                ?standing,
+                "much busier than its peers: asking some clients to reconnect"
+            );
+            admission.dismissals.notify_one();
+        }
+        let waived = relief.waive(host.now().0, standing);
+        let weight = format_args!("{}/{WEIGHT_PARTS}", WEIGHT_PARTS - waived);
+        if waived > waived_before {
+            tracing::warn!(%weight, ?standing, "much busier than the other writers: giving up shards");
+        } else if waived < waived_before {
+            tracing::info!(%weight, "taking back some weight");
+        }
+        waived
+    }
+}

@@ -1,0 +1,245 @@
+//! An owner's part of a listing. It is computed from what a recovery would find, which is the runs
+//! and the durable WAL. So it takes no stream's lock, and cannot show what is not durable.
+//!
+//! Every owner is asked for every listing, and most have few of its names or none. So a listing is first planned from
+//! memory, and then waits for turns and takes memory by the blocks that it has to read.
+
+use std::sync::Arc;
+
+use freshet_admission::{FairQueue, Flow, MemoryPermit, MemoryPool};
+use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
+use freshet_core::stream::{Refusal, Shortage};
+use freshet_core::{BatchNo, HashRange, NameHash};
+use freshet_host::ThreadPool;
+use freshet_membership::context::NodeContext;
+use freshet_membership::timing::owner::LIST_TIMEOUT;
+use freshet_peer::Caller;
+use freshet_peer::admission::NORMAL;
+use freshet_peer::waits::{CallWait, CallWaits};
+use freshet_peer::wire::{ListRequest, ListResponse, PeerResponse};
+use freshet_storage::lsm::{ListPlan, ListQuery, ListScan};
+use futures::future::try_join_all;
+
+use super::read_barrier::ReadBarrier;
+use crate::shards::{OwnedShard, OwnedShards, ShardSet};
+use crate::wal::WalBuffer;
+
+/// The number of listings that search the WAL and the filters at once. It is low, to leave the CPUs to streams.
+const PARALLEL_PLANS: u32 = 2;
+/// All listings together read one directory block at once for each so many bytes of the node's memory.
+const MEMORY_PER_BLOCK: usize = 512 << 10;
+/// The most is twice the GETs that the store is sent at once, since a listing keeps its part until its slowest
+/// block has come.
+const MOST_PARALLEL_BLOCKS: usize = 2048;
+const FEWEST_PARALLEL_BLOCKS: usize = 256;
+/// A listing of more blocks is a wide one. Narrow ones do not queue behind those.
+const NARROW_BLOCKS: usize = 32;
+/// A guess at what each block that is read adds to the response.
+const RESPONSE_BYTES_PER_BLOCK: usize = 4 << 10;
+/// The number of shards that one listing scans at once.
+const PARALLEL_SHARDS: usize = 64;
+/// An owner returns twice its expected share of a page, plus this many streams in case it has more.
+const SPARE_STREAMS: usize = 16;
+
+pub struct Lister {
+    context: Arc<NodeContext>,
+    wal: Arc<WalBuffer>,
+    shards: Arc<OwnedShards>,
+    barrier: Arc<ReadBarrier>,
+    waiting_memory: Arc<MemoryPool>,
+    planning: FairQueue,
+    reading: FairQueue,
+    parallel_blocks: usize,
+}
+
+impl Lister {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        wal: &Arc<WalBuffer>,
+        shards: &Arc<OwnedShards>,
+        barrier: &Arc<ReadBarrier>,
+        waiting_memory: &Arc<MemoryPool>,
+    ) -> Arc<Self> {
+        let blocks = context.config.memory_bytes / MEMORY_PER_BLOCK;
+        let parallel_blocks = blocks.clamp(FEWEST_PARALLEL_BLOCKS, MOST_PARALLEL_BLOCKS);
+        Arc::new(Self {
+            context: context.clone(),
+            wal: wal.clone(),
+            shards: shards.clone(),
+            barrier: barrier.clone(),
+            waiting_memory: waiting_memory.clone(),
+            planning: FairQueue::new(PARALLEL_PLANS),
+            reading: FairQueue::new(parallel_blocks as u32),
+            parallel_blocks,
+        })
+    }
+
+    /// Starts a listing, whose response is sent to `caller`.
+    pub fn submit(self: &Arc<Self>, request: ListRequest, caller: &Caller) {
+        let serial = request.serial;
+        let memory = self.waiting_memory.try_take(request.tenant, RESPONSE_BYTES_PER_BLOCK, NORMAL);
+        let Some(memory) = memory.filter(|memory| caller.has_room_for(memory)) else {
+            let refusal = Refusal::Overloaded(Shortage::Memory);
+            return caller.send(PeerResponse::List(serial, Err(refusal)));
+        };
+        let this = self.clone();
+        let caller = caller.clone();
+        self.context.host.detach(async move {
+            let host = &this.context.host;
+            let listing = async {
+                let mut waits = CallWaits::starting(host.now());
+                waits.current = CallWait::Store;
+                let result =
+                    host.spawn(ThreadPool::Compute, this.clone().list(request, memory)).await;
+                waits.begin(CallWait::Check, host.now());
+                this.barrier.wait().await?;
+                waits.count_until(host.now());
+                result.map(|(response, memory)| (ListResponse { waits, ..response }, memory))
+            };
+            match host.timeout(LIST_TIMEOUT, listing).await.unwrap_or(Err(Refusal::Unavailable)) {
+                Ok((response, memory)) => {
+                    caller.send_bulk(PeerResponse::List(serial, Ok(response)), memory)
+                }
+                Err(refusal) => caller.send(PeerResponse::List(serial, Err(refusal))),
+            }
+        });
+    }
+
+    async fn list(
+        self: Arc<Self>,
+        request: ListRequest,
+        mut memory: MemoryPermit,
+    ) -> Result<(ListResponse, MemoryPermit), Refusal> {
+        let ListRequest { tenant, ref names, with_soft_deleted, .. } = request;
+        let planning = self.planning.acquire(tenant.into(), 1).await;
+        let limit = request.limit.clamp(1, MAX_LIMIT);
+        // The WAL is read before the manifests, so that no batch is missed: a batch leaves the WAL
+        // only after it has joined the runs.
+        let batches = self.wal.durable_batches(BatchNo(0)).await;
+        let set = self.shards.current();
+        // An erasure must not take a lost source for absent before it has its stand-in. Nor may it count on a deletion in
+        // an earlier owner's WAL, which may yet be lost while this one's is kept.
+        if with_soft_deleted
+            && (self.context.map().ref_repair().is_some() || set.serves_uncommitted_replay())
+        {
+            return Err(Refusal::Unavailable);
+        }
+        let parts = split_by_shard(&set, &request.hashes).ok_or(Refusal::Unavailable)?;
+        let seed = self.context.identity.seed;
+        let plans = parts.iter().map(|&(hashes, shard)| {
+            let query = ListQuery { tenant, seed, hashes, names, limit };
+            (query.plan(&self.context.run_reader, &shard.manifest), query, shard)
+        });
+        let plans = Vec::from_iter(plans.filter(|(plan, ..)| plan.blocks > 0));
+        let blocks: usize = plans.iter().map(|(plan, ..)| plan.blocks).sum();
+        self.grow(&mut memory, blocks * RESPONSE_BYTES_PER_BLOCK)?;
+
+        let share = parts.iter().map(|(hashes, _)| hashes.share()).sum();
+        let is_requested = |hash: NameHash| {
+            let index = parts.partition_point(|(hashes, _)| hashes.last < hash);
+            parts.get(index).is_some_and(|(hashes, _)| hashes.contains(hash))
+        };
+        let entries = batches.entries_of(names, set.checkpointed);
+        let entries = entries.filter(|it| is_requested(self.context.hash(&it.name)));
+        let from_wal = ListScan::of_entries(entries, names, limit, share);
+        drop((batches, planning));
+        self.grow(&mut memory, from_wal.heads.len() * ListRequest::BYTES_PER_STREAM)?;
+
+        let flow = Flow { class: (blocks > NARROW_BLOCKS).into(), ..tenant.into() };
+        let turns =
+            self.turns_for(blocks, plans.iter().map(|(plan, ..)| plan.uncached_blocks).sum());
+        let _reading = self.reading.acquire(flow, turns).await;
+        let mut scan = ListScan::default();
+        for plans in plans.chunks(PARALLEL_SHARDS) {
+            let scans = plans.iter().map(|(plan, query, shard)| self.scan_runs(query, plan, shard));
+            try_join_all(scans).await?.into_iter().for_each(|from_runs| scan.absorb(from_runs));
+        }
+        scan.absorb(from_wal);
+        let max_streams = (2.0 * limit as f64 * share) as usize + SPARE_STREAMS;
+        let response = self.response(scan, max_streams.min(limit), with_soft_deleted);
+        self.grow(&mut memory, response.page.streams.len() * ListRequest::BYTES_PER_STREAM)?;
+        Ok((response, memory))
+    }
+
+    /// The part of `reading` that a listing of so many blocks takes. A cached block takes only CPU, so however large
+    /// the node is, only [`FEWEST_PARALLEL_BLOCKS`] of those are read at once. No listing takes over half of the turns.
+    fn turns_for(&self, blocks: usize, uncached_blocks: usize) -> u32 {
+        let cached = (blocks - uncached_blocks) * self.parallel_blocks / FEWEST_PARALLEL_BLOCKS;
+        (uncached_blocks + cached).min(self.parallel_blocks / 2) as u32
+    }
+
+    /// Raises a listing's `memory` to `bytes`, or to what a whole page takes.
+    fn grow(&self, memory: &mut MemoryPermit, bytes: usize) -> Result<(), Refusal> {
+        // On a very small node, one listing must not take the whole pool.
+        let bytes = bytes.min(ListRequest::BYTES).min(self.waiting_memory.limit() / 7);
+        if bytes > memory.bytes() {
+            let larger = self.waiting_memory.try_take(memory.tenant(), bytes, NORMAL);
+            *memory = larger.ok_or(Refusal::Overloaded(Shortage::Memory))?;
+        }
+        Ok(())
+    }
+
+    /// Scans one shard's runs. If the manifest is merely out of date, the relay asks again.
+    async fn scan_runs(
+        &self,
+        query: &ListQuery<'_>,
+        plan: &ListPlan,
+        shard: &OwnedShard,
+    ) -> Result<ListScan, Refusal> {
+        shard.meter.count_listing(plan.uncached_blocks);
+        match query.take(&self.context.run_reader, plan).await {
+            Ok(scan) => Ok(scan),
+            Err(error) => {
+                let refusal =
+                    self.shards.diagnose_read_error(shard, query.hashes.start, error).await;
+                Err(refusal.unwrap_or(Refusal::Unavailable))
+            }
+        }
+    }
+
+    fn response(
+        &self,
+        ListScan { heads, through }: ListScan,
+        limit: usize,
+        with_soft_deleted: bool,
+    ) -> ListResponse {
+        let now = self.context.host.wall();
+        let mut expired = Vec::new();
+        let mut streams = Vec::new();
+        for (name, head) in heads {
+            let is_wanted = with_soft_deleted || !head.is_soft_deleted();
+            let info = head.stored_info(Default::default()).filter(|_| is_wanted);
+            let Some(info) = info else { continue };
+            if streams.len() < limit && head.next_deadline().is_some_and(|deadline| deadline <= now)
+            {
+                expired.push(name.clone());
+            }
+            streams.push(ListedStream::new(name, info, head.activity()));
+        }
+        let mut page = ListPage::default();
+        page.absorb(ListPage { streams, next_after: through }, limit);
+        ListResponse { page, expired, waits: CallWaits::default() }
+    }
+}
+
+/// Cuts the ranges at the boundaries of shards, which may have split since the relay asked. Returns
+/// `None` unless the ranges are in order, and all of them are in open shards.
+fn split_by_shard<'a>(
+    set: &'a ShardSet,
+    ranges: &[HashRange],
+) -> Option<Vec<(HashRange, &'a OwnedShard)>> {
+    if !ranges.is_sorted_by(|a, b| a.start <= a.last && a.last < b.start) {
+        return None;
+    }
+    let mut parts = Vec::new();
+    for &range in ranges {
+        let mut rest = Some(range);
+        while let Some(range) = rest {
+            let shard = set.find(range.start).filter(|shard| shard.is_open)?;
+            let (part, after) = range.cut_after(shard.range().last);
+            parts.push((part, shard));
+            rest = after;
+        }
+    }
+    Some(parts)
+}

@@ -1,0 +1,368 @@
+//! The messages between a relay and an owner.
+
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::cluster::{ClusterMap, Moment};
+use freshet_core::listing::{ListPage, NameRange};
+use freshet_core::stream::fork::ForkStep;
+use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use};
+use freshet_core::{
+    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, SaltRange, Salted, Salts,
+    Span, StreamEpoch, StreamId, StreamName, StreamTag,
+};
+use serde::{Deserialize, Serialize};
+
+pub use super::cut_schedule::CutForecast;
+pub use super::deadline::OwnerTime;
+pub use super::feed_cursor::{FeedPoll, FeedResponse};
+use crate::admission::TrafficClass;
+pub use crate::waits::CallWaits;
+
+/// A message from a relay to an owner. The relay keeps its calls, so it sends a reference as `C`.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerRequest<C = Call> {
+    Call(C),
+    Ping,
+    /// Asks for the cluster map, if it is newer than this. Sent when the database is silent.
+    Map(LogPosition),
+    List(ListRequest),
+    Feed(FeedPoll),
+    /// Stands for the call with this name and serial, for which the owner had no room. The owner refuses it.
+    Withdrawn(StreamName, u64),
+    /// A call that changes its stream, and the deadline from which it must not be decided.
+    Change(C, OwnerTime),
+    /// A [`Self::KeptAway`] with no time left, which is all that a link of version 2 can carry.
+    CutOff(NodeEpoch),
+    /// Comes just before the last bytes of a call that was sent in slices. That call must not be decided from
+    /// this time on.
+    Lease(OwnerTime),
+    /// Some clients have been kept from the owner whom this names, and will be back after this time. Any other node
+    /// passes the report on to that owner. It needs a link of version 3.
+    KeptAway(NodeEpoch, Duration),
+    /// The sender, which has this epoch and can write no heartbeat, can use this link. It needs a link of version 3.
+    Reaches(NodeEpoch),
+}
+
+impl PeerRequest {
+    pub fn is_call(&self) -> bool {
+        matches!(self, Self::Call(_) | Self::Change(..))
+    }
+
+    /// The call, and its deadline if it is a change.
+    pub fn into_call(self) -> Option<(Call, Option<OwnerTime>)> {
+        match self {
+            Self::Call(call) => Some((call, None)),
+            Self::Change(call, deadline) => Some((call, Some(deadline))),
+            _ => None,
+        }
+    }
+}
+
+/// What comes before a packet's whole messages: its signals, and its slice with the number of bytes that follow
+/// that in its bulk message.
+pub type PacketHeader<S> = (Vec<FlowSignal>, Option<(S, usize)>);
+
+/// What the two ends of a link tell each other for flow control.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FlowSignal {
+    /// The size of the largest message that may be sent to this end without asking.
+    Window(usize),
+    /// Asks for room for the next bulk message, which has this size.
+    AskForRoom(usize),
+    RoomGranted,
+    /// Only an owner says this.
+    RoomDenied,
+    /// Shows the owner that the link carries the relay's bytes, while the relay waits for a pong.
+    KeepAlive,
+    /// The owner has been receiving for a tick without a break, so the relay's pings may be waiting behind calls.
+    Receiving,
+}
+
+/// Asks an owner for its part of a page of a listing.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListRequest {
+    pub serial: u64,
+    pub tenant: Tenant,
+    /// The name hashes to cover, in order. An owner that does not serve them all refuses the request.
+    pub hashes: Vec<HashRange>,
+    pub names: NameRange,
+    /// The most streams in the whole page, of which this owner's are only a part.
+    pub limit: usize,
+    /// Whether to list also the streams that are deleted, but stored for their forks.
+    pub with_soft_deleted: bool,
+}
+
+impl ListRequest {
+    /// Roughly the memory that a page needs while it is put together.
+    pub const BYTES: usize = 1024 * Self::BYTES_PER_STREAM;
+    pub const BYTES_PER_STREAM: usize = 512;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListResponse {
+    pub page: ListPage,
+    /// The streams in the page that seem to have expired, or whose oldest records do.
+    pub expired: Vec<StreamName>,
+    pub waits: CallWaits,
+}
+
+/// One operation on one stream, which a relay asks of the stream's owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    /// The call's ID. It is unique in the cluster's life, so a stream that the call creates gets it too.
+    pub id: StreamId,
+    pub name: StreamName,
+    /// The epoch of the stream's shard, according to the relay's map. An owner that has yet to reach
+    /// that epoch makes the call wait, and one that is past it turns the call away.
+    pub epoch: StreamEpoch,
+    /// When the call was first sent, if that attempt may have taken effect.
+    pub first_sent: Option<LogicalTime>,
+    pub terms: Terms,
+    pub class: TrafficClass,
+    pub kind: CallKind,
+}
+
+impl Call {
+    /// Whether the call may need all of its time to cross a slow link. A lease that began with its sending
+    /// would then be over before it had arrived.
+    pub fn is_large(&self) -> bool {
+        self.kind.record_bytes() > 1 << 20
+    }
+
+    /// Whether the call keeps its place among its stream's calls. Every change does, and a read does if its
+    /// class says so.
+    pub fn is_ordered(&self) -> bool {
+        self.kind.is_change() || self.class.is_ordered
+    }
+
+    /// A call that no client has made. It has no ID of its own, so it must create nothing.
+    pub fn internal(name: StreamName, epoch: StreamEpoch, kind: CallKind) -> Self {
+        let class = TrafficClass::default();
+        Self {
+            id: StreamId::default(),
+            name,
+            epoch,
+            first_sent: None,
+            terms: Terms::default(),
+            class,
+            kind,
+        }
+    }
+
+    /// Whether a node of release 0.3.0 could not decode the call, or the entry that it leads to.
+    pub fn needs_v3(&self) -> bool {
+        match &self.kind {
+            CallKind::Do(Op::FenceProducers(_)) => true,
+            CallKind::Fork(step) => matches!(**step, ForkStep::ListOriginals { .. }),
+            _ => self.terms.saved_head().is_some(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CallKind {
+    Do(Op),
+    /// Reads, and subscribes this link to the stream's later updates. A read that looks for the first record
+    /// after a [`Moment`] is refused if the owner's timestamps cannot be compared with that.
+    Subscribe(Read, Option<Moment>),
+    /// Ends this link's subscription. It gets no answer.
+    Unsubscribe,
+    Fork(Box<ForkStep>),
+}
+
+impl From<ForkStep> for CallKind {
+    fn from(step: ForkStep) -> Self {
+        Self::Fork(Box::new(step))
+    }
+}
+
+impl CallKind {
+    /// How the call uses its stream.
+    pub fn stream_use(&self) -> Use {
+        match self {
+            Self::Subscribe(..) => Use::Tail,
+            Self::Do(Op::Inspect | Op::LookUp | Op::LookUpName | Op::LookUpToReplace)
+            | Self::Do(Op::Read(Read { from: Start::PeekAt(_), .. }))
+            | Self::Fork(_)
+            | Self::Unsubscribe => Use::None,
+            Self::Do(_) => Use::Once,
+        }
+    }
+
+    pub fn is_change(&self) -> bool {
+        match self {
+            Self::Do(op) => op.is_change(),
+            Self::Fork(step) => step.is_change(),
+            Self::Subscribe(..) | Self::Unsubscribe => false,
+        }
+    }
+
+    /// Whether the call's answer comes no sooner if the call reaches the owner long before the next
+    /// WAL batch is cut.
+    pub fn can_wait_for_cut(&self) -> bool {
+        matches!(self, Self::Do(Op::Append(_) | Op::Create(_) | Op::Import(_)) | Self::Unsubscribe)
+    }
+
+    /// Whether the call is idempotent: making it twice has the effect and the answer of making it once.
+    pub fn is_repeatable(&self) -> bool {
+        !matches!(self, Self::Do(op) if !op.is_repeatable())
+    }
+
+    pub fn stamp(&self) -> Option<&Stamp> {
+        if let Self::Do(Op::Append(append) | Op::Import(append)) = self {
+            append.stamp.as_ref()
+        } else {
+            None
+        }
+    }
+
+    /// Roughly the memory that a call takes while it waits, with the request that it came in.
+    pub fn bytes(&self) -> usize {
+        1024 + self.record_bytes()
+    }
+
+    /// The size of the records in the call.
+    pub fn record_bytes(&self) -> usize {
+        match self {
+            Self::Do(op) => op.bytes(),
+            Self::Fork(step) => step.bytes(),
+            Self::Subscribe(..) | Self::Unsubscribe => 0,
+        }
+    }
+}
+
+/// Identifies a call in its relay's call table.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CallKey {
+    pub hash: NameHash,
+    pub serial: u64,
+}
+
+/// The contents of a [`PeerResponse::Answer`].
+pub type CallAnswer = (CallKey, Outcome, StreamTag, CallWaits);
+
+/// A message from an owner to a relay.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerResponse {
+    /// A call's outcome, the tag of the stream whose numbers are in it, and the call's waits at the owner.
+    Answer(CallKey, Outcome, StreamTag, CallWaits),
+    /// The call has had no effect, because the shard's epoch that it named is over or ending.
+    NotOwner(CallKey),
+    Update(StreamName, Update),
+    /// The state of the owner's WAL. It ends every packet.
+    Wal {
+        /// The durable prefix.
+        durable: BatchNo,
+        /// When the next batches will be cut, if the owner is busy enough to cut each on time.
+        cuts: Option<CutForecast>,
+        /// When the packet was written.
+        stamp: OwnerTime,
+    },
+    Map(Box<ClusterMap>),
+    /// The answer to a ping. Unlike an update, it shows that the owner can still hear the relay.
+    Pong,
+    /// The answer to the list request with this serial.
+    List(u64, Result<ListResponse, Refusal>),
+    /// The answer to the feed's poll with this serial.
+    Feed(u64, Result<FeedResponse, Refusal>),
+    /// The owner is reading the link, but has waited in vain for this many ticks. It is in every packet
+    /// for as long as that lasts.
+    Unheard(u32),
+    /// An [`Answer`](Self::Answer), and the salts that its outcome's bytes leave out. Only a cluster of version 3 has any.
+    SaltedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts),
+    /// A [`Feed`](Self::Feed), the salts of each of its changes, and its [durable prefix](FeedResponse::durable).
+    SaltedFeed(u64, FeedResponse, Vec<Salts>, BatchNo),
+}
+
+impl PeerResponse {
+    pub fn answer((key, outcome, tag, waits): CallAnswer) -> Self {
+        match outcome.salts().filter(|salts| !salts.is_empty()).cloned() {
+            Some(salts) => Self::SaltedAnswer(key, outcome, tag, waits, salts),
+            None => Self::Answer(key, outcome, tag, waits),
+        }
+    }
+
+    pub fn feed(serial: u64, result: Result<FeedResponse, Refusal>) -> Self {
+        match result {
+            Ok(response)
+                if response.durable > BatchNo(0)
+                    || response.changes.iter().any(|change| !change.salts.is_empty()) =>
+            {
+                let salts = response.changes.iter().map(|change| change.salts.clone()).collect();
+                let durable = response.durable;
+                Self::SaltedFeed(serial, response, salts, durable)
+            }
+            result => Self::Feed(serial, result),
+        }
+    }
+
+    /// The response with its salts back in their places.
+    pub fn unpacked(self) -> Self {
+        match self {
+            Self::SaltedAnswer(key, mut outcome, tag, waits, salts) => {
+                outcome.restore_salts(salts);
+                Self::Answer(key, outcome, tag, waits)
+            }
+            Self::SaltedFeed(serial, mut response, salts, durable) => {
+                response.durable = durable;
+                response.changes.iter_mut().zip(salts).for_each(|(it, salts)| it.salts = salts);
+                Self::Feed(serial, Ok(response))
+            }
+            response => response,
+        }
+    }
+
+    /// Whether the relay may send the call again that this is the response to.
+    pub fn turns_call_away(&self) -> bool {
+        matches!(self, Self::NotOwner(_) | Self::Answer(_, Err(Refusal::Overloaded(_)), ..))
+    }
+
+    /// The stream, if this is an update.
+    pub fn updated_stream(&self) -> Option<&StreamName> {
+        if let Self::Update(name, _) = self { Some(name) } else { None }
+    }
+}
+
+/// Something durable has happened to a stream that the relay subscribes to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Update {
+    Written {
+        stream: StreamId,
+        span: Span,
+        closed: bool,
+    },
+    /// The stream was deleted or has moved, or the link had no room for its records. No more updates
+    /// follow until the relay subscribes again, with a read that will tell which.
+    Ended,
+    /// Like [`Written`](Self::Written), with the salts of the offsets that the write has created.
+    WrittenWithSalts {
+        stream: StreamId,
+        span: Span,
+        closed: bool,
+        salts: Salts,
+    },
+}
+
+impl Update {
+    pub fn written(stream: StreamId, span: Span, closed: bool, range: Option<SaltRange>) -> Self {
+        match range {
+            Some(_) => {
+                Self::WrittenWithSalts { stream, span, closed, salts: Salts::from_iter(range) }
+            }
+            None => Self::Written { stream, span, closed },
+        }
+    }
+
+    pub fn span(&self) -> Option<&Span> {
+        match self {
+            Self::Written { span, .. } | Self::WrittenWithSalts { span, .. } => Some(span),
+            Self::Ended => None,
+        }
+    }
+
+    /// Roughly the memory that the update takes.
+    pub fn bytes(&self) -> usize {
+        128 + self.span().map_or(0, Span::bytes)
+    }
+}

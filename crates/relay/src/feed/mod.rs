@@ -1,0 +1,14 @@
+//! The relay's side of change feeds: `reader` polls the owners for one feed, and `group` commits for
+//! the workers that share one.
+
+mod client;
+mod group;
+mod lags;
+mod page;
+mod reader;
+mod turns;
+
+pub(crate) use self::client::FeedClient;
+pub use self::group::{commit, group_status};
+pub use self::page::{FeedPage, PageRest};
+pub use self::reader::Feed;

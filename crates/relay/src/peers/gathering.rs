@@ -1,0 +1,104 @@
+//! How long a relay gathers appends for an owner, to send them in one packet.
+//!
+//! An append is durable no sooner for arriving long before its WAL batch is cut. So a busy owner
+//! announces its schedule, and a relay sends what it has gathered shortly before each cut. From then
+//! until the cut it sends each append at once. An estimate that is too cautious thus costs packets,
+//! and not latency.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+use freshet_membership::timing::relay::{MAX_GATHERING_DELAY, TIMER_RESOLUTION};
+use freshet_peer::cut_schedule::CutSchedule;
+
+/// The most cuts that are predicted from one announcement. An owner that has sent nothing for longer
+/// may have changed its schedule.
+const MAX_PREDICTED_CUTS: usize = 8;
+
+/// What a relay knows of the timing of one owner and of the link to it.
+#[derive(Default)]
+pub(super) struct GatheringTimer {
+    /// The schedule in the owner's last packet.
+    pub schedule: Option<CutSchedule>,
+    /// The smoothed round-trip time of pings, which includes the queues at both ends.
+    round_trip: Option<Duration>,
+    /// The number of the ping that is being timed, and when it was sent.
+    timed_ping: Option<(u64, Instant)>,
+}
+
+impl GatheringTimer {
+    pub fn note_ping(&mut self, number: u64, now: Instant) {
+        self.timed_ping = Some((number, now));
+    }
+
+    /// Updates the round-trip time as TCP does (RFC 6298), except that one stall raises it little.
+    pub fn note_pong(&mut self, number: u64, now: Instant) {
+        let Some((_, sent)) = self.timed_ping.take_if(|(timed, _)| *timed == number) else {
+            return;
+        };
+        let smoothed = self.round_trip.unwrap_or(now - sent);
+        let sample = (now - sent).min(smoothed * 2 + TIMER_RESOLUTION);
+        self.round_trip = Some((smoothed * 7 + sample) / 8);
+    }
+
+    /// How long an append that is submitted `now` may wait for others. `None` if it must not, or if
+    /// the link has been so quiet since `last_packet` that no others are expected.
+    pub fn delay(&self, last_packet: Instant, now: Instant) -> Option<Duration> {
+        let mut schedule = self.schedule.filter(|it| now - last_packet <= it.interval)?;
+        let round_trip = self.round_trip?;
+        // The schedule is late by the way here, and the packet needs the way back. Then the owner
+        // needs time for the appends of a whole interval, which all of its relays send together.
+        let lead = round_trip + TIMER_RESOLUTION + schedule.interval / 8;
+        for _ in 0..MAX_PREDICTED_CUTS {
+            let until_cut = schedule.next_cut - now;
+            if until_cut > lead {
+                return Some((until_cut - lead).min(MAX_GATHERING_DELAY));
+            }
+            // The owner's timer fires late too, so an append can catch a cut that is already due.
+            if now + round_trip / 2 < schedule.next_cut + TIMER_RESOLUTION {
+                return None;
+            }
+            schedule.advance();
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant(Duration::from_millis(ms))
+    }
+
+    /// The timer of a link whose owner cuts at 1,000 ms, and then about every 16 ms.
+    fn timer(round_trip_ms: u64) -> GatheringTimer {
+        let interval = Duration::from_millis(16);
+        let schedule = Some(CutSchedule { next_cut: at(1000), interval, seed: 1 });
+        let mut timer = GatheringTimer { schedule, ..GatheringTimer::default() };
+        timer.note_ping(1, at(0));
+        timer.note_pong(1, at(round_trip_ms));
+        timer
+    }
+
+    #[test]
+    fn a_distant_owner_is_sent_its_appends_earlier() {
+        let delay = |round_trip_ms| timer(round_trip_ms).delay(at(985), at(990));
+        assert_eq!(delay(0), Some(Duration::from_millis(7)));
+        assert_eq!(delay(4), Some(Duration::from_millis(3)));
+        assert_eq!(delay(12), None);
+    }
+
+    #[test]
+    fn an_append_that_may_just_catch_the_cut_does_not_wait_for_the_next() {
+        assert_eq!(timer(0).delay(at(999), at(1000)), None);
+        assert!(timer(0).delay(at(999), at(1001)).is_some());
+    }
+
+    #[test]
+    fn nothing_waits_on_a_quiet_link_or_for_an_old_schedule() {
+        assert_eq!(timer(0).delay(at(970), at(990)), None);
+        assert!((1200..1300).all(|ms| timer(0).delay(at(ms), at(ms)).is_none()));
+    }
+}
