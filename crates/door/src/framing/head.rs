@@ -191,6 +191,11 @@ impl Head {
         self.first.fill(0);
     }
 
+    pub(super) fn set_method(&mut self, method: &[u8]) -> Result<(), BadHead> {
+        self.method = Method::from_bytes(method).map_err(|_| BadHead::Malformed)?;
+        Ok(())
+    }
+
     /// Takes a path with its query, or `*`. A fragment is dropped.
     pub(super) fn set_target(&mut self, target: &[u8]) -> Result<(), BadHead> {
         let is_path = target.starts_with(b"/") || target == b"*";
@@ -232,6 +237,13 @@ impl Head {
         self.push_value(known, start, value)
     }
 
+    pub(super) fn push_unknown(&mut self, name: &[u8], value: &[u8]) -> Result<(), BadHead> {
+        let start = self.text.len();
+        self.text.extend_from_slice(name);
+        self.push_value(None, start, value)
+    }
+
+    #[inline]
     pub(super) fn push_known(&mut self, name: Name, value: &[u8]) -> Result<(), BadHead> {
         self.push_value(Some(name), self.text.len(), value)
     }
@@ -280,4 +292,10 @@ pub(super) fn all(bytes: &[u8], passes: impl Fn(u8) -> bool) -> bool {
 #[inline]
 pub(super) fn is_value(bytes: &[u8]) -> bool {
     all(bytes, |byte| (byte >= b' ') & (byte != 0x7f) | (byte == b'\t'))
+}
+
+/// Whether these bytes may be a header's name, in any case.
+pub(super) fn is_token(bytes: &[u8]) -> bool {
+    let is_sign = |byte| matches!(byte, b'!' | b'#'..=b'\'' | b'*' | b'+' | b'-' | b'.' | b'^'..=b'`' | b'|' | b'~');
+    !bytes.is_empty() && all(bytes, |byte| byte.is_ascii_alphanumeric() | is_sign(byte))
 }

@@ -10,12 +10,16 @@ use super::head::is_value;
 
 /// A response's status and headers. A usual head lies on the stack.
 ///
-/// The connection adds `Date`, and the headers that frame the body or end the connection.
+/// The connection adds `Date`, and the headers that frame the body or end the connection. So a head
+/// must have none of those.
 #[derive(Clone, Debug)]
 pub struct ResponseHead {
     pub status: StatusCode,
     fields: SmallVec<[Stored; 16]>,
     text: SmallVec<[u8; 256]>,
+    /// What an ordinary handler has put in `Content-Length`. It counts only in a response to `HEAD`.
+    stated_bytes: Option<u64>,
+    asks_to_close: bool,
 }
 
 /// A [`Field`] whose bytes are the next ones in the head's text.
@@ -36,7 +40,13 @@ pub(super) enum Field<'a> {
 impl ResponseHead {
     #[inline]
     pub fn new(status: StatusCode) -> Self {
-        Self { status, fields: SmallVec::new(), text: SmallVec::new() }
+        Self {
+            status,
+            fields: SmallVec::new(),
+            text: SmallVec::new(),
+            stated_bytes: None,
+            asks_to_close: false,
+        }
     }
 
     /// Adds a header that many responses have. HTTP/2 sends it once, and then one byte for it.
@@ -73,16 +83,24 @@ impl ResponseHead {
         self.text(name, itoa::Buffer::new().format(number))
     }
 
-    /// Adds the headers of an ordinary handler's response.
+    /// Adds the headers of an ordinary handler's response, but for those that the connection adds.
     pub fn extend(&mut self, headers: &HeaderMap) -> &mut Self {
         for (name, value) in headers {
             let (name, value) = (name.as_str().as_bytes(), value.as_bytes());
-            if let Some(name) = Name::find(name) {
-                self.text(name, value);
-            } else {
-                self.text.extend_from_slice(name);
-                self.text.extend_from_slice(value);
-                self.fields.push(Stored::Unknown(name.len() as u32, value.len() as u32));
+            match Name::find(name) {
+                Some(Name::ContentLength) => {
+                    self.stated_bytes = str::from_utf8(value).ok().and_then(|it| it.parse().ok());
+                }
+                Some(Name::Connection) => {
+                    self.asks_to_close |= value.eq_ignore_ascii_case(b"close")
+                }
+                Some(Name::Date | Name::KeepAlive | Name::TransferEncoding) => {}
+                Some(name) => _ = self.text(name, value),
+                None => {
+                    self.text.extend_from_slice(name);
+                    self.text.extend_from_slice(value);
+                    self.fields.push(Stored::Unknown(name.len() as u32, value.len() as u32));
+                }
             }
         }
         self
@@ -100,6 +118,30 @@ impl ResponseHead {
     /// Every header's name and value.
     pub fn headers(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.fields().map(Field::as_bytes)
+    }
+
+    /// Makes this the last response of an HTTP/1.1 connection.
+    pub fn close_connection(&mut self) -> &mut Self {
+        self.asks_to_close = true;
+        self
+    }
+
+    pub(super) fn asks_to_close(&self) -> bool {
+        self.asks_to_close
+    }
+
+    /// The value for `Content-Length`, and whether a body follows.
+    pub(super) fn framing(
+        &self,
+        body_bytes: Option<u64>,
+        is_for_head: bool,
+    ) -> (Option<u64>, bool) {
+        match self.status {
+            StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED => (None, false),
+            // An empty body here says nothing of what a `GET` would have got.
+            _ if is_for_head => (self.stated_bytes.or(body_bytes.filter(|&it| it > 0)), false),
+            _ => (body_bytes, body_bytes != Some(0)),
+        }
     }
 
     #[inline]
