@@ -1,0 +1,525 @@
+//! A connection's life at its door: when it is read and written, what it is charged, and when it ends.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_admission::Tenant;
+use freshet_host::{Instant, Task};
+use http::Version;
+
+use super::{Delivery, Door};
+use crate::framing::{self, Head, Limits};
+use crate::mailbox::{ConnectionId, Newcomer, Order};
+use crate::memory::{Activity, ConnectionStatus, NEW_CONNECTION_BYTES};
+use crate::socket::{BoundedWriter, Poller, Readiness, Socket};
+use crate::timers::Timer;
+use crate::timing::{
+    ACCEPT_BACKLOG_LASTS, CLOSE_TIMEOUT, HANDSHAKES_BACKLOGGED_AFTER, IDLE_TIMEOUT, LINGER,
+    NOTE_KEPT_AWAY_EVERY, SHUTDOWN_GRACE, STALL_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
+};
+use crate::{Arrival, RequestId};
+
+const LIMITS: Limits = Limits {
+    // Any more wait in the client. A gateway with more tails opens more connections, which also spreads them over
+    // the doors.
+    open_requests: 4096,
+    body_window_bytes: 256 << 10,
+};
+/// What a connection that has shown a valid token is charged besides what it holds. It covers the kernel's socket.
+const CONNECTION_BYTES: usize = 8 << 10;
+/// A connection's charge is a multiple of this, so that it seldom changes.
+const CHARGE_STEP_BYTES: usize = 4 << 10;
+/// What a connection is charged for each place in its table of requests.
+const REQUEST_SLOT_BYTES: usize = 256;
+/// The most output that is charged to a connection. The rest is its responses'.
+const OWN_OUTPUT_BYTES: usize = 320 << 10;
+/// The bytes that one turn writes, if it has no more connections to write than leaves each the least.
+const TURN_WRITE_BYTES: usize = 1 << 20;
+const LEAST_WRITE_BYTES: usize = 64 << 10;
+/// The most that is read and thrown away after a connection's last response.
+const LINGER_BYTES: usize = 256 << 10;
+/// More requests at once than this, none of which has a valid token, are a flood.
+const FLOOD_REQUESTS: u32 = 16;
+
+pub(super) struct Connection {
+    generation: u32,
+    socket: Socket,
+    pub framing: framing::Connection,
+    pub status: Arc<ConnectionStatus>,
+    phase: Phase,
+    group: u8,
+    /// The index of each request that is open, or whose response waits for the client.
+    pub requests: foldhash::HashMap<framing::RequestId, u32>,
+    pub live_responses: u32,
+    /// The requests whose responses have been blocked since the last review.
+    pub blocked: Vec<RequestId>,
+    pub reviewed_at: Instant,
+    /// The tenant that is charged for the connection.
+    pub payer: Tenant,
+    /// The tenant of its latest request, in whose turn it is read.
+    reader: Tenant,
+    /// Whether the socket may have bytes, or its end.
+    is_readable: bool,
+    has_hung_up: bool,
+    /// Since when the connection has waited to be read, while it is in a queue for that and during its read.
+    queued_at: Option<Instant>,
+    is_touched: bool,
+    has_spoken: bool,
+    has_written: bool,
+    has_had_request: bool,
+    was_inside_head: bool,
+    /// The requests of this turn, and whether there have ever been more than [`FLOOD_REQUESTS`].
+    turn_requests: u32,
+    has_flooded: bool,
+    /// The bytes of small pieces since the last write.
+    pub given_bytes: usize,
+    /// Since when the socket has taken nothing.
+    full_since: Option<Instant>,
+    /// The uploads for whose sake the connection is not read, and when that number last changed.
+    pauses: u32,
+    paused_at: Instant,
+    /// Until then, no upload that shares the connection may pause it to wait for memory.
+    pub unpaused_until: Instant,
+    backlog_until: Instant,
+    last_read: Instant,
+    /// When a request or a response last made progress.
+    pub last_used: Instant,
+    /// When the connection was opened, or last ended a request with a valid token.
+    last_served: Instant,
+    kept: Vec<Task<()>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Open,
+    /// It takes no more requests, and ends when it has answered the open ones.
+    Closing,
+    /// It has closed its side, and has thrown away this many bytes since.
+    Lingering(usize),
+    /// It is removed at the end of this turn.
+    Broken,
+}
+
+/// A connection whose turn it is to be read.
+pub(crate) struct Reading {
+    pub id: ConnectionId,
+    pub tenant: Tenant,
+}
+
+impl Connection {
+    pub fn note_tenant(&mut self, tenant: Tenant) {
+        self.reader = tenant;
+        self.payer = match self.payer {
+            payer if tenant == payer || tenant == Tenant::UNAUTHENTICATED => payer,
+            Tenant::UNAUTHENTICATED => tenant,
+            _ => Tenant::DEFAULT,
+        };
+    }
+
+    pub fn add_request(&mut self, stream: framing::RequestId, index: u32, head: &Head, now: Instant) -> Arrival {
+        self.requests.insert(stream, index);
+        (self.has_had_request, self.was_inside_head, self.last_used) = (true, false, now);
+        self.turn_requests += 1;
+        self.has_flooded |= self.turn_requests.max(self.requests.len() as u32) > FLOOD_REQUESTS;
+        Arrival {
+            received_at: self.queued_at.unwrap_or(now),
+            is_multiplexed: head.version() == Version::HTTP_2,
+            is_alone: self.requests.len() == 1,
+            has_accept_backlog: now < self.backlog_until,
+            declared_bytes: head.declared_bytes(),
+        }
+    }
+
+    pub fn remove_request(&mut self, stream: framing::RequestId, is_live: bool, now: Instant) {
+        self.requests.remove(&stream);
+        self.live_responses -= u32::from(is_live);
+        self.last_used = now;
+        if !self.is_anonymous() {
+            self.last_served = now;
+        }
+    }
+
+    pub fn count_pause(&mut self, is_pausing: bool, now: Instant) {
+        self.pauses = if is_pausing { self.pauses + 1 } else { self.pauses - 1 };
+        self.paused_at = now;
+    }
+
+    fn is_anonymous(&self) -> bool {
+        self.payer == Tenant::UNAUTHENTICATED
+    }
+
+    /// Whether its next read costs a signature.
+    fn awaits_signature(&self) -> bool {
+        !self.has_written && self.phase == Phase::Open && self.framing.is_handshaking()
+    }
+
+    fn may_read_socket(&self) -> bool {
+        match self.phase {
+            Phase::Open | Phase::Closing => self.pauses == 0 && self.framing.wants_input(),
+            Phase::Lingering(_) => true,
+            Phase::Broken => false,
+        }
+    }
+
+    fn has_events(&self) -> bool {
+        matches!(self.phase, Phase::Open | Phase::Closing) && self.pauses == 0 && self.framing.has_events()
+    }
+
+    /// Writes about `budget_bytes` at most.
+    pub fn write(&mut self, budget_bytes: usize, now: Instant) {
+        self.given_bytes = 0;
+        if !self.may_write() {
+            return;
+        }
+        let mut writer = BoundedWriter { socket: &mut self.socket, budget_bytes, is_full: false };
+        match self.framing.write_to(&mut writer) {
+            Ok(bytes) => self.has_written |= bytes > 0,
+            Err(_) => self.phase = Phase::Broken,
+        }
+        self.full_since = writer.is_full.then_some(now);
+    }
+
+    fn may_write(&self) -> bool {
+        self.full_since.is_none() && matches!(self.phase, Phase::Open | Phase::Closing) && self.framing.wants_write()
+    }
+
+    /// Tells the pools what the connection holds, and whether it is waiting for its client.
+    fn publish(&mut self) {
+        if self.requests.capacity() > 64 && self.requests.len() < self.requests.capacity() / 8 {
+            self.requests.shrink_to(2 * self.requests.len());
+        }
+        let is_proven = self.has_had_request && !self.is_anonymous();
+        let base_bytes = if is_proven { CONNECTION_BYTES } else { NEW_CONNECTION_BYTES - CHARGE_STEP_BYTES };
+        let output_bytes = self.full_since.map_or(0, |_| self.framing.unsent_bytes().min(OWN_OUTPUT_BYTES));
+        let held_bytes = self.framing.held_bytes() + output_bytes + self.requests.capacity() * REQUEST_SLOT_BYTES;
+        let idle_since = if self.is_anonymous() && self.has_flooded {
+            // It counts as stalled from the start, or honest connections would be evicted to make room for its first second.
+            Some(Instant::default())
+        } else if self.is_anonymous() || self.requests.is_empty() && self.queued_at.is_none() {
+            Some(self.last_served)
+        } else {
+            self.full_since
+        };
+        let attended_since = self.full_since.or((self.pauses == 0).then_some(self.paused_at));
+        let activity = Activity { has_spoken: self.has_spoken, idle_since, attended_since };
+        let bytes = (base_bytes + held_bytes.max(1)).next_multiple_of(CHARGE_STEP_BYTES);
+        self.status.update(self.payer, bytes, activity);
+    }
+}
+
+impl Door {
+    pub(super) fn open_connection(&mut self, Newcomer { mut socket, status, group, was_backlogged }: Newcomer) {
+        let (index, now) = (self.connections.vacant_key() as u32, self.now);
+        let id = ConnectionId { index, generation: self.next_generation() };
+        let is_watched = match &mut socket {
+            Socket::Tcp(stream) => {
+                if self.poller.is_none() {
+                    self.poller = Poller::new().ok();
+                }
+                self.poller.as_ref().is_some_and(|poller| poller.watch(stream, index).is_ok())
+            }
+            Socket::Memory(socket) => {
+                socket.waker = self.mailbox.waker(move || Order::Ready(id));
+                socket.waker.wake_by_ref();
+                true
+            }
+        };
+        let phase = if status.set_id(id) && is_watched { Phase::Open } else { Phase::Broken };
+        self.connections.insert(Box::new(Connection {
+            generation: id.generation,
+            socket,
+            framing: framing::Connection::new(LIMITS, self.tls.clone()),
+            status,
+            phase,
+            group,
+            requests: foldhash::HashMap::default(),
+            live_responses: 0,
+            blocked: Vec::new(),
+            reviewed_at: now,
+            payer: self.first_tenant,
+            reader: self.first_tenant,
+            is_readable: false,
+            has_hung_up: false,
+            queued_at: None,
+            is_touched: false,
+            has_spoken: false,
+            has_written: false,
+            has_had_request: false,
+            was_inside_head: false,
+            turn_requests: 0,
+            has_flooded: false,
+            given_bytes: 0,
+            full_since: None,
+            pauses: 0,
+            paused_at: Instant::default(),
+            unpaused_until: Instant::default(),
+            backlog_until: if was_backlogged { now + ACCEPT_BACKLOG_LASTS } else { Instant::default() },
+            last_read: now,
+            last_used: now,
+            last_served: now,
+            kept: Vec::new(),
+        }));
+        let limit = if self.tls.is_some() { TLS_HANDSHAKE_TIMEOUT } else { STALL_TIMEOUT };
+        self.timers.set(Timer::Connection(index), now + limit);
+        self.touch(index);
+    }
+
+    fn connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        let connection = self.connections.get_mut(id.index as usize)?;
+        (connection.generation == id.generation).then_some(connection)
+    }
+
+    /// Has the connection settled at the end of this turn.
+    pub(super) fn touch(&mut self, index: u32) {
+        if !std::mem::replace(&mut self.connections[index as usize].is_touched, true) {
+            self.touched.push(index);
+        }
+    }
+
+    pub(crate) fn poll_sockets(&mut self) {
+        if let Some(mut poller) = self.poller.take() {
+            poller.take_ready(|readiness| self.note_ready(readiness));
+            self.poller = Some(poller);
+        }
+    }
+
+    pub(super) fn note_ready_in_memory(&mut self, id: ConnectionId) {
+        if self.connection(id).is_some() {
+            self.note_ready(Readiness { index: id.index, is_readable: true, is_writable: true, has_hung_up: false });
+        }
+    }
+
+    fn note_ready(&mut self, Readiness { index, is_readable, is_writable, has_hung_up }: Readiness) {
+        let Some(connection) = self.connections.get_mut(index as usize) else { return };
+        connection.is_readable |= is_readable;
+        connection.has_hung_up |= has_hung_up;
+        let was_full = is_writable && connection.full_since.take().is_some();
+        if was_full || has_hung_up {
+            self.touch(index);
+        }
+        self.queue_for_reading(index);
+    }
+
+    fn queue_for_reading(&mut self, index: u32) {
+        let connection = &mut self.connections[index as usize];
+        // Nobody is left to answer, and its last bytes would be dear, or cannot be read yet.
+        if connection.has_hung_up
+            && (connection.awaits_signature() || !connection.may_read_socket() && !connection.has_events())
+        {
+            connection.phase = Phase::Broken;
+        }
+        let has_input = connection.is_readable && connection.may_read_socket() || connection.has_events();
+        if !has_input || connection.queued_at.is_some() {
+            return;
+        }
+        connection.queued_at = Some(self.now);
+        let id = ConnectionId { index, generation: connection.generation };
+        if connection.awaits_signature() {
+            self.handshakes.push_back((id, self.now));
+        } else {
+            self.ready.push(connection.reader, id);
+        }
+    }
+
+    pub(crate) fn next_to_read(&mut self) -> Option<Reading> {
+        loop {
+            let id = self.ready.pop()?;
+            if let Some(connection) = self.connection(id) {
+                return Some(Reading { id, tenant: connection.reader });
+            }
+        }
+    }
+
+    /// The connection that gets the next signature. That is the oldest, unless they have a backlog.
+    pub(crate) fn next_handshake(&mut self) -> Option<Reading> {
+        loop {
+            let &(oldest, since) = self.handshakes.front()?;
+            let is_backlogged = self.connection(oldest).is_some() && self.now - since >= HANDSHAKES_BACKLOGGED_AFTER;
+            let (id, _) = if is_backlogged { self.handshakes.pop_back() } else { self.handshakes.pop_front() }?;
+            if let Some(connection) = self.connection(id) {
+                return Some(Reading { id, tenant: connection.reader });
+            }
+        }
+    }
+
+    /// Whether a handshake has waited so long that its client counts as kept from its streams.
+    pub(crate) fn note_overdue_handshakes(&mut self) -> bool {
+        let is_overdue = self.handshakes.front().is_some_and(|&(_, since)| self.now - since >= NOTE_KEPT_AWAY_EVERY / 2);
+        if is_overdue {
+            self.deliveries.push_back(Delivery::KeptAway);
+        }
+        is_overdue
+    }
+
+    /// Reads the socket once, and returns how many bytes are to be decoded. `None` if nothing is.
+    pub(crate) fn read_socket(&mut self, index: u32, buffer: &mut [u8]) -> Option<usize> {
+        self.touch(index);
+        let connection = &mut *self.connections[index as usize];
+        // The bytes that it holds come first, so that it never holds more than one read.
+        if connection.has_events() {
+            return Some(0);
+        }
+        if !connection.is_readable || !connection.may_read_socket() {
+            return None;
+        }
+        match connection.socket.read(buffer) {
+            Ok(count @ 1..) => {
+                let is_drained = count < buffer.len() && connection.socket.reports_after_short_read();
+                connection.is_readable = !is_drained || connection.has_hung_up;
+                (connection.has_spoken, connection.last_read) = (true, self.now);
+                let Phase::Lingering(discarded) = connection.phase else { return Some(count) };
+                let is_too_much = discarded + count > LINGER_BYTES && !connection.status.has_keepers();
+                connection.phase = if is_too_much { Phase::Broken } else { Phase::Lingering(discarded + count) };
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => connection.is_readable = false,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            // A client that has closed its side has given up. It still gets what has been answered already.
+            Ok(0) | Err(_) => {
+                connection.write(LEAST_WRITE_BYTES, self.now);
+                connection.phase = Phase::Broken;
+            }
+        }
+        None
+    }
+
+    pub(crate) fn framing(&mut self, index: u32) -> &mut framing::Connection {
+        &mut self.connections[index as usize].framing
+    }
+
+    /// Whether to go on decoding the connection's input.
+    pub(crate) fn may_decode(&self, index: u32) -> bool {
+        let connection = &self.connections[index as usize];
+        connection.pauses == 0 && connection.phase != Phase::Broken
+    }
+
+    /// Ends the connection's read. If it has more, it goes to the end of its tenant's line.
+    pub(crate) fn end_reading(&mut self, index: u32) {
+        self.connections[index as usize].queued_at = None;
+        self.queue_for_reading(index);
+    }
+
+    /// Ends all requests of a connection whose client has broken the protocol. The framing still tells it why.
+    pub(crate) fn fail_connection(&mut self, index: u32) {
+        let connection = &mut self.connections[index as usize];
+        if connection.phase == Phase::Open {
+            connection.phase = Phase::Closing;
+        }
+        self.lose_requests(index);
+    }
+
+    fn lose_requests(&mut self, index: u32) {
+        let requests = Vec::from_iter(self.connections[index as usize].requests.values().copied());
+        requests.into_iter().for_each(|request| self.lose_request(request));
+    }
+
+    pub(super) fn evict_connection(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connection(id).filter(|it| it.phase != Phase::Broken) {
+            freshet_metrics::count_eviction();
+            connection.phase = Phase::Broken;
+            self.touch(id.index);
+        }
+    }
+
+    pub(super) fn keep_until_closed(&mut self, id: ConnectionId, task: Task<()>) {
+        let Some(connection) = self.connection(id) else { return };
+        connection.kept.push(task);
+        match connection.framing.version() {
+            Some(Version::HTTP_2) => connection.framing.dismiss(),
+            _ => connection.framing.close(),
+        }
+        self.touch(id.index);
+    }
+
+    /// Asks the clients of one group to leave. At shutdown it asks all, and soon closes those that have not left.
+    pub(super) fn dismiss(&mut self, group: Option<u8>) {
+        let connections = self.connections.iter().filter(|(_, it)| group.is_none_or(|group| it.group == group));
+        for index in Vec::from_iter(connections.map(|(index, _)| index as u32)) {
+            self.connections[index as usize].framing.dismiss();
+            self.touch(index);
+            if self.is_shutting_down {
+                self.timers.set(Timer::Connection(index), self.now + SHUTDOWN_GRACE);
+            }
+        }
+    }
+
+    /// Handles the connection's one timer, which fires at least as often as a connection may stall.
+    pub(super) fn check_connection(&mut self, index: u32) {
+        let (connection, now) = (&mut *self.connections[index as usize], self.now);
+        let is_kept = connection.status.has_keepers() && !self.is_shutting_down;
+        let is_live = connection.live_responses > 0 || is_kept;
+        let is_between_requests = connection.has_had_request
+            && !connection.is_anonymous()
+            && connection.requests.is_empty()
+            && connection.full_since.is_none()
+            && !connection.framing.is_inside_head();
+        let (due, next_phase) = match connection.phase {
+            Phase::Open if connection.framing.is_handshaking() => (now, Phase::Broken),
+            Phase::Open if self.is_shutting_down => (now, Phase::Closing),
+            _ if is_live => (now + STALL_TIMEOUT, connection.phase),
+            Phase::Open if is_between_requests => (connection.last_used + IDLE_TIMEOUT, Phase::Closing),
+            Phase::Open => (connection.last_used + STALL_TIMEOUT, Phase::Closing),
+            Phase::Closing => (connection.last_used + CLOSE_TIMEOUT, Phase::Broken),
+            Phase::Lingering(_) | Phase::Broken => (now, Phase::Broken),
+        };
+        if now < due {
+            return self.timers.set(Timer::Connection(index), due.min(now + STALL_TIMEOUT));
+        }
+        connection.phase = next_phase;
+        if next_phase == Phase::Closing {
+            connection.framing.close();
+        }
+        self.timers.set(Timer::Connection(index), now + CLOSE_TIMEOUT);
+        self.touch(index);
+    }
+
+    /// Writes to each connection that this turn has touched, and removes those that have ended.
+    pub(crate) fn settle_connections(&mut self, mut on_removal: impl FnMut(u32)) {
+        let mut touched = std::mem::take(&mut self.touched);
+        let budget_bytes = (TURN_WRITE_BYTES / touched.len().max(1)).max(LEAST_WRITE_BYTES);
+        touched.retain(|&index| {
+            let phase = self.settle(index, budget_bytes);
+            if phase == Phase::Broken {
+                self.remove_connection(index);
+                on_removal(index);
+                return false;
+            }
+            let connection = &mut self.connections[index as usize];
+            connection.is_touched = connection.may_write();
+            connection.is_touched
+        });
+        debug_assert!(self.touched.is_empty(), "settling a connection touches no other");
+        self.touched = touched;
+    }
+
+    fn settle(&mut self, index: u32, budget_bytes: usize) -> Phase {
+        let (connection, now) = (&mut *self.connections[index as usize], self.now);
+        connection.write(budget_bytes, now);
+        connection.turn_requests = 0;
+        let is_inside_head = connection.framing.is_inside_head();
+        if is_inside_head && !connection.was_inside_head && connection.has_had_request {
+            connection.last_used = now;
+        }
+        connection.was_inside_head = is_inside_head;
+        if matches!(connection.phase, Phase::Open | Phase::Closing) && connection.framing.is_finished() {
+            let until = connection.last_read + LINGER;
+            let is_kept = connection.status.has_keepers() && !self.is_shutting_down;
+            connection.phase = if now < until || is_kept { Phase::Lingering(0) } else { Phase::Broken };
+            connection.socket.close_own_side();
+            self.timers.set(Timer::Connection(index), until);
+            self.lose_requests(index);
+        }
+        self.review_responses(index);
+        self.queue_for_reading(index);
+        let connection = &mut self.connections[index as usize];
+        connection.publish();
+        connection.phase
+    }
+
+    fn remove_connection(&mut self, index: u32) {
+        self.lose_requests(index);
+        self.timers.clear(Timer::Connection(index));
+        self.connections.remove(index as usize).status.release();
+        self.mailbox.connections.fetch_sub(1, Relaxed);
+    }
+}

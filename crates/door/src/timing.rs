@@ -1,0 +1,97 @@
+//! Every duration of the door, and the relations between them.
+
+use std::time::Duration;
+
+use freshet_admission::Patience;
+
+// Turns.
+
+/// The time over which a door counts its work, to tell whether it is busy enough to tick.
+pub const BUSY_WINDOW: Duration = Duration::from_millis(8);
+
+/// The time for which one turn may shake hands.
+pub const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
+
+/// Once a handshake has waited this long, the newest go first. The oldest are then about to be given up, and a
+/// signature for a client that leaves is wasted.
+pub const HANDSHAKES_BACKLOGGED_AFTER: Duration = Duration::from_millis(250);
+
+// Accepting and closing connections.
+
+/// How long a client has for its TLS handshake. It allows for a few retransmissions on a bad
+/// network.
+pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long the listener sleeps after `accept` fails, so that evicted connections can close their
+/// files.
+pub const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(250);
+
+/// How long new connections may wait for memory, in all, without the accept queue running empty.
+/// After that the queue counts as a standing backlog and not as a burst.
+pub const ACCEPT_BACKLOG_AFTER: Duration = Duration::from_millis(500);
+
+/// After how long, and then how often, a standing backlog counts as keeping clients from their streams.
+pub const NOTE_KEPT_AWAY_EVERY: Duration = Duration::from_secs(1);
+
+/// How long a connection that came through a standing backlog assumes that the backlog is still
+/// there. It covers the connection's first request.
+pub const ACCEPT_BACKLOG_LASTS: Duration = Duration::from_secs(1);
+
+/// How long a connection of the admin port has for its handshake and request, before a newer one may
+/// take its memory. The port's 200 connections can so turn over ten times a second.
+pub const SHED_CONNECTION_AFTER: Duration = Duration::from_millis(100);
+
+/// How long a connection stays open between requests. A request that crosses the close is lost, so the other side
+/// should close first. Envoy keeps an idle connection for an hour, and Google's balancers for ten minutes.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(3690);
+
+/// How long any other connection may go without progress, unless it has a live response: one that has sent no request
+/// or only part of one, has no valid token, or leaves a response unread.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// How long a connection that was closed for such a reason has to take what is left.
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// For how long after a client's last bytes its socket stays half open. Closing a socket to which more bytes come
+/// resets the connection, and the client might see the reset instead of its response.
+pub const LINGER: Duration = Duration::from_secs(1);
+
+/// How long a connection is silent before TCP probes it, and the time between the probes.
+pub const TCP_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How long an idle connection stays open at shutdown, for a request that is already on the network.
+pub const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
+
+/// How long shutdown waits for requests in flight. It is longer than the 10 s within which a
+/// request is promised an answer. It is shorter than [`UPLOAD_TIMEOUT`], so that one slow client
+/// cannot use up the time before a SIGKILL. A request whose body is cut off has no effect.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
+
+// Bodies.
+
+/// How long an evicted request has to release its memory before its whole connection is closed. If
+/// resetting the request has freed nothing by then, the client is not reading its socket.
+pub const EVICTION_GRACE: Duration = Duration::from_millis(250);
+
+/// How often the progress of a connection's blocked responses is measured, if it has many.
+pub const REVIEW_RESPONSES_EVERY: Duration = Duration::from_millis(100);
+
+/// How long a request's body may take to arrive, once it has its memory.
+pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a body may wait for memory.
+pub const UPLOAD_MEMORY_WAIT: Duration = Patience::Waits.longest_wait();
+
+/// The same if other requests share its connection. It is short because the connection is not read meanwhile, so
+/// its other uploads cannot finish, and they may be the ones that hold the memory.
+pub const SHARED_UPLOAD_MEMORY_WAIT: Duration = Duration::from_millis(250);
+
+/// For how long after such a wait has timed out the connection's other uploads are refused without one. So the
+/// connection is read for three quarters of the time, and a retry that honours `Retry-After` may wait again.
+pub const READ_AFTER_VAIN_PAUSE: Duration = SHARED_UPLOAD_MEMORY_WAIT.saturating_mul(3);
+
+// The last request to be accepted at shutdown still has its 10 s.
+const _: () = assert!(SHUTDOWN_GRACE.as_secs() + 10 < SHUTDOWN_TIMEOUT.as_secs());
+// An upload gets its own answer before its connection counts as stalled.
+const _: () =
+    assert!(UPLOAD_MEMORY_WAIT.as_secs() + UPLOAD_TIMEOUT.as_secs() < STALL_TIMEOUT.as_secs());

@@ -1,0 +1,185 @@
+//! One turn of a door: read, decode, hand over, collect, write.
+
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use freshet_admission::cost;
+use freshet_host::Instant;
+use rustls::ServerConfig;
+
+use crate::door::{Delivery, Reading};
+use crate::framing::{Event, Workspace};
+use crate::mailbox::Mailbox;
+use crate::timing::{HANDSHAKE_SLICE, NOTE_KEPT_AWAY_EVERY};
+use crate::{Application, Door, RequestId};
+
+/// The most bytes of one read.
+const READ_BYTES: usize = 64 << 10;
+/// The estimated [`cost`] of the reads of one turn. More would keep answers and the thread's other tasks waiting.
+const TURN_COST: u32 = 2000;
+/// The cost after which a connection's further requests wait for its next place in the line.
+const CONNECTION_COST: u32 = 1000;
+/// The cost of one read's system call, and that of decoding one request and handing it over.
+const READ_COST: u32 = 3;
+const REQUEST_COST: u32 = 2;
+
+/// A door with its application.
+pub(crate) struct Turns<A: Application> {
+    pub door: Door,
+    application: A,
+    /// By the index of the connection. Each is made for its connection's first request.
+    clients: Vec<Option<A::Client>>,
+    buffer: Box<[u8]>,
+    workspace: Workspace,
+    waker: Waker,
+    /// Until then, handshakes give way to reads that are waiting.
+    handshakes_yield_until: Instant,
+    next_note_of_handshakes: Instant,
+}
+
+impl<A: Application> Turns<A> {
+    pub fn new(application: A, mailbox: Arc<Mailbox>, tls: Option<Arc<ServerConfig>>) -> Self {
+        Self {
+            waker: mailbox.clone().into(),
+            door: Door::new(mailbox, tls, application.first_tenant()),
+            application,
+            clients: Vec::new(),
+            buffer: vec![0; READ_BYTES].into(),
+            workspace: Workspace::default(),
+            handshakes_yield_until: Instant::default(),
+            next_note_of_handshakes: Instant::default(),
+        }
+    }
+
+    /// Returns how many requests and pieces of responses the turn had.
+    pub fn take_turn(&mut self) -> u32 {
+        self.door.mailbox.silence();
+        self.door.read_clock();
+        self.door.obey_orders();
+        self.door.poll_sockets();
+        self.deliver();
+        self.read_connections();
+        self.shake_hands();
+
+        self.door.read_clock();
+        while self.door.fire_timer() {
+            self.deliver();
+        }
+        // Everything that can have woken the door so far is looked at below.
+        self.door.mailbox.silence();
+        self.door.obey_orders();
+        self.deliver();
+        self.application.end_turn(&mut self.door, &mut Context::from_waker(&self.waker));
+        self.door.settle_connections(|index| {
+            self.clients.get_mut(index as usize).map(Option::take);
+        });
+        std::mem::take(&mut self.door.work)
+    }
+
+    fn deliver(&mut self) {
+        deliver(&mut self.door, &mut self.application);
+    }
+
+    fn read_connections(&mut self) {
+        let mut spent = 0;
+        while spent < TURN_COST
+            && let Some(reading) = self.door.next_to_read()
+        {
+            spent += self.read(reading);
+        }
+    }
+
+    /// A signature can take milliseconds. So handshakes get at most half of the time while other reads wait, and the
+    /// sockets are polled between them, which shows whose clients have left.
+    fn shake_hands(&mut self) {
+        if self.door.now() >= self.next_note_of_handshakes && self.door.note_overdue_handshakes() {
+            self.next_note_of_handshakes = self.door.now() + NOTE_KEPT_AWAY_EVERY / 2;
+        }
+        if !self.door.ready.is_empty() && self.door.now() < self.handshakes_yield_until {
+            return;
+        }
+        let mut spent = Duration::ZERO;
+        while spent < HANDSHAKE_SLICE
+            && let Some(reading) = self.door.next_handshake()
+        {
+            let began = self.door.admission().host.now();
+            self.read(reading);
+            self.door.read_clock();
+            spent += self.door.now() - began;
+            self.handshakes_yield_until = self.door.now() + spent;
+        }
+    }
+
+    /// Reads a connection once, and handles what it has sent. Returns the cost of that.
+    fn read(&mut self, Reading { id, tenant }: Reading) -> u32 {
+        let count = self.door.read_socket(id.index, &mut self.buffer);
+        self.door.read_cost = READ_COST + cost::of_reading(count.unwrap_or(0));
+        if let Some(count) = count {
+            self.decode(id.index, count);
+        }
+        self.door.end_reading(id.index);
+        self.door.ready.spend(tenant, self.door.read_cost);
+        self.door.read_cost
+    }
+
+    fn decode(&mut self, connection: u32, count: usize) {
+        let Self { door, application, clients, buffer, workspace, .. } = self;
+        let mut input = door.framing(connection).receive(workspace, &buffer[..count]);
+        while door.read_cost < CONNECTION_COST && door.may_decode(connection) {
+            let Some(event) = door.framing(connection).next_event(&mut input) else { return };
+            match event {
+                Event::Request { id, head, body } => {
+                    if clients.len() <= connection as usize {
+                        clients.resize_with(connection as usize + 1, || None);
+                    }
+                    let client = clients[connection as usize].get_or_insert_with(|| application.connect());
+                    let request = door.begin_request(connection, id, head);
+                    door.read_cost += REQUEST_COST;
+                    application.head(door, client, request, head);
+                    door.obey_new_handlers();
+                    if let Some(bytes) = body {
+                        take_piece(door, application, request, bytes, true);
+                    }
+                }
+                Event::Body { id, bytes, is_last } => {
+                    if let Some(request) = door.request_of(connection, id) {
+                        take_piece(door, application, request, bytes, is_last);
+                    }
+                }
+                Event::Reset(id) => {
+                    if let Some(request) = door.request_of(connection, id) {
+                        door.lose_request(request.index);
+                    }
+                }
+                Event::Unblocked(id) => {
+                    if let Some(request) = door.request_of(connection, id) {
+                        door.unblock(request);
+                    }
+                }
+                Event::Failed(reason) => {
+                    tracing::debug!(reason, "closing a client's connection");
+                    door.fail_connection(connection);
+                }
+            }
+            deliver(door, application);
+        }
+        door.framing(connection).put_back(input);
+    }
+}
+
+fn take_piece(door: &mut Door, application: &mut impl Application, request: RequestId, bytes: &[u8], is_last: bool) {
+    if let Some(body) = door.take_piece(request, bytes, is_last) {
+        application.body(door, request, Ok(body));
+    }
+}
+
+fn deliver(door: &mut Door, application: &mut impl Application) {
+    while let Some(delivery) = door.next_delivery() {
+        match delivery {
+            Delivery::Notice(request, notice) => application.notice(door, request, notice),
+            Delivery::Body(request, body) => application.body(door, request, body),
+            Delivery::KeptAway => application.note_kept_away(NOTE_KEPT_AWAY_EVERY),
+        }
+    }
+}
