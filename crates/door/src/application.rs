@@ -99,7 +99,9 @@ pub struct Body<'a> {
 /// Why a body has not been received. The request is still to be answered, and the door discards the rest of its body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BodyError {
-    TooLarge { limit_bytes: usize },
+    TooLarge {
+        limit_bytes: usize,
+    },
     NoMemory,
     /// The client took longer than [`UPLOAD_TIMEOUT`](crate::UPLOAD_TIMEOUT).
     TimedOut,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use freshet_admission::{Admission, ClientPool, MemoryPermit};
 use freshet_host::ThreadPool;
+use futures::future::{AbortHandle, Abortable};
 use tokio::sync::oneshot;
 use tokio_util::sync::WaitForCancellationFuture;
 
@@ -47,6 +48,20 @@ impl RequestHandle {
     /// Allows `pool` to reclaim `memory`, which must be from it, by ending the request.
     pub fn hold(&self, pool: &ClientPool, memory: MemoryPermit) -> Arc<EvictableMemory> {
         EvictableMemory::new(pool, memory, self.clone(), Eviction::Reset)
+    }
+
+    /// Runs `wait`, and counts `memory`, which must be from the pool for uploads, as a stalled upload meanwhile.
+    /// Returns `None` if the pool evicts it.
+    pub async fn wait_as_upload<T>(
+        &self,
+        memory: MemoryPermit,
+        wait: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (evict, evicted) = AbortHandle::new_pair();
+        let Admission { uploads, host, .. } = self.admission();
+        let memory = EvictableMemory::new(uploads, memory, self.clone(), Eviction::Abort(evict));
+        memory.begin_transfer(host.now());
+        Abortable::new(wait, evicted).await.ok()
     }
 
     /// Runs `keeping` until it ends, or the client has closed the connection. The connection is not idle meanwhile.

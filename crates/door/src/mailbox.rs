@@ -41,10 +41,16 @@ pub(crate) enum Order {
     KeepUntilClosed(ConnectionId, Box<Task<()>>),
     /// The request's handler, or its wait for memory, has been woken.
     Poll(RequestId),
-    Receive { request: RequestId, limit_bytes: usize, sender: BodySender },
+    Receive {
+        request: RequestId,
+        limit_bytes: usize,
+        sender: BodySender,
+    },
     RefuseUpload(RequestId),
     Reset(RequestId),
-    Dismiss { group: u8 },
+    Dismiss {
+        group: u8,
+    },
     NoteKeptAway,
     ShutDown,
 }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use freshet_admission::{ClientPool, Holder, MemoryPermit, Registration, Tenant};
 use freshet_host::Instant;
+use futures::future::AbortHandle;
 use parking_lot::Mutex;
 
 use crate::RequestHandle;
@@ -150,9 +151,9 @@ pub struct EvictableMemory {
 
 /// How a request is ended to free its memory. If that has not worked within [`EVICTION_GRACE`], its
 /// connection is closed.
-#[derive(Clone, Copy)]
 pub(crate) enum Eviction {
     RefuseUpload,
+    Abort(AbortHandle),
     Reset,
 }
 
@@ -201,7 +202,7 @@ impl EvictableMemory {
     }
 
     /// Starts the idle clock, which only the client's progress resets.
-    pub fn begin_transfer(&self, now: Instant) {
+    pub(crate) fn begin_transfer(&self, now: Instant) {
         self.state.lock().idle_since = Some(now);
     }
 
@@ -240,9 +241,10 @@ impl Holder for EvictableMemory {
             return connection.evict();
         }
         freshet_metrics::count_eviction();
-        connection.mailbox.post(match self.eviction {
-            Eviction::RefuseUpload => Order::RefuseUpload(*request),
-            Eviction::Reset => Order::Reset(*request),
-        });
+        match &self.eviction {
+            Eviction::RefuseUpload => connection.mailbox.post(Order::RefuseUpload(*request)),
+            Eviction::Abort(wait) => wait.abort(),
+            Eviction::Reset => connection.mailbox.post(Order::Reset(*request)),
+        }
     }
 }

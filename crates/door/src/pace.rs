@@ -9,15 +9,12 @@
 //! A tick gathers many requests for each system call, submission and wake-up.
 
 use std::future::poll_fn;
-use std::os::fd::RawFd;
 use std::task::Poll;
 use std::time::Duration;
 
 use freshet_host::{Host, Instant, yield_now};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 
 use crate::Application;
 use crate::timing::BUSY_WINDOW;
@@ -34,14 +31,14 @@ pub(crate) async fn run(mut turns: Turns<impl Application>) {
     let mailbox = turns.door.mailbox.clone();
     let host = &mailbox.admission.host;
     let (mut meter, mut alarm) = (BusyMeter::default(), Alarm::default());
-    let mut sockets: Option<AsyncFd<RawFd>> = None;
+    let mut sockets = None;
     loop {
         let work = turns.take_turn();
         if turns.door.is_over() {
             return;
         }
-        let is_busy = meter.count(work, turns.door.now())
-            && turns.door.open_requests() >= BUSY_OPEN_REQUESTS;
+        let is_busy =
+            meter.count(work, turns.door.now()) && turns.door.open_requests() >= BUSY_OPEN_REQUESTS;
         if is_busy {
             sockets = None;
         }
@@ -49,11 +46,11 @@ pub(crate) async fn run(mut turns: Turns<impl Application>) {
             yield_now().await;
             continue;
         }
-        if let Some(file) = turns.door.poller_file().filter(|_| !is_busy && sockets.is_none()) {
-            sockets = AsyncFd::with_interest(file, Interest::READABLE).ok();
+        if let Some(poller) = turns.door.poller().filter(|_| !is_busy && sockets.is_none()) {
+            sockets = poller.watch_with_runtime().ok();
         }
         // A door whose sockets the runtime cannot watch ticks too.
-        if is_busy || turns.door.poller_file().is_some() && sockets.is_none() {
+        if is_busy || turns.door.poller().is_some() && sockets.is_none() {
             host.sleep(Duration::from_micros(1)).await;
             continue;
         }

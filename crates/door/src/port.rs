@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::mailbox::{Mailbox, Newcomer, Order};
 use crate::memory::{ConnectionStatus, NEW_CONNECTION_BYTES};
-use crate::socket::{MemorySocket, Socket};
+use crate::socket::{MemorySocket, Socket, watch_with_runtime};
 use crate::timing::{
     ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, NOTE_KEPT_AWAY_EVERY, SHED_CONNECTION_AFTER,
     SHUTDOWN_TIMEOUT, STALL_TIMEOUT, TCP_KEEP_ALIVE_INTERVAL,
@@ -149,7 +149,9 @@ impl Port {
                 }
             };
             let Some(stream) = stream else { continue };
-            served.retain(|it: &Weak<ConnectionStatus>| it.upgrade().is_some_and(|it| !it.is_released()));
+            served.retain(|it: &Weak<ConnectionStatus>| {
+                it.upgrade().is_some_and(|it| !it.is_released())
+            });
             while !self.admission.connections.admits(self.first_tenant, priority::CONNECTION)
                 && self.shed(&served).await
             {}
@@ -177,9 +179,13 @@ impl Port {
 
     /// Serves a connection that no listener has accepted, once it has its memory. The future that this returns
     /// resolves when the connection has ended.
-    pub async fn connect<D: Duplex + 'static>(&self, duplex: D) -> impl Future<Output = ()> + use<D> {
+    pub async fn connect<D: Duplex + 'static>(
+        &self,
+        duplex: D,
+    ) -> impl Future<Output = ()> + use<D> {
         let (_on_close, closed) = oneshot::channel();
-        let socket = MemorySocket { duplex: Box::new(duplex), waker: Waker::noop().clone(), _on_close };
+        let socket =
+            MemorySocket { duplex: Box::new(duplex), waker: Waker::noop().clone(), _on_close };
         if let Some(memory) = self.take_memory().await {
             self.give(Socket::Memory(socket.into()), memory, false);
         }
@@ -192,14 +198,22 @@ impl Port {
     }
 
     /// Gives the socket to the door that has the fewest connections. Doors with equally many take turns.
-    fn give(&self, socket: Socket, memory: MemoryPermit, was_backlogged: bool) -> Arc<ConnectionStatus> {
+    fn give(
+        &self,
+        socket: Socket,
+        memory: MemoryPermit,
+        was_backlogged: bool,
+    ) -> Arc<ConnectionStatus> {
         let accepted = self.accepted.fetch_add(1, Relaxed);
         let in_turn = self.doors.iter().cycle().skip(accepted % self.doors.len());
         let door = in_turn.take(self.doors.len()).min_by_key(|door| door.connections.load(Relaxed));
         let door = door.expect("a port has a door");
         door.connections.fetch_add(1, Relaxed);
-        let (status, group) = (ConnectionStatus::new(door, memory), (accepted % CLIENT_GROUPS) as u8);
-        door.post(Order::Open(Newcomer { socket, status: status.clone(), group, was_backlogged }.into()));
+        let (status, group) =
+            (ConnectionStatus::new(door, memory), (accepted % CLIENT_GROUPS) as u8);
+        door.post(Order::Open(
+            Newcomer { socket, status: status.clone(), group, was_backlogged }.into(),
+        ));
         status
     }
 
@@ -234,14 +248,15 @@ impl Drop for Port {
 fn adopt(listener: TcpListener) -> Listener {
     let adopt = || -> io::Result<_> {
         let listener = mio::net::TcpListener::from_std(listener.into_std()?);
-        AsyncFd::with_interest(listener, Interest::READABLE)
+        watch_with_runtime(listener)
     };
     adopt().expect("the runtime has watched this listener before")
 }
 
 fn tuned(stream: TcpStream) -> Socket {
-    let keep_alive =
-        TcpKeepalive::new().with_time(TCP_KEEP_ALIVE_INTERVAL).with_interval(TCP_KEEP_ALIVE_INTERVAL);
+    let keep_alive = TcpKeepalive::new()
+        .with_time(TCP_KEEP_ALIVE_INTERVAL)
+        .with_interval(TCP_KEEP_ALIVE_INTERVAL);
     // These fail only if the client is gone already, which the first read will find.
     let _ = stream.set_nodelay(true);
     let _ = SockRef::from(&stream).set_tcp_keepalive(&keep_alive);
@@ -249,8 +264,11 @@ fn tuned(stream: TcpStream) -> Socket {
 }
 
 /// Returns the socket once it has sent a byte, and `None` if it has ended or must give way first.
-async fn until_it_speaks(stream: TcpStream, displaced: impl Future<Output = ()>) -> Option<TcpStream> {
-    let stream = AsyncFd::with_interest(stream, Interest::READABLE).ok()?;
+async fn until_it_speaks(
+    stream: TcpStream,
+    displaced: impl Future<Output = ()>,
+) -> Option<TcpStream> {
+    let stream = watch_with_runtime(stream).ok()?;
     let peek = stream.async_io(Interest::READABLE, |stream| stream.peek(&mut [0]));
     let peeked = tokio::select! {
         biased;

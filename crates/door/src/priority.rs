@@ -25,6 +25,8 @@ pub const EARLY_TAIL: Priority = Priority::fraction(63, 64);
 pub const TAIL: Priority = Priority::fraction(7, 8).long_lived();
 /// Taking on another request, or the body of one.
 pub const MORE_REQUESTS: Priority = Priority::fraction(7, 8);
+/// A request that waits for that memory, in the pool for uploads.
+pub const WAITING_REQUEST: Priority = Priority::fraction(1, 2);
 /// Records that are read before their client is ready for them.
 pub const READ_AHEAD: Priority = Priority::fraction(1, 2);
 /// The body of a 401, which only explains it.

@@ -63,7 +63,8 @@ mod tests {
 
     #[test]
     fn a_tenant_with_one_connection_waits_for_one_quantum_of_a_tenant_with_thousands() {
-        let (mut ready, [crowd, single]) = (ReadyConnections::default(), [1, 2].map(Tenant::from_hash));
+        let (mut ready, [crowd, single]) =
+            (ReadyConnections::default(), [1, 2].map(Tenant::from_hash));
         let id = |index| ConnectionId { index, generation: 1 };
         (1..5000).for_each(|index| ready.push(crowd, id(index)));
         ready.push(single, id(0));

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use freshet_host::Duplex;
 use mio::net::TcpStream;
 use mio::{Events, Interest, Token};
+use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::oneshot;
 
@@ -107,6 +108,16 @@ impl Write for BoundedWriter<'_> {
     }
 }
 
+/// Has the runtime report when the file is readable.
+#[expect(
+    unsafe_code,
+    reason = "tokio has no safe way to watch a file that is not one of its own sockets"
+)]
+pub(crate) fn watch_with_runtime<T: AsRawFd + Into<OwnedFd>>(file: T) -> io::Result<AsyncFd<T>> {
+    // SAFETY: The value owns its descriptor, which therefore stays open and the same for as long as the value is held.
+    Ok(unsafe { AsyncFd::register_with_interest(file, tokio::io::Interest::READABLE) }?)
+}
+
 /// What the poller has reported of one socket.
 #[derive(Clone, Copy)]
 pub(crate) struct Readiness {
@@ -128,9 +139,9 @@ impl Poller {
         Ok(Self { poll: mio::Poll::new()?, events: Events::with_capacity(1024) })
     }
 
-    /// A file that is readable when a socket is ready.
-    pub fn file(&self) -> RawFd {
-        self.poll.as_raw_fd()
+    /// Has the runtime report when a socket is ready, until the result is dropped.
+    pub fn watch_with_runtime(&self) -> io::Result<AsyncFd<OwnedFd>> {
+        watch_with_runtime(self.poll.registry().as_fd().try_clone_to_owned()?)
     }
 
     /// Closing the socket ends this.

@@ -133,7 +133,8 @@ impl<A: Application> Turns<A> {
                     if clients.len() <= connection as usize {
                         clients.resize_with(connection as usize + 1, || None);
                     }
-                    let client = clients[connection as usize].get_or_insert_with(|| application.connect());
+                    let client =
+                        clients[connection as usize].get_or_insert_with(|| application.connect());
                     let request = door.begin_request(connection, id, head);
                     door.read_cost += REQUEST_COST;
                     application.head(door, client, request, head);
@@ -168,7 +169,13 @@ impl<A: Application> Turns<A> {
     }
 }
 
-fn take_piece(door: &mut Door, application: &mut impl Application, request: RequestId, bytes: &[u8], is_last: bool) {
+fn take_piece(
+    door: &mut Door,
+    application: &mut impl Application,
+    request: RequestId,
+    bytes: &[u8],
+    is_last: bool,
+) {
     if let Some(body) = door.take_piece(request, bytes, is_last) {
         application.body(door, request, Ok(body));
     }

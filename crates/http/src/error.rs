@@ -24,8 +24,6 @@ pub enum ApiError {
     Refused(Refusal, StreamTag),
     /// The token's subject has reached its limit on this `unit`, and would have had to wait so long.
     OverLimit { unit: &'static str, wait: Duration },
-    /// An overload has put a producer's appends out of order, and the producer is to send none for this long.
-    Paused { shortage: Shortage, pause: Duration },
 }
 
 impl ApiError {
@@ -78,7 +76,6 @@ impl ApiError {
         use Refusal::{Overloaded, StoreFull, Unavailable, Unknown};
         let seconds = match self {
             Self::OverLimit { wait, .. } => Patience::GivesUp.retry_after_s(*wait).into(),
-            Self::Paused { pause, .. } => pause.as_secs_f64().ceil() as u64,
             Self::Refused(Overloaded(_) | Unavailable | StoreFull | Unknown, _) => {
                 MIN_RETRY_AFTER_S.into()
             }
@@ -87,10 +84,10 @@ impl ApiError {
         Some(Duration::from_secs(seconds))
     }
 
-    /// The 429 for a request that would wait too long for CPU. It has no body and few headers,
+    /// The 429 for a request for which there is no memory. It has no body and few headers,
     /// since an overloaded node sends very many.
-    pub fn cpu_overload_response() -> ResponseBuilder {
-        let refusal = Refusal::Overloaded(Shortage::Cpu);
+    pub fn overload_response() -> ResponseBuilder {
+        let refusal = Refusal::Overloaded(Shortage::Memory);
         response_for(&refusal, StreamTag::unknown())
             .refused_for(freshet_metrics::count_refusal(&refusal))
     }
@@ -123,15 +120,6 @@ impl From<ApiError> for ResponseBuilder {
                     .static_header(Name::FreshetRefusalReason, "limit")
                     .refused_for(Some("limit"));
                 (response, format!("the token's subject is at its limit on {unit}"))
-            }
-            ApiError::Paused { shortage, .. } => {
-                freshet_metrics::count_refusal(&Refusal::Overloaded(shortage));
-                let response = ResponseBuilder::new(StatusCode::TOO_MANY_REQUESTS)
-                    .number(Name::RetryAfter, retry_after_s)
-                    .static_header(Name::FreshetOutcome, "refused")
-                    .static_header(Name::FreshetRefusalReason, shortage.name());
-                let advice = "the node is overloaded; pause this producer, then send its appends again in order";
-                (response, advice.to_owned())
             }
             ApiError::Refused(refusal, tag) => {
                 let reason = freshet_metrics::count_refusal(&refusal);

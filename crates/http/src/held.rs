@@ -7,7 +7,7 @@ use freshet_core::stream::{Op, Refusal, Terms};
 use freshet_node::Node;
 
 use crate::error::ApiError;
-use crate::transport::RequestContext;
+use crate::handler::RequestContext;
 
 /// Whether the op may create or delete a stream, whatever has become of its name since the op was sent.
 pub fn is_unsafe_when_late(op: &Op, terms: &Terms) -> bool {

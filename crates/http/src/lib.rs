@@ -2,14 +2,15 @@
 //!
 //! A client's request passes through these modules in order:
 //!
-//! 1. `transport` accepts the connection, and applies admission control.
+//! 1. The [door](freshet_door) accepts the connection, and decodes the request.
 //! 2. `auth` checks the request's token, host and origin.
 //! 3. `router` picks the module for the path, and `inputs` refuses what that module would ignore.
 //! 4. `streams` (the Durable Streams protocol) or `batch` (the batch calls) calls the node. For an
 //!    append, start at `streams/append.rs`.
 //! 5. `explain` gives the response its ID and timing, and counts, logs and traces the request.
 //!
-//! `admin` is the other port, over the same `transport` and `auth`. `tenancy` keeps each subject's
+//! `handler` has what a request needs that is answered by a future. `admin` is the other port, with a door of its own
+//! and the same `auth`. `tenancy` keeps each subject's
 //! limits, revocations and usage. `subscriptions` wakes workers when streams have new records.
 
 mod admin;
@@ -19,6 +20,7 @@ mod cluster_id;
 mod compression;
 mod error;
 mod explain;
+mod handler;
 mod held;
 mod inputs;
 mod json_text;
@@ -32,8 +34,6 @@ mod streams;
 mod subscriptions;
 mod tenancy;
 mod timing;
-mod transport;
-mod vectored;
 
 pub use admin::AdminServer;
 pub use auth::{
@@ -46,4 +46,3 @@ pub use port::Port;
 pub use router::{serve, serve_one};
 pub use subscriptions::WebhookTargets;
 pub use tenancy::{SubjectLimits, Tenants, USAGE_STREAM, UsageRecord, record_usage_now};
-pub use transport::{ConnectionExecutor, coalesce_wakeups};

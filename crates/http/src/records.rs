@@ -14,7 +14,6 @@ use smallvec::SmallVec;
 
 use crate::error::ApiError;
 use crate::json_text::{JsonText, unmarked};
-use crate::vectored::VectoredBytes;
 
 /// The most records in one body. Without a limit, splitting an array of one-digit numbers would
 /// take eight times its size in memory. The npm producer drops a batch that is refused, and by default
@@ -207,7 +206,7 @@ pub fn are_large(chunk: &Chunk) -> bool {
 }
 
 /// The same bytes as [`join`] gives, in pieces that share the records' memory.
-pub fn share(chunk: &Chunk) -> VectoredBytes {
+pub fn share(chunk: &Chunk) -> Vec<Bytes> {
     let is_json = chunk.info.settings.content_type.is_json();
     let [open, comma, close] = if is_json { ["[", ",", "]"] } else { [""; 3] };
     let records = chunk.spans.iter().flat_map(|Span { bodies, .. }| {
@@ -260,7 +259,6 @@ pub mod testing {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Buf;
     use freshet_core::{Seq, Timestamp};
     use http::StatusCode;
     use proptest::collection::vec;
@@ -272,8 +270,7 @@ mod tests {
     proptest! {
         #[test]
         fn shared_records_read_the_same_as_joined_ones(chunk in testing::awkward_chunk()) {
-            let mut shared = share(&chunk);
-            prop_assert_eq!(shared.copy_to_bytes(shared.remaining()), join(&chunk));
+            prop_assert_eq!(share(&chunk).concat(), join(&chunk));
         }
 
         #[test]

@@ -3,30 +3,13 @@
 use bytes::Bytes;
 use freshet_core::Offset;
 use freshet_core::stream::ContentType;
+pub use freshet_door::ResponseBody;
 use freshet_door::framing::{Name, ResponseHead};
-use futures::stream::BoxStream;
 use http::{HeaderName, HeaderValue, Response, StatusCode};
-
-use crate::vectored::VectoredBytes;
 
 /// A content security policy that keeps a browser from running a body as a page of this origin. Clients choose both
 /// the bytes of a stream and its content type, which may be HTML or SVG.
 pub const SANDBOX: &str = "sandbox; default-src 'none'";
-
-pub enum ResponseBody {
-    Full(Bytes),
-    /// A whole body that lies in several buffers. Boxed, to keep every other response small.
-    Vectored(Box<VectoredBytes>),
-    /// A body that is produced over time. Each item is sent as one frame. It must not be silent for
-    /// long, or its connection is closed as idle.
-    Streaming(BoxStream<'static, Bytes>),
-}
-
-impl Default for ResponseBody {
-    fn default() -> Self {
-        Self::Full(Bytes::new())
-    }
-}
 
 /// A response that is being made. It is boxed, so that handing it on moves one word.
 #[must_use]

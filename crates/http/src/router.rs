@@ -4,20 +4,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_admission::Tenant;
+use freshet_admission::{MIN_RETRY_AFTER_S, Tenant};
 use freshet_core::stream::Refusal;
 use freshet_door::framing::{Head, Name};
+use freshet_door::{Application, Door, RequestId};
 use freshet_host::{Duplex, Event};
 use freshet_node::{Node, RefusedStreams, Timeline};
-use http::{Method, Response, StatusCode};
+use http::{Method, StatusCode};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::auth::{
-    Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache, Keyring,
-};
+use crate::auth::{Access, AuthResult, Authenticator, ConnectionAuthCache, Keyring};
 use crate::error::ApiError;
 use crate::explain::RequestOutline;
+use crate::handler::{self, CountedConnection, RequestContext, Upload};
 use crate::inputs::RouteInputs;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::subscriptions::{
@@ -25,9 +25,6 @@ use crate::subscriptions::{
 };
 use crate::tenancy::Account;
 use crate::timing::PREFLIGHT_MAX_AGE_S;
-use crate::transport::{
-    self, ConnectionHandler, CountedConnection, RequestContext, RequestHandler, Upload,
-};
 use crate::{AllowedHosts, AllowedOrigins, Port, batch, cluster_id, openapi, streams, tenancy};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
@@ -53,7 +50,9 @@ pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: Ca
         hosts,
         is_encrypted: tls.is_some(),
     };
-    let serving = transport::serve(listener, tls, router, admission, closing.clone());
+    let routers = std::iter::repeat_n(router, node.config().threads);
+    let serving =
+        freshet_door::Port::open(admission, tls, routers).serve(listener, closing.clone());
     match tenants {
         Some(tenants) => tenancy::keep_accounts(tenants, node, closing, serving).await,
         None => serving.await,
@@ -77,10 +76,12 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
         hosts: AllowedHosts::Any,
         is_encrypted: false,
     };
-    transport::serve_one(connection, router, admission).await;
+    let port = freshet_door::Port::open(admission, None, [router]);
+    port.connect(connection).await.await;
 }
 
-/// The handler of the clients' port. Each connection has a clone.
+/// The application of the clients' port. Each door has a clone, and so has each connection, whose requests then share a
+/// reference count only with each other.
 #[derive(Clone)]
 struct ClientRouter {
     node: Node,
@@ -221,13 +222,12 @@ async fn refuse_for_limit(
     context: &RequestContext,
     used: &mut RefusedStreams,
 ) -> ApiError {
-    match request {
-        Ok(ParsedRequest::Batch(call)) if call.uses_streams() => {
-            *used = call.used_streams(upload, access, context).await;
-            error
-        }
-        _ => upload.refuse(error).await,
+    if let Ok(ParsedRequest::Batch(call)) = request
+        && call.uses_streams()
+    {
+        *used = call.used_streams(upload, access, context).await;
     }
+    error
 }
 
 /// The response to a CORS preflight request, which is the same for every path.
@@ -239,19 +239,45 @@ fn preflight() -> ResponseBuilder {
         .static_header(Name::AccessControlMaxAge, PREFLIGHT_MAX_AGE_S)
 }
 
-impl RequestHandler for ClientRouter {
-    fn auth_cache(&self) -> &ConnectionAuthCache {
-        &self.auth_cache
+impl Application for ClientRouter {
+    type Client = Arc<Self>;
+
+    fn connect(&mut self) -> Arc<Self> {
+        self.clone().into()
     }
 
-    fn authenticate(&self, head: &Head) -> Authentication {
-        let authentication = self.auth_cache.authenticate(head);
+    fn first_tenant(&self) -> Tenant {
+        self.auth_cache.first_tenant()
+    }
+
+    fn head(&mut self, door: &mut Door, client: &mut Arc<Self>, request: RequestId, head: &Head) {
+        let authentication = client.auth_cache.authenticate(head);
         if authentication.missed_cache {
             freshet_metrics::count_token_cache_miss();
         }
-        authentication
+        handler::admit(door, request, &authentication);
+        let (tenant, auth) = (authentication.tenant, authentication.auth);
+        if handler::has_room(door, tenant) {
+            return handler::hand_over(door, request, head, tenant, |context, upload| {
+                Self::handle(client.clone(), context, auth, head, upload)
+            });
+        }
+        let refusal = self.refuse(head);
+        if refusal.head().status == StatusCode::TOO_MANY_REQUESTS && auth.is_ok() {
+            let retry_after = Duration::from_secs(MIN_RETRY_AFTER_S.into());
+            self.node.streams(tenant).note_refusal(RefusedStreams::Unknown, retry_after);
+        }
+        door.respond(request, refusal.head(), &[]);
     }
 
+    /// No request of such a client has been read, so the streams that it wants are not known.
+    fn note_kept_away(&mut self, retry_after: Duration) {
+        self.node.streams(self.first_tenant()).note_refusal(RefusedStreams::Unknown, retry_after);
+    }
+}
+
+impl ClientRouter {
+    /// The response to a request for which there is no memory. It has no body, so that it holds none.
     fn refuse(&self, head: &Head) -> ResponseBuilder {
         let mut response = if head.method() == Method::OPTIONS && self.origins.admit(head).is_ok() {
             // A client that could not recognise a busy node would have others relay to it, which costs more.
@@ -260,7 +286,7 @@ impl RequestHandler for ClientRouter {
                 Err(_) => ResponseBuilder::new(StatusCode::MISDIRECTED_REQUEST),
             }
         } else {
-            ApiError::cpu_overload_response()
+            ApiError::overload_response()
         };
         if response.head().status == StatusCode::TOO_MANY_REQUESTS {
             self.node.host().note(Event::Overloaded);
@@ -270,36 +296,34 @@ impl RequestHandler for ClientRouter {
         response
     }
 
-    fn note_refused_unread(&self, tenant: Tenant, retry_after: Duration) {
-        self.node.streams(tenant).note_refusal(RefusedStreams::Unknown, retry_after);
-    }
-
     /// The headers are parsed and dropped before the future is made, so a waiting reader does not
     /// keep them in memory.
     fn handle(
-        router: Arc<ConnectionHandler<Self>>,
+        router: Arc<Self>,
         context: Arc<RequestContext>,
         auth: AuthResult,
-        head: Head,
+        head: &Head,
         upload: Upload,
-    ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static {
-        let outline = RequestOutline::of(&head);
-        let (mut route, access) = match router.get().admit(&head, auth) {
-            Ok((route, access)) => (route.check_inputs(&head).map(|()| route), access),
+    ) -> impl Future<Output = ResponseBuilder> + Send + use<> {
+        let outline = RequestOutline::of(head);
+        let (mut route, access) = match router.admit(head, auth) {
+            Ok((route, access)) => (route.check_inputs(head).map(|()| route), access),
             Err(error) => (Err(error), Access::EVERYTHING),
         };
-        let cors = router.get().origins.cors(&head);
+        let cors = router.origins.cors(head);
         let is_read = head.method().is_safe();
         let deletes = head.method() == Method::DELETE;
         let is_head = head.method() == Method::HEAD;
         Timeline::record(async move {
-            let node = &router.get().node;
+            let node = &router.node;
             let observer = outline.observe(node, &context);
-            let mut used = used_streams(&route, router.get().keyring.as_deref());
+            let mut used = used_streams(&route, router.keyring.as_deref());
             let mut over_limit = None;
-            if let Some(account) = access.account() {
+            if let Err(refusal) = context.begin().await {
+                route = Err(refusal.into());
+            } else if let Some(account) = access.account() {
                 let is_get = is_read && !is_head;
-                let paying = router.get().pay(account, &context, upload.declared_bytes(), is_get);
+                let paying = router.pay(account, &context, upload.declared_bytes(), is_get);
                 // Boxed, so that a request without an account carries no room for it. The wait may
                 // outlast the token.
                 over_limit = Box::pin(paying).await.err().map(Box::new);
@@ -333,12 +357,12 @@ impl RequestHandler for ClientRouter {
                     Box::pin(parsed.respond(upload, &access, node, &context)).await
                 }
                 Ok(ParsedRequest::Subscription(parsed)) => {
-                    let subscriptions = &router.get().subscriptions;
+                    let subscriptions = &router.subscriptions;
                     Box::pin(parsed.respond(upload, &access, subscriptions, &context)).await
                 }
                 Ok(ParsedRequest::OpenApi) => Ok(openapi::respond()),
                 Ok(ParsedRequest::Preflight) => Ok(preflight()),
-                Err(error) => Err(upload.refuse(error).await),
+                Err(error) => Err(error),
             };
             // A read may have waited for an owner, and found records that are newer than its token's end.
             let response = match response {
@@ -351,11 +375,7 @@ impl RequestHandler for ClientRouter {
             {
                 node.streams(context.requester()).note_refusal(used, retry_after);
             }
-            let response = response.unwrap_or_else(ResponseBuilder::from);
-            // Over HTTP/2, hyper would send an error's body even for a HEAD, which clients take for
-            // a protocol error.
-            let mut response =
-                if is_head { response.content(ResponseBody::default()) } else { response };
+            let mut response = response.unwrap_or_else(ResponseBuilder::from);
             access.guard_frames(&mut response);
             if is_read {
                 access.restrict_caching(response.head_mut());
@@ -366,7 +386,7 @@ impl RequestHandler for ClientRouter {
             }
             cors.write_headers(response.head_mut());
             observer.explain(&mut response);
-            response.into()
+            response
         })
     }
 }

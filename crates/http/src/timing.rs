@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_admission::Patience;
+use freshet_door::{EVICTION_GRACE, SHUTDOWN_TIMEOUT, STALL_TIMEOUT};
 
 // Tokens and tenants.
 
@@ -72,73 +73,15 @@ pub const LAST_USAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The retention of the usage, in seconds. It leaves a quarter's bills time to be disputed.
 pub const USAGE_KEPT_S: u64 = 180 * 86_400;
 
-// Accepting and closing connections.
-
-/// How long a client has for its TLS handshake. It allows for a few retransmissions on a bad
-/// network.
-pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// How long the listener sleeps after `accept` fails, so that evicted connections can close their
-/// files.
-pub const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(250);
-
-/// How long new connections may wait for memory, in all, without the accept queue running empty.
-/// After that the queue counts as a standing backlog and not as a burst.
-pub const ACCEPT_BACKLOG_AFTER: Duration = Duration::from_millis(500);
-
-/// After how long, and then how often, a standing backlog counts as keeping clients from their streams.
-pub const NOTE_ACCEPT_WAIT_EVERY: Duration = Duration::from_secs(1);
-
-/// How long a connection that came through a standing backlog assumes that the backlog is still
-/// there. It covers the connection's first request.
-pub const ACCEPT_BACKLOG_LASTS: Duration = Duration::from_secs(1);
-
-/// How long a connection of the admin port has for its handshake and request, before a newer one may
-/// take its memory. The port's 200 connections can so turn over ten times a second.
-pub const SHED_CONNECTION_AFTER: Duration = Duration::from_millis(100);
-
-/// How often a connection checks whether it has been used. With one coarse timer for the
-/// connection, no request or response needs an idle timer of its own.
-pub const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(45);
-
-/// The number of checks in a row that must find a connection unused before it is closed. Together
-/// they last longer than the 60 s for which load balancers commonly keep an idle connection.
-pub const IDLE_CHECKS: u32 = 2;
-
-/// How long a connection is silent before TCP probes it, and the time between the probes.
-pub const TCP_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
-
-/// How long an idle HTTP/1.1 connection stays open at shutdown, for a request that is already on
-/// the network.
-pub const HTTP1_SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
-
-/// How long shutdown waits for requests in flight. It is longer than the 10 s within which a
-/// request is promised an answer. It is shorter than [`UPLOAD_TIMEOUT`], so that one slow client
-/// cannot use up the time before a SIGKILL. A request whose body is cut off has no effect.
-pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
-
 // Backpressure.
 
 /// The least `Prefer: wait`, in seconds, with which a client counts as one that waits. It is the
 /// time within which a request is promised an answer.
 pub const PATIENT_FROM_S: u64 = 10;
 
-/// How long a connection counts as one that gives up, after a run of cancellations. It is long,
-/// because a client that is refused early has nothing to cancel, and so would soon look patient
-/// again.
-pub const IMPATIENT_FOR: Duration = Duration::from_secs(60);
-
-/// The least time between two reads of a socket whose connection waits for CPU. Requests that come
-/// within it are parsed together, and may be served in any order across connections.
-pub const RECEIVE_INTERVAL: Duration = Duration::from_millis(100);
-
 /// How long a new tail waits for memory. Only an eviction can free any for it, and an eviction
 /// takes less than this.
 pub const TAIL_MEMORY_WAIT: Duration = Duration::from_millis(500);
-
-/// How long an evicted request has to release its memory before its whole connection is closed. If
-/// resetting the request has freed nothing by then, the client is not reading its socket.
-pub const EVICTION_GRACE: Duration = Duration::from_millis(250);
 
 /// The `Retry-After` of a refusal that is worth retrying, in seconds. It is the shortest wait that
 /// the header can ask for.
@@ -146,22 +89,8 @@ pub const RETRY_AFTER_S: &str = "1";
 
 // Request bodies.
 
-/// How long a request's body may take to arrive, without the time for which the node does not read
-/// its connection. After that the answer is 408.
-pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// How long a body may wait for memory if other requests share its connection. It is short because
-/// the connection is not read meanwhile, so its other uploads cannot finish, and they may be the
-/// ones that hold the memory.
-pub const SHARED_UPLOAD_MEMORY_WAIT: Duration = Duration::from_millis(250);
-
-/// For how long after such a wait has timed out the connection's other uploads are refused without one. So the
-/// connection is read for three quarters of the time, and a retry that honours `Retry-After` may wait again.
-pub const READ_AFTER_VAIN_PAUSE: Duration = SHARED_UPLOAD_MEMORY_WAIT.saturating_mul(3);
-
-/// How long the body of a refused request is read and thrown away, before the refusal is sent
-/// regardless.
-pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the body of a refused batch call is waited for, to learn which streams it would have used.
+pub const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 
 // Live reads.
 
@@ -279,32 +208,15 @@ pub const REQUEST_LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// The least average time between two traces of usual requests, and between two of slow or refused ones.
 pub const TRACE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The least time for which a connection must be unused before it is closed.
-const IDLE_TIMEOUT_MS: u128 = IDLE_CHECKS as u128 * IDLE_CHECK_INTERVAL.as_millis();
 const PATIENT_MAX_WAIT_MS: u128 = Patience::Waits.longest_wait().as_millis();
 
 // A long-poll of a quiet stream is never taken for an idle connection.
-const _: () = assert!(LONG_POLL_TIMEOUT.as_millis() < IDLE_TIMEOUT_MS);
+const _: () = assert!(LONG_POLL_TIMEOUT.as_millis() < STALL_TIMEOUT.as_millis());
 // A request that queues for as long as it may is refused before a timeout ends it.
 const _: () = assert!(PATIENT_MAX_WAIT_MS < PATIENT_FROM_S as u128 * 1000);
 const _: () = assert!(PATIENT_MAX_WAIT_MS < SHUTDOWN_TIMEOUT.as_millis());
 // A new tail outwaits an eviction, even one that has to close a connection.
 const _: () = assert!(EVICTION_GRACE.as_millis() < TAIL_MEMORY_WAIT.as_millis());
-// The last request to be accepted at shutdown still has its 10 s.
-const _: () = assert!(
-    HTTP1_SHUTDOWN_GRACE.as_millis() + PATIENT_FROM_S as u128 * 1000 < SHUTDOWN_TIMEOUT.as_millis()
-);
-
-/// The least time between two submissions of an append that waits for its predecessor behind a long queue. It is as
-/// long as its owner waits.
-pub const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-
-/// For how long requests may gather in a socket that the node has no memory to read, before its connection is retired.
-/// They all count as equally old, so this is the most by which one passes its producer's earlier appends.
-pub const LONGEST_OVERFLOW: Duration = Duration::from_secs(1);
-
-/// No connection is retired behind a shorter queue. An append that passes all of such a queue can wait at its owner.
-pub const QUEUE_THAT_RETIRES: Duration = Duration::from_secs(4);
 
 /// How long a batch tail waits for memory at the low priority of reading ahead, before it competes with responses.
 pub const READ_AHEAD_WAIT: Duration = Duration::from_millis(100);

@@ -117,7 +117,13 @@ impl Connection {
         };
     }
 
-    pub fn add_request(&mut self, stream: framing::RequestId, index: u32, head: &Head, now: Instant) -> Arrival {
+    pub fn add_request(
+        &mut self,
+        stream: framing::RequestId,
+        index: u32,
+        head: &Head,
+        now: Instant,
+    ) -> Arrival {
         self.requests.insert(stream, index);
         (self.has_had_request, self.was_inside_head, self.last_used) = (true, false, now);
         self.turn_requests += 1;
@@ -163,7 +169,9 @@ impl Connection {
     }
 
     fn has_events(&self) -> bool {
-        matches!(self.phase, Phase::Open | Phase::Closing) && self.pauses == 0 && self.framing.has_events()
+        matches!(self.phase, Phase::Open | Phase::Closing)
+            && self.pauses == 0
+            && self.framing.has_events()
     }
 
     /// Writes about `budget_bytes` at most.
@@ -181,7 +189,9 @@ impl Connection {
     }
 
     fn may_write(&self) -> bool {
-        self.full_since.is_none() && matches!(self.phase, Phase::Open | Phase::Closing) && self.framing.wants_write()
+        self.full_since.is_none()
+            && matches!(self.phase, Phase::Open | Phase::Closing)
+            && self.framing.wants_write()
     }
 
     /// Tells the pools what the connection holds, and whether it is waiting for its client.
@@ -190,9 +200,13 @@ impl Connection {
             self.requests.shrink_to(2 * self.requests.len());
         }
         let is_proven = self.has_had_request && !self.is_anonymous();
-        let base_bytes = if is_proven { CONNECTION_BYTES } else { NEW_CONNECTION_BYTES - CHARGE_STEP_BYTES };
-        let output_bytes = self.full_since.map_or(0, |_| self.framing.unsent_bytes().min(OWN_OUTPUT_BYTES));
-        let held_bytes = self.framing.held_bytes() + output_bytes + self.requests.capacity() * REQUEST_SLOT_BYTES;
+        let base_bytes =
+            if is_proven { CONNECTION_BYTES } else { NEW_CONNECTION_BYTES - CHARGE_STEP_BYTES };
+        let output_bytes =
+            self.full_since.map_or(0, |_| self.framing.unsent_bytes().min(OWN_OUTPUT_BYTES));
+        let held_bytes = self.framing.held_bytes()
+            + output_bytes
+            + self.requests.capacity() * REQUEST_SLOT_BYTES;
         let idle_since = if self.is_anonymous() && self.has_flooded {
             // It counts as stalled from the start, or honest connections would be evicted to make room for its first second.
             Some(Instant::default())
@@ -209,7 +223,10 @@ impl Connection {
 }
 
 impl Door {
-    pub(super) fn open_connection(&mut self, Newcomer { mut socket, status, group, was_backlogged }: Newcomer) {
+    pub(super) fn open_connection(
+        &mut self,
+        Newcomer { mut socket, status, group, was_backlogged }: Newcomer,
+    ) {
         let (index, now) = (self.connections.vacant_key() as u32, self.now);
         let id = ConnectionId { index, generation: self.next_generation() };
         let is_watched = match &mut socket {
@@ -254,7 +271,11 @@ impl Door {
             pauses: 0,
             paused_at: Instant::default(),
             unpaused_until: Instant::default(),
-            backlog_until: if was_backlogged { now + ACCEPT_BACKLOG_LASTS } else { Instant::default() },
+            backlog_until: if was_backlogged {
+                now + ACCEPT_BACKLOG_LASTS
+            } else {
+                Instant::default()
+            },
             last_read: now,
             last_used: now,
             last_served: now,
@@ -286,11 +307,19 @@ impl Door {
 
     pub(super) fn note_ready_in_memory(&mut self, id: ConnectionId) {
         if self.connection(id).is_some() {
-            self.note_ready(Readiness { index: id.index, is_readable: true, is_writable: true, has_hung_up: false });
+            self.note_ready(Readiness {
+                index: id.index,
+                is_readable: true,
+                is_writable: true,
+                has_hung_up: false,
+            });
         }
     }
 
-    fn note_ready(&mut self, Readiness { index, is_readable, is_writable, has_hung_up }: Readiness) {
+    fn note_ready(
+        &mut self,
+        Readiness { index, is_readable, is_writable, has_hung_up }: Readiness,
+    ) {
         let Some(connection) = self.connections.get_mut(index as usize) else { return };
         connection.is_readable |= is_readable;
         connection.has_hung_up |= has_hung_up;
@@ -305,11 +334,13 @@ impl Door {
         let connection = &mut self.connections[index as usize];
         // Nobody is left to answer, and its last bytes would be dear, or cannot be read yet.
         if connection.has_hung_up
-            && (connection.awaits_signature() || !connection.may_read_socket() && !connection.has_events())
+            && (connection.awaits_signature()
+                || !connection.may_read_socket() && !connection.has_events())
         {
             connection.phase = Phase::Broken;
         }
-        let has_input = connection.is_readable && connection.may_read_socket() || connection.has_events();
+        let has_input =
+            connection.is_readable && connection.may_read_socket() || connection.has_events();
         if !has_input || connection.queued_at.is_some() {
             return;
         }
@@ -335,8 +366,13 @@ impl Door {
     pub(crate) fn next_handshake(&mut self) -> Option<Reading> {
         loop {
             let &(oldest, since) = self.handshakes.front()?;
-            let is_backlogged = self.connection(oldest).is_some() && self.now - since >= HANDSHAKES_BACKLOGGED_AFTER;
-            let (id, _) = if is_backlogged { self.handshakes.pop_back() } else { self.handshakes.pop_front() }?;
+            let is_backlogged = self.connection(oldest).is_some()
+                && self.now - since >= HANDSHAKES_BACKLOGGED_AFTER;
+            let (id, _) = if is_backlogged {
+                self.handshakes.pop_back()
+            } else {
+                self.handshakes.pop_front()
+            }?;
             if let Some(connection) = self.connection(id) {
                 return Some(Reading { id, tenant: connection.reader });
             }
@@ -345,7 +381,10 @@ impl Door {
 
     /// Whether a handshake has waited so long that its client counts as kept from its streams.
     pub(crate) fn note_overdue_handshakes(&mut self) -> bool {
-        let is_overdue = self.handshakes.front().is_some_and(|&(_, since)| self.now - since >= NOTE_KEPT_AWAY_EVERY / 2);
+        let is_overdue = self
+            .handshakes
+            .front()
+            .is_some_and(|&(_, since)| self.now - since >= NOTE_KEPT_AWAY_EVERY / 2);
         if is_overdue {
             self.deliveries.push_back(Delivery::KeptAway);
         }
@@ -365,12 +404,15 @@ impl Door {
         }
         match connection.socket.read(buffer) {
             Ok(count @ 1..) => {
-                let is_drained = count < buffer.len() && connection.socket.reports_after_short_read();
+                let is_drained =
+                    count < buffer.len() && connection.socket.reports_after_short_read();
                 connection.is_readable = !is_drained || connection.has_hung_up;
                 (connection.has_spoken, connection.last_read) = (true, self.now);
                 let Phase::Lingering(discarded) = connection.phase else { return Some(count) };
-                let is_too_much = discarded + count > LINGER_BYTES && !connection.status.has_keepers();
-                connection.phase = if is_too_much { Phase::Broken } else { Phase::Lingering(discarded + count) };
+                let is_too_much =
+                    discarded + count > LINGER_BYTES && !connection.status.has_keepers();
+                connection.phase =
+                    if is_too_much { Phase::Broken } else { Phase::Lingering(discarded + count) };
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => connection.is_readable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -433,7 +475,8 @@ impl Door {
 
     /// Asks the clients of one group to leave. At shutdown it asks all, and soon closes those that have not left.
     pub(super) fn dismiss(&mut self, group: Option<u8>) {
-        let connections = self.connections.iter().filter(|(_, it)| group.is_none_or(|group| it.group == group));
+        let connections =
+            self.connections.iter().filter(|(_, it)| group.is_none_or(|group| it.group == group));
         for index in Vec::from_iter(connections.map(|(index, _)| index as u32)) {
             self.connections[index as usize].framing.dismiss();
             self.touch(index);
@@ -452,12 +495,15 @@ impl Door {
             && !connection.is_anonymous()
             && connection.requests.is_empty()
             && connection.full_since.is_none()
-            && !connection.framing.is_inside_head();
+            && !connection.framing.is_inside_head()
+            && !connection.framing.is_discarding();
         let (due, next_phase) = match connection.phase {
             Phase::Open if connection.framing.is_handshaking() => (now, Phase::Broken),
             Phase::Open if self.is_shutting_down => (now, Phase::Closing),
             _ if is_live => (now + STALL_TIMEOUT, connection.phase),
-            Phase::Open if is_between_requests => (connection.last_used + IDLE_TIMEOUT, Phase::Closing),
+            Phase::Open if is_between_requests => {
+                (connection.last_used + IDLE_TIMEOUT, Phase::Closing)
+            }
             Phase::Open => (connection.last_used + STALL_TIMEOUT, Phase::Closing),
             Phase::Closing => (connection.last_used + CLOSE_TIMEOUT, Phase::Broken),
             Phase::Lingering(_) | Phase::Broken => (now, Phase::Broken),
@@ -501,10 +547,13 @@ impl Door {
             connection.last_used = now;
         }
         connection.was_inside_head = is_inside_head;
-        if matches!(connection.phase, Phase::Open | Phase::Closing) && connection.framing.is_finished() {
+        if matches!(connection.phase, Phase::Open | Phase::Closing)
+            && connection.framing.is_finished()
+        {
             let until = connection.last_read + LINGER;
             let is_kept = connection.status.has_keepers() && !self.is_shutting_down;
-            connection.phase = if now < until || is_kept { Phase::Lingering(0) } else { Phase::Broken };
+            connection.phase =
+                if now < until || is_kept { Phase::Lingering(0) } else { Phase::Broken };
             connection.socket.close_own_side();
             self.timers.set(Timer::Connection(index), until);
             self.lose_requests(index);

@@ -94,7 +94,11 @@ impl Door {
         }
     }
 
-    fn run_handler(&mut self, request: RequestId, Handler { work, waker }: &mut Handler) -> Poll<()> {
+    fn run_handler(
+        &mut self,
+        request: RequestId,
+        Handler { work, waker }: &mut Handler,
+    ) -> Poll<()> {
         let context = &mut Context::from_waker(waker);
         let mut pieces_left = PIECES_AT_ONCE;
         loop {
@@ -102,8 +106,12 @@ impl Door {
                 Work::Responding(responding) => {
                     let Response { head, body } = std::task::ready!(responding.poll_unpin(context));
                     match body {
-                        ResponseBody::Full(bytes) => self.respond_shared(request, &head, &mut [bytes]),
-                        ResponseBody::Pieces(mut pieces) => self.respond_shared(request, &head, &mut pieces),
+                        ResponseBody::Full(bytes) => {
+                            self.respond_shared(request, &head, &mut [bytes])
+                        }
+                        ResponseBody::Pieces(mut pieces) => {
+                            self.respond_shared(request, &head, &mut pieces)
+                        }
                         ResponseBody::Streaming(pieces) => {
                             self.send_head(request, &head, None);
                             *work = Work::Streaming(pieces);

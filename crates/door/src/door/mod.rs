@@ -9,7 +9,6 @@ mod response;
 mod upload;
 
 use std::collections::VecDeque;
-use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -175,7 +174,11 @@ impl Request {
 }
 
 impl Door {
-    pub(crate) fn new(mailbox: Arc<Mailbox>, tls: Option<Arc<ServerConfig>>, first_tenant: Tenant) -> Self {
+    pub(crate) fn new(
+        mailbox: Arc<Mailbox>,
+        tls: Option<Arc<ServerConfig>>,
+        first_tenant: Tenant,
+    ) -> Self {
         let now = mailbox.admission.host.now();
         Self {
             mailbox,
@@ -217,15 +220,18 @@ impl Door {
 
     /// Whether another turn would have work though nothing new happened.
     pub(crate) fn has_work_left(&self) -> bool {
-        !(self.ready.is_empty() && self.handshakes.is_empty() && self.touched.is_empty() && self.deliveries.is_empty())
+        !(self.ready.is_empty()
+            && self.handshakes.is_empty()
+            && self.touched.is_empty()
+            && self.deliveries.is_empty())
     }
 
     pub(crate) fn earliest_timer(&self) -> Option<Instant> {
         self.timers.earliest()
     }
 
-    pub(crate) fn poller_file(&self) -> Option<RawFd> {
-        self.poller.as_ref().map(Poller::file)
+    pub(crate) fn poller(&self) -> Option<&Poller> {
+        self.poller.as_ref()
     }
 
     /// Never 0, which the default ID has.
@@ -260,9 +266,15 @@ impl Door {
         RequestHandle { connection: connection.status.clone(), request: self.id_at(index) }
     }
 
-    pub(crate) fn begin_request(&mut self, connection: u32, stream: framing::RequestId, head: &Head) -> RequestId {
+    pub(crate) fn begin_request(
+        &mut self,
+        connection: u32,
+        stream: framing::RequestId,
+        head: &Head,
+    ) -> RequestId {
         let (generation, index) = (self.next_generation(), self.requests.vacant_key() as u32);
-        let arrival = self.connections[connection as usize].add_request(stream, index, head, self.now);
+        let arrival =
+            self.connections[connection as usize].add_request(stream, index, head, self.now);
         self.requests.insert(Request {
             generation,
             connection,
@@ -281,7 +293,11 @@ impl Door {
     }
 
     /// The request that the framing names so, if it has not been removed.
-    pub(crate) fn request_of(&self, connection: u32, stream: framing::RequestId) -> Option<RequestId> {
+    pub(crate) fn request_of(
+        &self,
+        connection: u32,
+        stream: framing::RequestId,
+    ) -> Option<RequestId> {
         self.connections[connection as usize].requests.get(&stream).map(|&index| self.id_at(index))
     }
 
@@ -315,7 +331,9 @@ impl Door {
                 self.requests[index as usize].stage = Stage::Gone;
                 self.deliveries.push_back(Delivery::Notice(self.id_at(index), Notice::Gone));
             }
-            Stage::Handler(_) | Stage::Sending | Stage::Gone => drop(self.requests.remove(index as usize)),
+            Stage::Handler(_) | Stage::Sending | Stage::Gone => {
+                drop(self.requests.remove(index as usize))
+            }
         }
     }
 
@@ -325,9 +343,12 @@ impl Door {
             let delivery = self.deliveries.pop_front()?;
             match delivery {
                 Delivery::KeptAway => {}
-                Delivery::Notice(request, Notice::Gone) => drop(self.requests.remove(request.index())),
+                Delivery::Notice(request, Notice::Gone) => {
+                    drop(self.requests.remove(request.index()))
+                }
                 Delivery::Notice(request, _) | Delivery::Body(request, _) => {
-                    if !self.find(request).is_some_and(|it| matches!(it.stage, Stage::Application)) {
+                    if !self.find(request).is_some_and(|it| matches!(it.stage, Stage::Application))
+                    {
                         continue;
                     }
                 }
@@ -374,7 +395,9 @@ impl Door {
                 self.poll_upload(request);
                 self.poll_handler(request);
             }
-            Order::Receive { request, limit_bytes, sender } => self.ask_for_body(request, limit_bytes, Some(sender)),
+            Order::Receive { request, limit_bytes, sender } => {
+                self.ask_for_body(request, limit_bytes, Some(sender))
+            }
             Order::RefuseUpload(request) => {
                 if self.is_open(request) {
                     self.fail_upload(request.index, BodyError::NoMemory);

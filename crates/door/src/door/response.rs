@@ -44,7 +44,12 @@ impl Door {
     }
 
     /// Like [`Self::respond`], and takes the pieces of the body instead of copying them.
-    pub fn respond_shared(&mut self, request: RequestId, head: &ResponseHead, pieces: &mut [Bytes]) {
+    pub fn respond_shared(
+        &mut self,
+        request: RequestId,
+        head: &ResponseHead,
+        pieces: &mut [Bytes],
+    ) {
         let bytes: usize = pieces.iter().map(Bytes::len).sum();
         if !self.begin_response(request, head, Some(bytes as u64)) {
             return;
@@ -103,7 +108,12 @@ impl Door {
     }
 
     /// Sends the head. Returns false if the request is over.
-    fn begin_response(&mut self, request: RequestId, head: &ResponseHead, length: Option<u64>) -> bool {
+    fn begin_response(
+        &mut self,
+        request: RequestId,
+        head: &ResponseHead,
+        length: Option<u64>,
+    ) -> bool {
         if !self.is_open(request) {
             return false;
         }
@@ -112,7 +122,11 @@ impl Door {
         let connection = &mut self.connections[open.connection as usize];
         // Only a response can announce the close of such a connection, so it makes room before others must evict it.
         if !open.arrival.is_multiplexed
-            && (!self.mailbox.admission.connections.admits(connection.payer, priority::IDLE_CONNECTION)
+            && (!self
+                .mailbox
+                .admission
+                .connections
+                .admits(connection.payer, priority::IDLE_CONNECTION)
                 || head.status == StatusCode::TOO_MANY_REQUESTS && open.arrival.has_accept_backlog)
         {
             freshet_metrics::count_eviction();
@@ -158,7 +172,9 @@ impl Door {
             return;
         }
         let tenant = self.requests[request.index()].tenant;
-        let memory = self.handle_at(request.index).hold(pool, pool.charge(tenant, BLOCKED_RESPONSE_BYTES + bytes));
+        let memory = self
+            .handle_at(request.index)
+            .hold(pool, pool.charge(tenant, BLOCKED_RESPONSE_BYTES + bytes));
         memory.begin_transfer(self.now);
         let (open, connection) = self.at(request.index);
         open.unsent = Some(Unsent { memory, queued_bytes }.into());
@@ -177,7 +193,9 @@ impl Door {
         connection.last_used = now;
         match (&open.stage, std::mem::take(&mut open.wants_room)) {
             (Stage::Sending, _) => self.remove_request(request.index),
-            (Stage::Application, true) => self.deliveries.push_back(Delivery::Notice(request, Notice::Room)),
+            (Stage::Application, true) => {
+                self.deliveries.push_back(Delivery::Notice(request, Notice::Room))
+            }
             (Stage::Handler(_), true) => self.poll_handler(request),
             (Stage::Application | Stage::Handler(_) | Stage::Gone, _) => {}
         }
@@ -186,12 +204,15 @@ impl Door {
     /// Measures the progress of a connection's blocked responses. One that makes none is the first to be evicted.
     pub(super) fn review_responses(&mut self, index: u32) {
         let (connection, now) = (&mut *self.connections[index as usize], self.now);
-        if connection.blocked.len() > FEW_BLOCKED && now - connection.reviewed_at < REVIEW_RESPONSES_EVERY {
+        if connection.blocked.len() > FEW_BLOCKED
+            && now - connection.reviewed_at < REVIEW_RESPONSES_EVERY
+        {
             return;
         }
         connection.reviewed_at = now;
         connection.blocked.retain(|id| {
-            let request = self.requests.get_mut(id.index()).filter(|it| it.generation == id.generation);
+            let request =
+                self.requests.get_mut(id.index()).filter(|it| it.generation == id.generation);
             let Some(request) = request else { return false };
             if let Some(unsent) = &mut request.unsent {
                 let left = connection.framing.queued_bytes(request.stream);

@@ -46,7 +46,9 @@ enum UploadStage {
     Unasked,
     /// It was dropped for lack of memory before it was asked for.
     Dropped,
-    Asked { limit_bytes: usize },
+    Asked {
+        limit_bytes: usize,
+    },
     Over,
 }
 
@@ -95,7 +97,12 @@ impl Door {
         self.ask_for_body(request, limit_bytes, None);
     }
 
-    pub(super) fn ask_for_body(&mut self, request: RequestId, limit_bytes: usize, sender: Option<BodySender>) {
+    pub(super) fn ask_for_body(
+        &mut self,
+        request: RequestId,
+        limit_bytes: usize,
+        sender: Option<BodySender>,
+    ) {
         let Some((open, _)) = self.open(request) else { return };
         let was_dropped = match open.upload.stage {
             UploadStage::Unasked => false,
@@ -112,18 +119,33 @@ impl Door {
     }
 
     /// Takes the next bytes of a body. Returns the body if the application waits for it, and it is all in these bytes.
-    pub(crate) fn take_piece<'a>(&mut self, request: RequestId, bytes: &'a [u8], is_last: bool) -> Option<Body<'a>> {
-        let open = self.requests.get_mut(request.index()).filter(|it| it.generation == request.generation)?;
+    pub(crate) fn take_piece<'a>(
+        &mut self,
+        request: RequestId,
+        bytes: &'a [u8],
+        is_last: bool,
+    ) -> Option<Body<'a>> {
+        let open = self
+            .requests
+            .get_mut(request.index())
+            .filter(|it| it.generation == request.generation)?;
         let upload = &mut open.upload;
         upload.is_whole = is_last;
         match upload.stage {
             UploadStage::Dropped | UploadStage::Over => return None,
             UploadStage::Asked { limit_bytes }
-                if is_last && upload.partial.is_none() && upload.sender.is_none() && bytes.len() <= limit_bytes =>
+                if is_last
+                    && upload.partial.is_none()
+                    && upload.sender.is_none()
+                    && bytes.len() <= limit_bytes =>
             {
                 let (pool, priority) = Purpose::Whole.pool(&self.mailbox.admission, bytes.len());
                 let is_prepaid = bytes.len() <= PREPAID_BYTES;
-                let memory = if is_prepaid { None } else { pool.try_take(open.tenant, bytes.len(), priority) };
+                let memory = if is_prepaid {
+                    None
+                } else {
+                    pool.try_take(open.tenant, bytes.len(), priority)
+                };
                 if is_prepaid || memory.is_some() {
                     self.end_upload(request.index);
                     return Some(Body { bytes: Cow::Borrowed(bytes), memory });
@@ -148,7 +170,9 @@ impl Door {
         let (upload, held_bytes) = (&request.upload, request.upload.held_bytes());
         let limit_bytes = match upload.stage {
             UploadStage::Asked { limit_bytes } => limit_bytes,
-            UploadStage::Unasked if held_bytes > PREPAID_BYTES => return self.keep_unasked(index, held_bytes),
+            UploadStage::Unasked if held_bytes > PREPAID_BYTES => {
+                return self.keep_unasked(index, held_bytes);
+            }
             UploadStage::Unasked | UploadStage::Dropped | UploadStage::Over => return,
         };
         let declared = request.arrival.declared_bytes.map(|it| it.try_into().unwrap_or(usize::MAX));
@@ -172,7 +196,9 @@ impl Door {
             None if held_bytes <= GUESSED_BYTES => GUESSED_BYTES.min(limit_bytes),
             None => limit_bytes,
         };
-        if wanted_bytes > upload.partial.as_ref().map_or(0, |it| it.reserved_bytes).max(PREPAID_BYTES) {
+        if wanted_bytes
+            > upload.partial.as_ref().map_or(0, |it| it.reserved_bytes).max(PREPAID_BYTES)
+        {
             self.take_memory(index, Purpose::Arriving, wanted_bytes);
         } else if upload.is_withheld {
             self.credit(index, 0);
@@ -222,7 +248,8 @@ impl Door {
             return self.fail_upload(index, BodyError::NoMemory);
         }
         let admission = self.mailbox.admission.clone();
-        let wait = async move { purpose.pool(&admission, bytes).0.take(tenant, bytes, priority).await };
+        let wait =
+            async move { purpose.pool(&admission, bytes).0.take(tenant, bytes, priority).await };
         let partial = self.requests[index as usize].upload.partial.get_or_insert_default();
         partial.wait = Some((purpose, wait.boxed()));
         if purpose == Purpose::Whole {
@@ -238,7 +265,8 @@ impl Door {
     }
 
     pub(super) fn poll_upload(&mut self, request: RequestId) {
-        let open = self.requests.get_mut(request.index()).filter(|it| it.generation == request.generation);
+        let open =
+            self.requests.get_mut(request.index()).filter(|it| it.generation == request.generation);
         let Some(partial) = open.and_then(|it| it.upload.partial.as_mut()) else { return };
         let Some((purpose, wait)) = &mut partial.wait else { return };
         let (purpose, waker) = (*purpose, self.mailbox.waker(move || Order::Poll(request)));
@@ -255,7 +283,8 @@ impl Door {
             return self.deliver_body(index, Some(memory));
         }
         let (bytes, pool) = (memory.bytes(), &self.mailbox.admission.uploads);
-        let memory = EvictableMemory::new(pool, memory, self.handle_at(index), Eviction::RefuseUpload);
+        let memory =
+            EvictableMemory::new(pool, memory, self.handle_at(index), Eviction::RefuseUpload);
         let partial = self.requests[index as usize].upload.partial.get_or_insert_default();
         partial.memory.insert(memory).begin_transfer(self.now);
         // A buffer that doubles would leave behind a trail of smaller ones, which the allocator keeps and no pool counts.
@@ -278,7 +307,11 @@ impl Door {
     fn set_pausing(&mut self, index: u32, is_pausing: bool) {
         let now = self.now;
         let (request, connection) = self.at(index);
-        let Some(partial) = request.upload.partial.as_mut().filter(|it| it.is_pausing != is_pausing) else { return };
+        let Some(partial) =
+            request.upload.partial.as_mut().filter(|it| it.is_pausing != is_pausing)
+        else {
+            return;
+        };
         partial.is_pausing = is_pausing;
         connection.count_pause(is_pausing, now);
         let connection = request.connection;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use freshet_admission::{Admission, ClientMemory, TenantKey};
+use freshet_admission::{Admission, ClientMemory, Tenant, TenantKey};
 use freshet_door::framing::{Head, Name};
+use freshet_door::{Application, Door, RequestId};
 use freshet_host::{Host, RealMachine};
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY};
-use http::{Method, Request, Response, StatusCode};
+use http::{Method, Request, StatusCode};
 use tower_service::Service;
 
 use super::console;
@@ -19,9 +20,9 @@ use crate::auth::{
     same_origin,
 };
 use crate::error::ApiError;
+use crate::handler::{self, RequestContext, Upload};
 use crate::inputs::RouteInputs;
 use crate::response::{ResponseBody, ResponseBuilder, SANDBOX};
-use crate::transport::{self, ConnectionHandler, RequestContext, RequestHandler, Upload};
 use crate::{AllowedHosts, AllowedOrigins, Port};
 
 /// The paths that need no token, since health probes cannot send one.
@@ -44,12 +45,13 @@ pub async fn serve(port: Port, routes: Router<AdminState>, state: AdminState) {
         keyring.map(|it| Authenticator::new(it, tenant_key, TOKEN_CACHE_BYTES)),
     );
     let routes = routes.with_state(state.clone());
-    let handler = AdminHandler { routes, state, auth_cache, origins, hosts };
+    let port = AdminPort(AdminHandler { routes, state, auth_cache, origins, hosts }.into());
     let admission = Admission::new(&Host::new(RealMachine::on_current_runtime()), 1, MEMORY);
-    transport::serve_shedding_forever(listener, tls, handler, admission).await
+    freshet_door::Port::open(admission, tls, [port]).serve_shedding_forever(listener).await
 }
 
-#[derive(Clone)]
+struct AdminPort(Arc<AdminHandler>);
+
 struct AdminHandler {
     routes: Router,
     state: AdminState,
@@ -58,24 +60,40 @@ struct AdminHandler {
     hosts: AllowedHosts,
 }
 
-impl RequestHandler for AdminHandler {
-    fn auth_cache(&self) -> &ConnectionAuthCache {
-        &self.auth_cache
+impl Application for AdminPort {
+    type Client = ConnectionAuthCache;
+
+    fn connect(&mut self) -> ConnectionAuthCache {
+        self.0.auth_cache.clone()
     }
 
-    fn refuse(&self, _: &Head) -> ResponseBuilder {
-        ApiError::cpu_overload_response()
+    fn first_tenant(&self) -> Tenant {
+        self.0.auth_cache.first_tenant()
     }
 
-    async fn handle(
-        handler: Arc<ConnectionHandler<Self>>,
-        context: Arc<RequestContext>,
-        auth: AuthResult,
-        head: Head,
-        upload: Upload,
-    ) -> Response<ResponseBody> {
-        let answer = handler.get().answer(auth, head, upload, &context).await;
-        answer.unwrap_or_else(ResponseBuilder::from).into()
+    fn head(
+        &mut self,
+        door: &mut Door,
+        client: &mut ConnectionAuthCache,
+        request: RequestId,
+        head: &Head,
+    ) {
+        let authentication = client.authenticate(head);
+        handler::admit(door, request, &authentication);
+        if !handler::has_room(door, authentication.tenant) {
+            return door.respond(request, ApiError::overload_response().head(), &[]);
+        }
+        let (admin, owned_head) = (self.0.clone(), head.clone());
+        handler::hand_over(
+            door,
+            request,
+            head,
+            authentication.tenant,
+            async move |context, upload| {
+                let answer = admin.answer(authentication.auth, owned_head, upload, &context).await;
+                answer.unwrap_or_else(ResponseBuilder::from)
+            },
+        );
     }
 }
 
@@ -87,10 +105,8 @@ impl AdminHandler {
         upload: Upload,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let access = match self.admit(&head, auth) {
-            Ok(access) => access,
-            Err(error) => return Err(upload.refuse(error).await),
-        };
+        let access = self.admit(&head, auth)?;
+        context.begin().await?;
         let body = Body::from(upload.read(MAX_REQUEST_BYTES, context).await?.bytes);
         let is_needed_in_outages = self.state.is_needed_in_outages(head.path());
         match is_needed_in_outages {

@@ -382,7 +382,7 @@ impl Access {
                     });
                 ResponseBody::Streaming(guarded.fuse().boxed())
             }
-            whole @ (ResponseBody::Full(_) | ResponseBody::Vectored(_)) => whole,
+            whole @ (ResponseBody::Full(_) | ResponseBody::Pieces(_)) => whole,
         };
     }
 

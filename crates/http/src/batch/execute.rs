@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::encoding::BatchEncoding;
 use crate::auth::Access;
 use crate::error::ApiError;
-use crate::transport::{EvictableMemory, RequestContext};
+use crate::handler::{EvictableMemory, RequestContext};
 
 /// The number of items that are submitted before other requests get the thread. They take a few
 /// milliseconds, and are enough to pay for a visit to each of the owner's lanes.

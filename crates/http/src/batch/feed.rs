@@ -18,8 +18,8 @@ use super::feed_keys::{self, FeedKeys};
 use super::json;
 use crate::auth::Access;
 use crate::error::ApiError;
+use crate::handler::RequestContext;
 use crate::timing::{FEED_POSITION_INTERVAL, TAIL_KEEP_ALIVE_INTERVAL};
-use crate::transport::RequestContext;
 
 /// A feed is charged as one tail for this many shards, since it has a cursor in each.
 const SHARDS_PER_TAIL: usize = 8;

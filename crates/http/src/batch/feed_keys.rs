@@ -8,7 +8,7 @@ use freshet_core::{Offset, StreamId, StreamTag};
 use freshet_node::Node;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::transport::RequestContext;
+use crate::handler::RequestContext;
 
 const PARALLEL_LOOKUPS: usize = 64;
 /// How many streams and originals a feed remembers, besides those of its latest page. They take about 256 KiB.

@@ -29,11 +29,11 @@ use crate::auth::{Access, Right};
 use crate::cluster_id;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
+use crate::handler::{ReceivedBody, RequestContext, Upload};
 use crate::held::{is_unsafe_when_late, refuse_if_held};
 use crate::notation;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
-use crate::transport::{ReceivedBody, RequestContext, Upload};
 
 /// The largest request about a feed. It holds a position that has a stream's name in each of its parts.
 const MAX_FEED_REQUEST_BYTES: usize = 1 << 20;

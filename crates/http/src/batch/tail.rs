@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::encoding::BatchEncoding;
 use super::tailer::{StreamTailer, TailGroup, TailerResult};
+use crate::handler::RequestContext;
 use crate::timing::{TAIL_FRAME_PAUSE, TAIL_KEEP_ALIVE_INTERVAL, TAIL_START_PATIENCE};
-use crate::transport::RequestContext;
 
 /// Deliveries that are ready together are sent in one frame, until it reaches this size.
 const FRAME_BYTES: usize = 64 << 10;

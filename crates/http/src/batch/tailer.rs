@@ -1,6 +1,6 @@
 //! Reads one of the streams of a batch tail.
 //!
-//! hyper stops polling a response whose client has stalled, so a chunk that arrived for it would
+//! The door stops polling a response whose client has stalled, so a chunk that arrived for it would
 //! sit in memory uncounted. Each read therefore runs in a task of its own, which either charges the
 //! chunk to the tenant, or drops it and reads it again when there is memory.
 //!
@@ -21,8 +21,8 @@ use freshet_node::{Node, Tail};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::handler::{EvictableMemory, RequestContext, SMALL_BODY_BYTES};
 use crate::records;
-use crate::transport::{EvictableMemory, RequestContext, SMALL_BODY_BYTES};
 
 /// The permits of one response, which are divided among the cluster's owners. A stream that is catching
 /// up holds at least one until its chunk is in a frame. That bounds both the response's reads and the

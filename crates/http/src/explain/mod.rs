@@ -21,8 +21,8 @@ use freshet_node::{Node, Timeline};
 use self::summary::{RequestId, RequestSummary};
 use self::trace::CallersTrace;
 pub use self::trace::export_spans_to;
+use crate::handler::RequestContext;
 use crate::response::ResponseBuilder;
-use crate::transport::RequestContext;
 
 /// What is kept of a request's headers until it ends.
 pub struct RequestOutline {

@@ -2,7 +2,7 @@
 
 use freshet_core::StreamName;
 use freshet_core::batch::Invalid;
-use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Refusal, Terms};
+use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Terms};
 use freshet_door::framing::Name;
 use freshet_node::Node;
 use http::StatusCode;
@@ -10,10 +10,10 @@ use http::StatusCode;
 use super::write::{WriteHeaders, receive};
 use crate::auth::Access;
 use crate::error::ApiError;
+use crate::handler::{RequestContext, Upload};
 use crate::held::{is_unsafe_when_late, refuse_if_held};
 use crate::records;
 use crate::response::ResponseBuilder;
-use crate::transport::{GapWait, ProducerTurn, RequestContext, Upload};
 
 /// The parsed headers of an append.
 pub struct AppendRequest {
@@ -65,28 +65,8 @@ impl AppendRequest {
 
     /// Reads the body, appends its records, and responds once they are durable.
     pub async fn respond(
-        self,
-        name: StreamName,
-        upload: Upload,
-        access: &Access,
-        node: &Node,
-        context: &RequestContext,
-    ) -> Result<ResponseBuilder, ApiError> {
-        let bytes = upload.declared_bytes().unwrap_or(0) as usize;
-        let turn =
-            self.append.stamp.as_ref().map(|it| ProducerTurn::new(context, &name, it, bytes));
-        if let Some(Err(paused)) = turn.as_ref().map(ProducerTurn::check) {
-            return Err(upload.refuse(paused).await);
-        }
-        match (self.submit(&name, upload, access, node, context).await, turn) {
-            (Err(error), Some(turn)) => Err(turn.pause_for(error)),
-            (outcome, _) => outcome,
-        }
-    }
-
-    async fn submit(
         mut self,
-        name: &StreamName,
+        name: StreamName,
         upload: Upload,
         access: &Access,
         node: &Node,
@@ -100,25 +80,9 @@ impl AppendRequest {
         if is_unsafe_when_late(&op, &terms) {
             refuse_if_held(node, context)?;
         }
-        access.confine_producer(name, &mut op);
-        let mut gap_wait = producer_epoch.map(|_| GapWait::new(context));
-        let mut requester = gap_wait.as_ref().map_or(context.requester(), GapWait::first_requester);
-        let (outcome, tag) = loop {
-            let mut call =
-                node.streams(requester).call_conditional(name.clone(), op.clone(), terms.clone());
-            let (outcome, tag) = call.tagged().await;
-            let (Err(Refusal::ProducerGap { expected, received }), Some(wait)) =
-                (&outcome, &mut gap_wait)
-            else {
-                break (outcome, tag);
-            };
-            // Boxed, so that an append that does not wait carries no room for it.
-            let Some(next) = Box::pin(wait.next_requester(*expected, *received)).await else {
-                break (outcome, tag);
-            };
-            access.check_unexpired()?;
-            requester = next;
-        };
+        access.confine_producer(&name, &mut op);
+        let (outcome, tag) =
+            node.streams(context.requester()).call_conditional(name, op, terms).tagged().await;
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
             Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
             _ => Err(ApiError::unexpected_answer()),

@@ -12,10 +12,10 @@ use super::fork;
 use super::write::{WriteHeaders, receive};
 use crate::auth::Access;
 use crate::error::ApiError;
+use crate::handler::{RequestContext, Upload};
 use crate::held::refuse_if_held;
 use crate::records;
 use crate::response::ResponseBuilder;
-use crate::transport::{RequestContext, Upload};
 
 /// The parsed headers of a create.
 pub struct CreateRequest {

@@ -16,7 +16,7 @@ use freshet_node::{Node, Tail};
 use super::query::ReadQuery;
 use super::text::{Charset, UnfinishedCharacter, first_byte, has_no_news, unfinished_bytes};
 use crate::error::ApiError;
-use crate::transport::RequestContext;
+use crate::handler::RequestContext;
 
 /// How the response for one chunk differs from its records.
 pub struct Edges {

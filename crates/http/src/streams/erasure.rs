@@ -17,9 +17,9 @@ use serde::de::DeserializeOwned;
 
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
+use crate::handler::{RequestContext, Upload};
 use crate::notation;
 use crate::response::ResponseBuilder;
-use crate::transport::{RequestContext, Upload};
 
 /// The most JSON that the streams of one plan take, even if every character of their names is escaped.
 const MAX_ROOTS_BYTES: usize = MAX_LIMIT * (6 * StreamName::MAX_BYTES + 128);

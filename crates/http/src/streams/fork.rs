@@ -9,7 +9,7 @@ use super::path::name_in;
 use super::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
-use crate::transport::ReceivedBody;
+use crate::handler::ReceivedBody;
 use crate::{notation, records};
 
 /// Parses the headers that ask for a fork, if there are any. The body's records are added by

@@ -10,9 +10,9 @@ use http::StatusCode;
 use crate::auth::Access;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
+use crate::handler::{RequestContext, Upload};
 use crate::notation;
 use crate::response::ResponseBuilder;
-use crate::transport::{RequestContext, Upload};
 
 pub struct ListStreamsRequest {
     prefix: String,

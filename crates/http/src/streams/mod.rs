@@ -37,9 +37,9 @@ pub use self::path::name_in;
 use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
+use crate::handler::{RequestContext, Upload};
 use crate::notation;
 use crate::response::ResponseBuilder;
-use crate::transport::{RequestContext, Upload};
 
 /// The methods that a stream's path takes.
 pub const METHODS: &str = "GET, HEAD, POST, PUT, PATCH, DELETE, OPTIONS";

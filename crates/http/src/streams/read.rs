@@ -19,10 +19,10 @@ use super::text::{Charset, UnfinishedCharacter, has_no_news};
 use crate::auth::Access;
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
+use crate::handler::RequestContext;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::LONG_POLL_TIMEOUT;
-use crate::transport::RequestContext;
 
 /// The smallest response to a long-poll that is compressed. A smaller one may be going to thousands
 /// of readers at once, while a larger one is for a reader that is catching up.
@@ -208,7 +208,7 @@ impl ReadRequest {
             && edges.keep_the_body()
             && records::are_large(&chunk)
         {
-            return Ok(response.content(ResponseBody::Vectored(records::share(&chunk).into())));
+            return Ok(response.content(ResponseBody::Pieces(records::share(&chunk))));
         }
         let body = edges.apply_to(format.body(&chunk));
         drop(chunk);

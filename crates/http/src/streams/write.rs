@@ -8,8 +8,8 @@ use freshet_door::framing::{Head, Name};
 
 use crate::auth::Access;
 use crate::error::ApiError;
+use crate::handler::{ReceivedBody, RequestContext, Upload};
 use crate::notation;
-use crate::transport::{ReceivedBody, RequestContext, Upload};
 
 /// The raw values of the headers of a change, gathered in one pass. Each method parses
 /// one setting.

@@ -29,10 +29,10 @@ use super::store::{
 };
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
+use crate::handler::RequestContext;
 use crate::notation;
 use crate::response::ResponseBuilder;
 use crate::tenancy::Principal;
-use crate::transport::RequestContext;
 
 type HandlerResult = Result<ResponseBuilder, ApiError>;
 

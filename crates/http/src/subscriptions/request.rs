@@ -12,9 +12,9 @@ use super::service::SubscriptionService;
 use super::store::{StateStream, WORKING_BYTES};
 use crate::auth::{Access, AuthResult, Right, SUBSCRIPTION_PREFIX};
 use crate::error::ApiError;
+use crate::handler::{RequestContext, Upload};
 use crate::held::refuse_if_held;
 use crate::response::ResponseBuilder;
-use crate::transport::{RequestContext, Upload};
 use crate::{notation, streams};
 
 /// Room for an acknowledgement of every link, with the longest names.

@@ -1,19 +1,16 @@
-//! The least that a server on Freshet's HTTP stack can do for an append: take it in, hold it for
+//! The least that a server on hyper can do for an append: take it in, hold it for
 //! as long as a write-ahead object takes, and answer. `bench cpu` compares a node with this.
 
-use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use freshet_http::{ConnectionExecutor, coalesce_wakeups};
-use futures::FutureExt;
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
@@ -50,13 +47,10 @@ pub async fn serve() -> anyhow::Result<()> {
         let (socket, _) = listener.accept().await?;
         socket.set_nodelay(true)?;
         tokio::spawn(async move {
-            let executor = ConnectionExecutor::default();
-            let mut builder = auto::Builder::new(executor.clone());
+            let mut builder = auto::Builder::new(TokioExecutor::new());
             builder.http2().max_concurrent_streams(None).initial_connection_window_size(16 << 20);
-            let connection = builder.serve_connection(TokioIo::new(socket), service_fn(hold));
-            let connection = pin!(connection.map(drop));
-            let mut serving = pin!(executor.run(connection));
-            coalesce_wakeups(|context| serving.as_mut().poll(context)).await;
+            // An error is the client's to report.
+            let _ = builder.serve_connection(TokioIo::new(socket), service_fn(hold)).await;
         });
     }
 }

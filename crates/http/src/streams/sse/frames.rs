@@ -12,9 +12,9 @@ use freshet_core::stream::{Chunk, Refusal};
 
 use super::event_id::write_event_id;
 use super::events::{EventPair, PayloadStyle, divide};
+use crate::handler::{EvictableMemory, RequestContext};
 use crate::streams::cursor::BYTEWISE_MARK;
 use crate::streams::text::UnfinishedCharacter;
-use crate::transport::{EvictableMemory, RequestContext};
 
 /// The most payload in one frame. It is a multiple of 3, so that base64 pads only the last frame.
 const FRAME_PAYLOAD_BYTES: usize = 96 << 10;

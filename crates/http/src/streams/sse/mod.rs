@@ -28,9 +28,9 @@ use super::query::ReadQuery;
 use super::text::{Charset, UnfinishedCharacter};
 use crate::auth::Access;
 use crate::error::ApiError;
+use crate::handler::{RequestContext, only_when_woken};
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::SSE_COMMENT_INTERVAL;
-use crate::transport::{RequestContext, only_when_woken};
 
 /// Responds with the events of `tail`, until the stream or the token ends, or the node shuts down.
 ///

@@ -2,29 +2,23 @@
 //! account.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_admission::{
-    Admission, Backlog, ClientPool, LongWork, MemoryPermit, Patience, Priority, Tenant, cost,
+    Admission, ClientPool, LongWork, MemoryPermit, Patience, Priority, Tenant,
 };
 use freshet_core::stream::{Refusal, Shortage};
+use freshet_door::priority::{self, SMALL_BODY_BYTES};
+use freshet_door::{Arrival, EvictableMemory, PREPAID_BYTES, RequestHandle};
 use freshet_node::{Requester, Tail};
 use futures::FutureExt;
-use futures::future::{AbortHandle, Abortable, Aborted};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::WaitForCancellationFuture;
 
-use super::EvictableMemory;
-use super::evictable::Eviction;
-use super::executor::ResetHandle;
 use super::live::LiveResponse;
 use super::metering::RequestMeter;
-use super::priority::{self, SMALL_BODY_BYTES};
-use super::receive_queue::PIECE_BYTES;
-use super::state::{ConnectionState, OpenRequest};
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::tenancy::AccountConnection;
@@ -32,28 +26,19 @@ use crate::timing::{READ_AHEAD_WAIT, TAIL_MEMORY_WAIT};
 
 /// The memory that an open request is charged, which includes [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
-/// The largest request body or response chunk that needs no charge of its own.
-pub(super) const PREPAID_BYTES: usize = 1 << 10;
 /// The memory that a request is charged for each stream that it tails.
 const TAIL_BYTES: usize = 4 << 10;
 /// The memory that a connection is charged for each stand-in of an ended tail.
 const STAND_IN_BYTES: usize = 1 << 10;
-/// The most CPU time that a request over HTTP/2 may use before its connection has paid for it.
-const MAX_COST_ON_CREDIT: u32 = cost::REQUEST + cost::of_storing(PIECE_BYTES);
 
 pub(super) const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
 
-/// An admitted request's tenant, connection and memory. It lives until the last chunk of the
-/// response has been written.
+/// An admitted request's tenant and memory. It lives until the last piece of the response has been given to the door.
 pub struct RequestContext {
-    open: OpenRequest,
+    handle: RequestHandle,
+    arrival: Arrival,
     requester: Requester,
-    /// Resets the request's HTTP/2 stream. `None` over HTTP/1.1, where the connection's memory
-    /// covers its one request.
-    reset: Option<ResetHandle>,
     memory: Mutex<RequestMemory>,
-    /// Whether a chunk of the response is using the request's [`PREPAID_BYTES`].
-    pub(super) has_prepaid_chunk: AtomicBool,
     /// Empty unless the request is charged to an account.
     pub(super) meter: OnceLock<RequestMeter>,
     /// Boxed, so that the other requests carry no room for it.
@@ -62,12 +47,11 @@ pub struct RequestContext {
 
 #[derive(Default)]
 struct RequestMemory {
-    /// The request's charge in the pool for requests. `None` while it is counted as an upload, a
-    /// tail or a response instead.
+    /// The request's charge in the pool for requests. `None` while it is counted as an upload or a tail instead, and
+    /// once its response has begun.
     request: Option<MemoryPermit>,
-    /// The memory of the request's tails, in the pool for connections and in the second count of
-    /// single tails, and its place among the connection's requests that tail.
-    tails: Option<(Arc<EvictableMemory>, MemoryPermit, Arc<()>)>,
+    /// The memory of the request's tails, in the pool for connections and in the second count of single tails.
+    _tails: Option<(Arc<EvictableMemory>, MemoryPermit)>,
     /// The size of the response for which [`RequestContext::room_for`] last found no memory.
     wanted_bytes: Option<usize>,
     /// The memory that [`RequestContext::wait_for_room`] then obtained for that response.
@@ -75,62 +59,62 @@ struct RequestMemory {
 }
 
 impl RequestContext {
-    /// Admits a request, unless its client gives up and the wait for CPU is too long for it. In that
-    /// case it returns the request, with its `Retry-After` in seconds.
-    pub(super) fn admit(
-        open: OpenRequest,
+    pub fn new(
+        handle: RequestHandle,
+        arrival: Arrival,
         tenant: Tenant,
-        declared: Option<Patience>,
-        reset: impl FnOnce() -> Option<ResetHandle>,
-    ) -> Result<Arc<Self>, (OpenRequest, u32)> {
-        let shown = if open.is_alone { Patience::Waits } else { open.patience };
-        let patience = declared.unwrap_or(shown);
-        let reset = reset();
-        if patience == Patience::GivesUp
-            && let Some(retry_after_s) = refusal_of_impatient(&open, tenant, reset.is_some())
-        {
-            return Err((open, retry_after_s));
-        }
+        patience: Patience,
+    ) -> Arc<Self> {
         let requester =
-            Requester { patience, arrived: Some(open.connection.now()), ..tenant.into() };
-        let context = Self {
-            open,
-            requester,
-            reset,
-            memory: Mutex::default(),
-            has_prepaid_chunk: false.into(),
-            meter: OnceLock::new(),
-            live: OnceLock::new(),
+            Requester { patience, arrived: Some(handle.admission().host.now()), ..tenant.into() };
+        let (memory, meter, live) = Default::default();
+        Arc::new(Self { handle, arrival, requester, memory, meter, live })
+    }
+
+    /// Waits for the request's own memory. Meanwhile it counts as an upload, since a client can send requests faster
+    /// than the node's work frees that pool.
+    pub async fn begin(&self) -> Result<(), Refusal> {
+        let Admission { requests, uploads, .. } = self.admission();
+        let (tenant, bytes) = (self.requester.tenant, self.own_bytes());
+        if bytes == 0 {
+            return Ok(());
+        }
+        let memory = match requests.try_take(tenant, bytes, priority::MORE_REQUESTS) {
+            Some(memory) => memory,
+            None => {
+                let _waiting = uploads.charge(tenant, bytes);
+                self.take(requests, bytes, priority::MORE_REQUESTS).await?
+            }
         };
-        context.count_as_request();
-        Ok(Arc::new(context))
+        self.memory.lock().request = Some(memory);
+        Ok(())
     }
 
     pub fn requester(&self) -> Requester {
         self.requester
     }
 
-    pub(super) fn connection(&self) -> &Arc<ConnectionState> {
-        &self.open.connection
+    pub fn handle(&self) -> &RequestHandle {
+        &self.handle
     }
 
     pub(super) fn admission(&self) -> &Admission {
-        &self.connection().admission
+        self.handle.admission()
     }
 
     /// Whether no other request was open on the connection when this one arrived.
-    pub(super) fn is_alone(&self) -> bool {
-        self.open.is_alone
+    fn is_alone(&self) -> bool {
+        self.arrival.is_alone
     }
 
     /// Whether the request came over HTTP/2.
     pub fn is_multiplexed(&self) -> bool {
-        self.reset.is_some()
+        self.arrival.is_multiplexed
     }
 
     /// Resolves when the node is shutting down, and readers should stop waiting.
     pub fn shutdown(&self) -> WaitForCancellationFuture<'_> {
-        self.connection().signals.shutdown.cancelled()
+        self.handle.shutdown()
     }
 
     /// Resolves at the deadline, or earlier if the node is shutting down.
@@ -174,43 +158,27 @@ impl RequestContext {
         let Admission { uploads, requests, .. } = self.admission();
         let tenant = self.requester.tenant;
         let bytes = memory.take().map_or(0, |it| it.bytes());
-        let (evict, evicted) = AbortHandle::new_pair();
         let charge = uploads.charge(tenant, bytes + self.own_bytes());
-        let eviction = Eviction::RefuseUpload(evict);
-        let waiting = EvictableMemory::new(uploads, charge, self.connection().clone(), eviction);
-        waiting.begin_transfer();
         self.stop_counting_as_request();
-        Abortable::new(paying, evicted).await.map_err(|Aborted| NO_MEMORY)??;
+        self.handle.wait_as_upload(charge, paying).await.ok_or(NO_MEMORY)??;
         self.count_as_request();
         *memory = Some(requests.memory().charge(tenant, bytes));
         Ok(())
     }
 
     /// Waits until the tenant may use this much [CPU time](freshet_admission::cost).
-    ///
-    /// Over HTTP/2 the connection waits instead, before its next read. So its requests begin in
-    /// their order, and while they are in the CPU's caches.
     pub async fn acquire_cpu(&self, cost: u32) {
-        let debt = &self.connection().cpu_debt;
-        if self.is_multiplexed() && cost <= MAX_COST_ON_CREDIT {
-            debt.fetch_add(cost, Relaxed);
-            return;
-        }
-        // The request pays for its connection too, which would otherwise wait a second time.
-        let cost = cost + debt.swap(0, Relaxed);
         let scheduler = &self.admission().scheduler;
         if !scheduler.try_acquire_cpu(cost) {
             let Requester { tenant, patience, .. } = self.requester;
-            let backlog = Backlog::single(self.received_at());
             // Boxed, so that a request that does not wait carries no room for it.
-            Box::pin(scheduler.acquire_cpu_for(tenant, patience, backlog, cost)).await;
+            Box::pin(scheduler.acquire_cpu(tenant, patience, cost)).await;
         }
     }
 
-    /// When the request reached the node, which may be long before it was parsed.
+    /// When the request reached the node, which may be before it was parsed.
     pub fn received_at(&self) -> freshet_host::Instant {
-        let parsed = self.requester.arrived.unwrap_or_else(|| self.connection().now());
-        freshet_host::Instant(parsed.0.saturating_sub(self.open.unread_for))
+        self.arrival.received_at
     }
 
     /// Queues work that takes its CPU time in parts. Such work has a queue of its own, so the
@@ -227,51 +195,18 @@ impl RequestContext {
     }
 
     /// Waits for memory, for as long as the client's patience allows.
-    ///
-    /// Requests that queue for CPU hold memory. Behind a long queue, this wait is therefore one for CPU, which has no
-    /// limit for a client that waits. A refusal would put the retry behind its producer's later appends.
-    pub(super) async fn take(
+    async fn take(
         &self,
         pool: &ClientPool,
         bytes: usize,
         priority: Priority,
     ) -> Result<MemoryPermit, Refusal> {
-        let patience = self.requester.patience;
-        let out_of_patience = move || async move {
-            loop {
-                self.admission().host.sleep(patience.longest_wait()).await;
-                if patience == Patience::GivesUp || !self.is_behind_long_queue() {
-                    return;
-                }
-            }
-        };
-        self.take_until(out_of_patience, pool, bytes, priority).await
+        self.take_within(self.requester.patience.longest_wait(), pool, bytes, priority).await
     }
 
-    /// When the oldest work arrived that waits for CPU in this request's queue.
-    pub(super) fn oldest_arrival(&self) -> Option<freshet_host::Instant> {
-        let Requester { tenant, patience, .. } = self.requester;
-        self.admission().oldest_arrival(tenant, patience)
-    }
-
-    /// Whether work that arrived before this request still waits for CPU.
-    fn is_behind_long_queue(&self) -> bool {
-        self.oldest_arrival().is_some_and(|oldest| oldest < self.received_at())
-    }
-
-    pub(super) async fn take_within(
+    async fn take_within(
         &self,
         limit: Duration,
-        pool: &ClientPool,
-        bytes: usize,
-        priority: Priority,
-    ) -> Result<MemoryPermit, Refusal> {
-        self.take_until(|| self.admission().host.sleep(limit), pool, bytes, priority).await
-    }
-
-    async fn take_until<F: Future<Output = ()>>(
-        &self,
-        end: impl FnOnce() -> F,
         pool: &ClientPool,
         bytes: usize,
         priority: Priority,
@@ -281,29 +216,18 @@ impl RequestContext {
             return Ok(permit);
         }
         // Boxed, so that a request that does not wait carries no room for it.
-        let taking = Box::pin(async move {
-            tokio::select! {
-                biased;
-                permit = pool.take(tenant, bytes, priority) => permit,
-                () = end() => None,
-            }
-        });
-        taking.await.ok_or(NO_MEMORY)
+        let taking =
+            Box::pin(self.admission().host.timeout(limit, pool.take(tenant, bytes, priority)));
+        taking.await.flatten().ok_or(NO_MEMORY)
     }
 
-    /// Allows `pool` to reclaim `memory` by ending this request.
-    fn hold(&self, pool: &ClientPool, memory: MemoryPermit) -> Arc<EvictableMemory> {
-        let eviction = self.reset.clone().map_or(Eviction::CloseConnection, Eviction::ResetStream);
-        EvictableMemory::new(pool, memory, self.open.connection.clone(), eviction)
-    }
-
-    /// The memory of the request itself, in whichever pool it is counted.
-    pub(super) fn own_bytes(&self) -> usize {
+    /// The memory of the request itself, in whichever pool it is counted. Over HTTP/1.1 the connection's covers it.
+    fn own_bytes(&self) -> usize {
         if self.is_multiplexed() { REQUEST_BYTES } else { 0 }
     }
 
     /// Counts the request among those that the node is working on.
-    pub(super) fn count_as_request(&self) {
+    fn count_as_request(&self) {
         let pool = self.admission().requests.memory();
         let charge = || pool.charge(self.requester.tenant, REQUEST_BYTES);
         self.memory.lock().request = self.is_multiplexed().then(charge);
@@ -315,7 +239,7 @@ impl RequestContext {
         self.memory.lock().request = None;
     }
 
-    /// Takes the memory for tailing this many streams, and keeps it until [`Self::end_tails`].
+    /// Takes the memory for tailing this many streams, and keeps it until the response ends.
     pub async fn reserve_tails(&self, streams: usize) -> Result<(), Refusal> {
         let pool = &self.admission().connections;
         let bytes = self.own_bytes() + streams * TAIL_BYTES;
@@ -331,37 +255,29 @@ impl RequestContext {
             _ => self.take_within(TAIL_MEMORY_WAIT, pool, bytes, priority::TAIL).await?,
         };
         let counted = single_tails.charge(tenant, if streams == 1 { bytes } else { 0 });
-        let tails =
-            Some((self.hold(pool, memory), counted, self.connection().tailing_requests.clone()));
-        *self.memory.lock() = RequestMemory { tails, ..RequestMemory::default() };
+        let _tails = Some((self.handle.hold(pool, memory), counted));
+        *self.memory.lock() = RequestMemory { _tails, ..RequestMemory::default() };
         Ok(())
-    }
-
-    /// Releases the tails' memory when the response is complete. A context that is dropped without
-    /// this call counts as a tail that its client cancelled.
-    pub(super) fn end_tails(&self) {
-        self.memory.lock().tails = None;
     }
 
     /// Makes the response [last as long as its connection and its token](super::live), and drops `kept` when
     /// that token ends. Only the first call counts.
     pub fn begin_live_response(&self, access: &Access, kept: impl Send + Sync + 'static) {
-        let begin =
-            || LiveResponse::begin(self.connection(), self.reset.clone(), access, kept).into();
-        self.live.get_or_init(begin);
+        self.live.get_or_init(|| LiveResponse::begin(&self.handle, access, kept).into());
     }
 
     /// Keeps the [stand-ins](freshet_node::Node::stand_in_for_reader) of tails that the node ends, until the
     /// client has taken that end or its token has ended. A client that has stalled does not know that it should go elsewhere.
-    ///
-    /// Only a closed connection shows that all has been read. So the node closes its side after the
-    /// response, and waits for the client's.
     pub fn keep_until_read(&self, stand_ins: impl IntoIterator<Item = Tail>) {
         let stand_ins = Vec::from_iter(stand_ins);
         let Some(live) = self.live.get().filter(|_| !stand_ins.is_empty()) else { return };
         let connections = &self.admission().connections;
         let memory = connections.charge(self.requester.tenant, stand_ins.len() * STAND_IN_BYTES);
-        live.keep_until_closed(self.connection(), (stand_ins, memory));
+        let invalidated = live.access.invalidated();
+        self.handle.keep_until_closed(async move {
+            invalidated.await;
+            drop((stand_ins, memory));
+        });
     }
 
     /// Refuses a read from the start of a stream over HTTP/1.1 while new connections are
@@ -371,10 +287,7 @@ impl RequestContext {
     pub fn admit_replay(&self) -> Result<(), Refusal> {
         let has_many_connections =
             || self.admission().connections.memory().is_heavy_user(self.requester.tenant);
-        if !self.is_multiplexed()
-            && self.connection().has_accept_backlog()
-            && has_many_connections()
-        {
+        if !self.is_multiplexed() && self.arrival.has_accept_backlog && has_many_connections() {
             Err(NO_MEMORY)
         } else {
             Ok(())
@@ -401,7 +314,7 @@ impl RequestContext {
     pub fn keep_for_response(&self, bytes: usize) -> Result<Arc<EvictableMemory>, Refusal> {
         self.room_for(bytes)?;
         let pool = &self.admission().responses;
-        Ok(self.hold(pool, pool.charge(self.requester.tenant, bytes)))
+        Ok(self.handle.hold(pool, pool.charge(self.requester.tenant, bytes)))
     }
 
     /// Waits for the memory that [`Self::room_for`] has just refused. Returns false if it refused
@@ -423,7 +336,7 @@ impl RequestContext {
     pub fn try_read_ahead(&self, bytes: usize) -> Option<Arc<EvictableMemory>> {
         let pool = &self.admission().responses;
         let memory = pool.try_take(self.requester.tenant, bytes, read_ahead_priority(bytes))?;
-        Some(self.hold(pool, memory))
+        Some(self.handle.hold(pool, memory))
     }
 
     /// Like [`Self::try_read_ahead`], but waits for as long as it has to. Its priority rises as it waits, because slow
@@ -438,58 +351,16 @@ impl RequestContext {
                 pool.take_eventually(self.requester.tenant, bytes, priority).await
             }
         };
-        self.hold(pool, memory)
+        self.handle.hold(pool, memory)
     }
 
-    /// Charges a chunk of the response until it has been written. Returns `None` if
-    /// [`PREPAID_BYTES`] cover it.
-    pub(super) fn hold_response(
-        &self,
-        bytes: usize,
-        may_be_prepaid: bool,
-    ) -> Option<Arc<EvictableMemory>> {
-        let mut memory = self.memory.lock();
-        memory.request = None;
-        memory.room = None;
-        let own_bytes = if memory.tails.is_some() { 0 } else { self.own_bytes() };
-        if may_be_prepaid && bytes <= PREPAID_BYTES && own_bytes == 0 {
-            return None;
-        }
-        let pool = &self.admission().responses;
-        let evictable = self.hold(pool, pool.charge(self.requester.tenant, own_bytes + bytes));
-        evictable.begin_transfer();
-        Some(evictable)
+    /// Counts a piece of the response that goes to the door, which charges what the client does not take.
+    pub(super) fn note_sent(&self, bytes: usize) {
+        self.memory.lock().room = None;
+        self.meter.get().inspect(|meter| meter.note_sent(bytes));
     }
-}
-
-/// The `Retry-After` in seconds, if the wait for CPU is too long for a client that gives up.
-fn refusal_of_impatient(open: &OpenRequest, tenant: Tenant, is_multiplexed: bool) -> Option<u32> {
-    let (admission, patience) = (&open.connection.admission, Patience::GivesUp);
-    let pauses = &admission.scheduler.pauses;
-    // Over HTTP/1.1 the wait is still to come, and over HTTP/2 it is over by now.
-    let wait = if !is_multiplexed {
-        admission.scheduler.delay(tenant, patience)
-    } else if pauses.expects_producers(tenant) {
-        // The newest requests are then read first. Only their clients can still be paused, to shorten the queue.
-        let now = admission.host.now();
-        open.unread_for.max(now - admission.oldest_arrival(tenant, patience).unwrap_or(now))
-    } else {
-        open.unread_for
-    };
-    let retry_after_s = patience.refusal_for_cpu(wait)?;
-    let pause =
-        pauses.draw(tenant, admission.overload(tenant, cost::PARSE_HEADERS + cost::REQUEST));
-    Some(retry_after_s.max(pause.unwrap_or_default().as_secs() as u32))
 }
 
 fn read_ahead_priority(bytes: usize) -> Priority {
     if bytes <= SMALL_BODY_BYTES { priority::of_body(bytes) } else { priority::READ_AHEAD }
-}
-
-impl Drop for RequestContext {
-    fn drop(&mut self) {
-        if self.memory.get_mut().tails.is_some() {
-            self.connection().cancelled_tails.fetch_add(1, Relaxed);
-        }
-    }
 }
