@@ -573,7 +573,7 @@ impl Http2 {
             frame::PING if self.phase == Phase::Dismissed && payload == DISMISSAL => {
                 self.close(output)
             }
-            frame::GOAWAY => self.close(output),
+            // A `GOAWAY` needs nothing: the server begins no streams, and the client closes the socket.
             frame::WINDOW_UPDATE => return self.on_window_update(id, number.into(), output),
             _ => {}
         }

@@ -70,7 +70,7 @@ impl<'a> HeadBuilder<'a> {
     pub fn finish(self) -> Result<(), BadHead> {
         self.outcome?;
         let needed = METHOD | SCHEME | PATH;
-        if self.seen & needed != needed {
+        if self.seen & needed != needed || !names_one_host(self.head) {
             return Err(BadHead::Malformed);
         }
         self.head.declared_bytes = self.head.content_length()?;
@@ -80,4 +80,14 @@ impl<'a> HeadBuilder<'a> {
     pub fn are_trailers(&self) -> bool {
         self.outcome.is_ok() && self.seen & !ORDINARY == 0
     }
+}
+
+/// Whether any `Host` header agrees with `:authority`.
+fn names_one_host(head: &Head) -> bool {
+    let Some(authority) = head.authority() else { return true };
+    let usual_port: &[u8] = if head.is_https { b":443" } else { b":80" };
+    let authority = authority.as_bytes();
+    let authority = authority.strip_suffix(usual_port).unwrap_or(authority);
+    let mut hosts = head.get_all(Name::Host);
+    hosts.all(|host| host.strip_suffix(usual_port).unwrap_or(host).eq_ignore_ascii_case(authority))
 }
