@@ -75,7 +75,7 @@ An entry is a fact about the past, and to lack one only delays an expiry. So the
 
 A fixed expiry that a step jumps over now keeps the time that it had left, up to a day. That gives a wrong clock time to be corrected. Without the limit, a clock that boots in 1970 would keep such a stream for decades.
 
-The tests are in `one_clock.rs`. [The model](../crates/node/tests/cluster/expiry_model.rs) of TTLs and retentions also runs on one clock, which jumps an hour in each reboot.
+The tests are in `one_clock.rs`. [The model](../crates/node/tests/streams/expiry_model.rs) of TTLs and retentions also runs on one clock, which jumps an hour in each reboot.
 
 **The cost.** In a directory, the downtime across a reboot ages nothing, nor does the time between a backup and its whole restore. Outside Linux that goes for every stop of over 5 s.
 A stream whose fixed expiry fell into that downtime can be read for up to a day more, and [takes no appends](bug-520-reboot-revives-a-fixed-expiry.md). Such a start takes one command, and up to five more reads and writes of small files. A cluster in a bucket pays only the later fixed expiry after a step.

@@ -7,7 +7,7 @@ Found by a trial. A call is charged to its tenant by its size, and is decided un
 | 179 | One batch of 10,000 out-of-order appends from as many producers kept another tenant waiting for 9.6 s. Two got the owner sealed. | After every call, the reorder buffer looked at the first append of each waiting producer. | It looks only at the producer of that call. When the stream is closed, created or deleted, it releases all appends at once. |
 | 180 | Batches of conditional deletions of a stream with 2,000 forks kept another tenant waiting for 8.6 s. | Each refused deletion offered a check of every reference to the queue, which held them already. | It stops at the first check that is queued. |
 
-**The tests** are in [`costly_calls.rs`](../crates/node/tests/cluster/costly_calls.rs). Without the fixes, 10,000 calls took 12 s and 8 s of CPU, against 0.1 s for a plain stream.
+**The tests** are in [`costly_calls.rs`](../crates/node/tests/streams/costly_calls.rs). Without the fixes, 10,000 calls took 12 s and 8 s of CPU, against 0.1 s for a plain stream.
 
 **The cost.** If a check of one of its references is queued for another reason, a deletion that stale references prevent may take one more attempt.
 

@@ -44,7 +44,7 @@ So an erasure is logged once more at its end, and records from the backup's own 
 - A run that is killed between a write and its next look at the log keeps a stream whose erasure came just then. A fork is linked only after its first append, so a killed run must be run again.
 - A new cluster cannot know the erasures since the latest backup.
 
-**The tests** are in [`erased_in_backups.rs`](../crates/node/tests/cluster/erased_in_backups.rs). With real processes, they are `an_erased_user_comes_back_only_on_request_and_can_then_be_erased_with_the_forks` and the two that end in `…_restored_and_then_erased`.
+**The tests** are in [`erased_in_backups.rs`](../crates/node/tests/backups/erased_in_backups.rs). With real processes, they are `an_erased_user_comes_back_only_on_request_and_can_then_be_erased_with_the_forks` and the two that end in `…_restored_and_then_erased`.
 
 **An independent check.** A whole restore that was killed 22 times, names that were used again just after an erasure with clocks 2 s apart, closed and trimmed forks, tenants' tokens and 4,000 erasures in 10 s all gave the right streams.
 It found bugs [270](bug-270-killed-restore-and-an-erasure.md) and [271](bug-271-late-erasure-hides-newer-streams.md). A feed of all streams shows the log, which listings hide.

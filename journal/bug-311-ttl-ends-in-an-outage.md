@@ -48,7 +48,7 @@ So outages are rows of `tables` in SQL, under a hash at which no shard begins. T
 
 **The tests** are in `crates/node/tests/cluster/ttl_in_outages.rs`. Two tests of clocks had demanded that a stop ends a TTL, and now demand that of retentions only.
 
-`nothing_expires_sooner_or_later_than_promised` checks TTLs and retentions against [a model](../crates/node/tests/cluster/expiry_model.rs) of both promised bounds, in random histories of forks, renewals, changed settings,
+`nothing_expires_sooner_or_later_than_promised` checks TTLs and retentions against [a model](../crates/node/tests/streams/expiry_model.rs) of both promised bounds, in random histories of forks, renewals, changed settings,
 evictions, moves, splits, pauses, stops and crashes. It has no tails, and no faults of the store. `FRESHET_EXPIRY_HISTORIES` asks for more histories.
 
 The review's script `ttl_runs_out_under_clients_in_an_outage.py` gives 0 with `restart`, `pause` and `owner`.

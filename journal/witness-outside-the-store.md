@@ -39,7 +39,7 @@ A batch has no witness if the database and all chosen peers were silent for 200 
 In one it dies before it gets an append. In the other it acknowledges the append, as it must, and dies, and the store forgets whatever it was sent for it. All that survives is the same in both.
 The first must be served within 10 s, so the second cannot be reported.
 
-[Four tests](../crates/node/tests/cluster/indistinguishable.rs) build such pairs of histories on whole nodes. Each asserts that every object in every bucket that answers, and every row of the database, is equal in both:
+[Four tests](../crates/node/tests/backups/indistinguishable.rs) build such pairs of histories on whole nodes. Each asserts that every object in every bucket that answers, and every row of the database, is equal in both:
 
     cargo test -p freshet-node --test cluster indistinguishable
 

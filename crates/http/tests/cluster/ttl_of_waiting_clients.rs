@@ -1,0 +1,165 @@
+//! A client that does what a node has told it finds its stream, whatever keeps it from the stream's owner. And a stream
+//! without a client still expires.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::StreamName;
+use freshet_node::{Node, RefusedStreams};
+use freshet_rig::seeded::run_with_seed;
+use freshet_rig::ttl::exists;
+use freshet_rig::ttl_of_waiting_clients::{Cluster, Fault, GRACE, SECOND, TTL, create_abandoned};
+use freshet_rig::{Rig, name};
+use futures::future::{self, join_all};
+use hyper::Request;
+use serde_json::json;
+use tokio::net::TcpStream;
+
+use crate::http::{batch, json_of, send};
+use crate::revocation::{keyring_and_issuer, serve_both_ports};
+
+/// A seed is also the time of day in nanoseconds.
+const FIRST_SEED: u64 = 1_800_000_000_000_000_000;
+
+async fn create_with_ttl(node: &Node, name: &StreamName, ttl: Duration) {
+    let body = json!([{"create": {"stream": name.as_str(), "ttl": ttl.as_secs()}}]);
+    assert!(batch(node, body).await[0]["created"].is_object());
+}
+
+/// Appends to the stream, alone or in a batch. Returns the `Retry-After` of a refusal.
+async fn try_append(node: &Node, name: &StreamName, is_batched: bool) -> Option<Duration> {
+    // A small body needs none of the memory for uploads.
+    let records = json!(["x".repeat(70 << 10)]);
+    let (path, body) = match is_batched {
+        true => {
+            ("/v1/batch".into(), json!([{"append": {"stream": name.as_str(), "records": records}}]))
+        }
+        false => (format!("/v1/stream/{name}"), records),
+    };
+    let request =
+        Request::post(path).header("content-type", "application/json").header("prefer", "wait=5");
+    let response = send(node, request.body(body.to_string()).unwrap()).await;
+    if let Some(seconds) = response.headers().get("retry-after") {
+        return Some(SECOND * seconds.to_str().unwrap().parse().unwrap());
+    }
+    assert!(response.status().is_success(), "{name} gets {}", response.status());
+    if !is_batched {
+        return None;
+    }
+    let result = json_of(response).await[0].take();
+    match result["error"]["code"].as_str() {
+        None => None,
+        Some("unavailable" | "overloaded" | "unknown") => Some(SECOND),
+        Some(_) => panic!("{name} gets {result}"),
+    }
+}
+
+/// Runs some clients through the faults, and returns the longest wait that any was asked for.
+async fn keeps_streams_through(faults: &[(Fault, Duration)], is_batched: bool) -> Duration {
+    let cluster = &Cluster::start().await;
+    let (host, [owner, relay]) = (&cluster.rig.host, &cluster.nodes);
+    let names = Vec::from_iter((0..4).map(name));
+    join_all(names.iter().map(|name| create_with_ttl(relay, name, TTL))).await;
+    let (is_over, longest_wait) = (Cell::new(false), Cell::new(Duration::ZERO));
+    let client = async |name| {
+        loop {
+            let (was_over, wait) = (is_over.get(), try_append(relay, name, is_batched).await);
+            if was_over && wait.is_none() {
+                return;
+            }
+            longest_wait.update(|it| it.max(wait.unwrap_or_default()));
+            host.sleep(wait.unwrap_or(TTL / 4)).await;
+        }
+    };
+    let inflict = async {
+        for &(fault, length) in faults {
+            host.sleep(Duration::from_millis(host.random() % 20_000)).await;
+            println!("{:?}: {fault:?} for {length:?}", host.now());
+            cluster.inflict(fault, length).await;
+        }
+        is_over.set(true);
+    };
+    future::join(join_all(names.iter().map(client)), inflict).await;
+
+    host.sleep(GRACE).await;
+    for name in &names {
+        assert!(!exists(owner, name).await, "{name} has outlasted its last client");
+    }
+    longest_wait.get()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_the_pause_that_an_overloaded_node_asks_for() {
+    let longest_wait = keeps_streams_through(&[(Fault::Overload, SECOND * 80)], false).await;
+    assert!(longest_wait > TTL * 2, "the longest pause was only {longest_wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_refusals_for_memory() {
+    for is_batched in [false, true] {
+        assert!(keeps_streams_through(&[(Fault::NoMemory, TTL * 4)], is_batched).await >= SECOND);
+    }
+}
+
+/// The port is a real socket, so the clock is not paused.
+#[tokio::test]
+async fn a_ttl_outlasts_a_port_that_has_no_memory_for_a_connection() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let ([address, _], _servers) = serve_both_ports(node, &keyring_and_issuer::<u32>().0).await;
+    create_with_ttl(node, &name(0), SECOND * 5).await;
+    let pool = &node.admission().connections;
+    let hoard = pool.charge(Tenant::DEFAULT, pool.memory().limit());
+    let mut attempts = Vec::new();
+    for _ in 0..7 {
+        attempts.push(TcpStream::connect(address).await.unwrap());
+        rig.host.sleep(SECOND).await;
+    }
+    assert!(exists(node, &name(0)).await);
+
+    drop(hoard);
+    rig.until("the expiry", async || !exists(node, &name(0)).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_cut_of_which_its_clients_node_can_tell_nobody() {
+    for fault in [Fault::CutFromPeersAndDatabase, Fault::CutWhileTheDatabaseIsDown] {
+        assert!(keeps_streams_through(&[(fault, TTL * 4)], false).await >= SECOND);
+    }
+}
+
+/// `FRESHET_EXPIRY_HISTORIES` asks for more histories.
+#[test]
+fn clients_that_obey_find_their_streams_after_any_faults_of_their_node() {
+    use Fault::*;
+    let count = std::env::var("FRESHET_EXPIRY_HISTORIES").map_or(6, |it| it.parse().unwrap());
+    let kinds =
+        [NoMemory, Overload, CutFromPeers, CutFromPeersAndDatabase, CutWhileTheDatabaseIsDown];
+    for seed in FIRST_SEED..FIRST_SEED + count {
+        run_with_seed(seed, async {
+            let host = Rig::new().host;
+            let below = |bound: usize| host.random() as usize % bound;
+            let faults = [(); 4].map(|()| (kinds[below(5)], SECOND * [3, 8, 20, 50][below(4)]));
+            keeps_streams_through(&faults, seed % 2 == 1).await
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_delays_other_streams_only_if_a_renewal_cannot_keep_its_own() {
+    let wait = SECOND * 4;
+    for (ttl, count, delays_others) in [(TTL, 1, false), (SECOND * 2, 1, true), (TTL, 3000, true)] {
+        let Cluster { rig, nodes: [owner, relay], .. } = Cluster::start().await;
+        let (abandoned, wanted) = (create_abandoned(&owner).await, name(0));
+        create_with_ttl(&relay, &wanted, ttl).await;
+        for _ in 0..10 {
+            let names = (1000..999 + count).map(name).chain([wanted.clone()]);
+            let refused = RefusedStreams::Many(names.collect());
+            relay.streams(Tenant::DEFAULT).note_refusal(refused, wait);
+            rig.host.sleep(wait).await;
+            assert!(exists(&owner, &wanted).await);
+        }
+        assert_eq!(exists(&owner, &abandoned).await, delays_others);
+    }
+}

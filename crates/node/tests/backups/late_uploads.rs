@@ -1,0 +1,120 @@
+//! What a sealed node's uploads do to a purge.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::stream::Op;
+use freshet_core::{NodeEpoch, ObjectId};
+use freshet_rig::erasure::purge;
+use freshet_rig::{Rig, append, create, name_at, owns};
+use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
+use parking_lot::Mutex;
+
+/// A store in which each PUT with a body stays on its way. It keeps the first.
+struct Detour {
+    store: Arc<dyn Store>,
+    on_its_way: Mutex<Option<(String, Vec<Bytes>, Put)>>,
+}
+
+#[async_trait]
+impl Store for Detour {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
+        if !body.concat().is_empty() {
+            self.on_its_way.lock().get_or_insert((key.to_owned(), body, mode));
+            return std::future::pending().await;
+        }
+        self.store.put(key, body, mode).await
+    }
+
+    async fn get_tagged(&self, key: &str, range: Option<Range<u64>>) -> Result<Tagged, StoreError> {
+        self.store.get_tagged(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.store.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.store.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_upload_lands_after_a_confirmed_purge() {
+    for folder in ["runs/", "streams/"] {
+        let mut rig = Rig::new();
+        rig.config.tuning.sizes.object_bytes = 64 << 10;
+        rig.config.stream_object_bytes = 2 << 10;
+        let (survivor, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+        let name = name_at(&owner);
+        let detour = Arc::new(Detour { store: rig.store.clone(), on_its_way: Mutex::default() });
+        faults.divert(folder, detour.clone());
+        create(&owner, &name).await;
+        append(&owner, &name, 0, &"secret".repeat(20_000)).await;
+        rig.until("the upload", async || detour.on_its_way.lock().is_some()).await;
+        drop(owner);
+        rig.until("the failover", async || owns(&survivor, &name)).await;
+        survivor.call(name, Op::Delete).await.unwrap();
+        purge(&rig, &survivor).await;
+
+        let (key, body, mode) = detour.on_its_way.lock().take().unwrap();
+        assert_eq!(rig.store.put(&key, body, mode).await, Err(StoreError::Exists));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_fills_no_blank_until_it_knows_that_it_has_not_been_recovered_since() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let name = name_at(&node);
+    let blank = faults.hold("put runs/");
+    create(&node, &name).await;
+    append(&node, &name, 0, "secret").await;
+    blank.caught(1).await;
+    let key = faults.calls("put runs/").pop().unwrap().replace("put ", "");
+    let proofs = [faults.hold("sql"), faults.hold("put log/")];
+    drop(blank);
+    rig.host.sleep(Duration::from_secs(2)).await;
+    assert!(rig.store.get(&key, None).await.unwrap().is_empty());
+
+    drop(proofs);
+    rig.until("the upload", async || !rig.store.get(&key, None).await.unwrap().is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_that_is_over_a_period_late_leaves_out_no_shard() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    for shard in node.map().shards() {
+        let orphan = keys::pack(shard.range, ObjectId { node: NodeEpoch(0), serial: 1 });
+        rig.store.put(&orphan, vec!["secret".into()], Put::Overwrite).await.unwrap();
+    }
+    tokio::time::advance(rig.config.sweep_every).await;
+    rig.until("the sweep", async || rig.keys("packs/").await.is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_comes_back_after_a_purge_has_its_late_upload_purged() {
+    let rig = Rig::new();
+    let (survivor, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (name, epoch) = (name_at(&owner), owner.epoch().unwrap());
+    let upload = faults.hold("put runs/");
+    create(&owner, &name).await;
+    append(&owner, &name, 0, "secret").await;
+    upload.caught(1).await;
+    let key = faults.calls("put runs/").pop().unwrap().replace("put ", "");
+    let cut = faults.hold("sql");
+    rig.seal(epoch).await;
+    rig.until("the failover", async || owns(&survivor, &name)).await;
+    survivor.call(name, Op::Delete).await.unwrap();
+    purge(&rig, &survivor).await;
+    // By then the sweeps that follow a failover are over.
+    rig.host.sleep(Duration::from_secs(120)).await;
+
+    rig.store.put(&key, vec!["secret".into()], Put::Overwrite).await.unwrap();
+    drop((upload, cut));
+    rig.until("the next purge", async || !rig.keys("runs/").await.contains(&key)).await;
+}

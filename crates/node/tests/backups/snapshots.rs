@@ -1,0 +1,99 @@
+//! A snapshot that is put back refuses the offsets and positions that followed it. A crash or a stop refuses none.
+
+use freshet_core::Offset;
+use freshet_core::stream::{Op, Refusal};
+use freshet_node::Node;
+use freshet_rig::feed::{last_position, refuses_position};
+use freshet_rig::restored_streams::end_of;
+use freshet_rig::snapshots::snapshot;
+use freshet_rig::{Rig, append, create, name};
+use futures::future::join_all;
+
+const STREAMS: usize = 8;
+
+/// What readers have saved after one append to every stream.
+struct Saved {
+    offsets: Vec<Offset>,
+    position: String,
+}
+
+impl Saved {
+    async fn after_append(node: &Node, counter: u64) -> Self {
+        let offsets = join_all((0..STREAMS).map(async |stream| {
+            append(node, &name(stream), counter, "record").await;
+            end_of(node, name(stream)).await
+        }));
+        Self { offsets: offsets.await, position: last_position(node).await }
+    }
+
+    async fn assert_judged(&self, node: &Node, is_refused: bool) {
+        assert_eq!(refuses_position(node, &self.position).await, is_refused);
+        for (stream, &offset) in self.offsets.iter().enumerate() {
+            let refusal = node.call(name(stream), Op::read(offset.into())).await.err();
+            assert_eq!(refusal, is_refused.then_some(Refusal::OtherStream));
+        }
+    }
+}
+
+async fn begin(count: usize) -> (Rig, Vec<Node>, Saved) {
+    let rig = Rig::new();
+    let nodes = rig.start(count).await;
+    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    let saved = Saved::after_append(&nodes[0], 0).await;
+    (rig, nodes, saved)
+}
+
+/// Starts on the snapshot, and judges both before and after the streams have reached the same numbers again.
+async fn assert_told_apart(put_back: &Rig, count: usize, shared: &Saved, later: &Saved) {
+    let nodes = put_back.start(count).await;
+    later.assert_judged(&nodes[0], true).await;
+    let own = Saved::after_append(&nodes[0], 1).await;
+    for node in &nodes {
+        shared.assert_judged(node, false).await;
+        own.assert_judged(node, false).await;
+        later.assert_judged(node, true).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_running_nodes_refuses_what_those_nodes_gave_out_later() {
+    for count in [1, 3] {
+        let (rig, nodes, shared) = begin(count).await;
+        let put_back = snapshot(&rig).await;
+        let later = Saved::after_append(&nodes[0], 1).await;
+        drop(nodes);
+        assert_told_apart(&put_back, count, &shared, &later).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_a_stopped_cluster_refuses_what_its_next_nodes_gave_out() {
+    for is_drained in [false, true] {
+        let (rig, nodes, shared) = begin(1).await;
+        if is_drained {
+            nodes[0].drain().await;
+        }
+        drop(nodes);
+        let put_back = snapshot(&rig).await;
+        let later = Saved::after_append(&rig.start(1).await[0], 1).await;
+        assert_told_apart(&put_back, 1, &shared, &later).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn crashes_and_full_stops_change_no_offset_and_refuse_no_position() {
+    let (rig, mut nodes, first) = begin(1).await;
+    let mut saved = vec![first];
+    for round in 1..=6 {
+        if round % 3 == 0 {
+            nodes[0].drain().await;
+        }
+        drop(nodes);
+        nodes = rig.start(1 + round as usize % 2).await;
+        for earlier in &saved {
+            earlier.assert_judged(&nodes[0], false).await;
+        }
+        assert_eq!(end_of(&nodes[0], name(0)).await, saved[saved.len() - 1].offsets[0]);
+        saved.push(Saved::after_append(&nodes[0], round).await);
+    }
+}

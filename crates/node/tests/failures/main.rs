@@ -1,0 +1,31 @@
+//! Tests of whole nodes on a paused clock, one situation at a time: nodes, links, stores and databases that fail.
+
+mod congestion;
+mod damage;
+mod database;
+mod failover_floors;
+mod handoffs;
+mod in_doubt_writes;
+mod joining;
+mod late_failovers;
+mod links;
+mod liveness;
+mod many_nodes;
+mod packets;
+mod partitions;
+mod put_rate;
+mod quarantine;
+mod random_throttling;
+mod recovery;
+mod repeats;
+mod rings;
+mod slow_partition;
+mod slow_runs;
+mod takeover;
+mod three_zones;
+mod unwitnessed;
+mod wal_damage;
+mod wal_repair;
+mod wal_stalls;
+mod wal_witnesses;
+mod writers;

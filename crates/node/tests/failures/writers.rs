@@ -1,0 +1,153 @@
+//! Only as many nodes own shards as the load needs.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use freshet_core::Bodies;
+use freshet_core::cluster::Command;
+use freshet_core::stream::{Append, Create, Op};
+use freshet_host::Event;
+use freshet_node::Node;
+use freshet_rig::{Rig, create, name};
+use futures::future::{join, join_all};
+
+const STREAMS: usize = 200;
+
+/// A rig whose writers should each take a hundred requests a second.
+fn rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.writer_load = NonZero::new(100);
+    rig
+}
+
+fn count_writers(node: &Node) -> usize {
+    node.map().owners().len()
+}
+
+/// Appends to one stream after another, at a steady rate. Returns the longest that any took.
+async fn load(rig: &Rig, node: &Node, per_s: u32, seconds: u32) -> Duration {
+    let appends = (0..per_s * seconds).map(async |nth| {
+        rig.host.sleep(Duration::from_secs(1) * nth / per_s).await;
+        let sent = rig.host.now();
+        let append = Append { bodies: Bodies::one(b"x").unwrap(), ..Append::default() };
+        node.call(name(nth as usize % STREAMS), Op::Append(append)).await.unwrap();
+        rig.host.now() - sent
+    });
+    join_all(appends).await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_are_added_as_the_load_triples_and_removed_once_it_has_gone() {
+    let rig = rig();
+    let nodes = rig.start(16).await;
+    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    load(&rig, &nodes[11], 200, 10).await;
+    assert_eq!(count_writers(&nodes[0]), 3);
+
+    let longest = load(&rig, &nodes[11], 600, 15).await;
+    assert!(longest < Duration::from_secs(2), "an append took {longest:?}");
+    let writers = nodes[0].map().owners();
+    assert!((6..=8).contains(&writers.len()), "{writers:?}");
+    load(&rig, &nodes[11], 600, 30).await;
+    assert_eq!(nodes[0].map().owners(), writers);
+
+    rig.host.sleep(Duration::from_secs(260)).await;
+    assert_eq!(count_writers(&nodes[0]), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_call_with_which_a_producer_opens_a_stream_does_not_double_the_writers() {
+    for opening in [Op::LookUp, Op::Create(Create::default())] {
+        let rig = rig();
+        let nodes = rig.start(16).await;
+        join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+        let openings = (0..400 * 20).map(async |nth| {
+            rig.host.sleep(Duration::from_secs(1) * nth / 400).await;
+            nodes[11].call(name(nth as usize % STREAMS), opening.clone()).await.unwrap();
+        });
+        join(join_all(openings), load(&rig, &nodes[11], 400, 20)).await;
+        let writers = count_writers(&nodes[0]);
+        assert!((5..=6).contains(&writers), "{writers} writers with {opening:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_writers_shards_go_to_several_standbys_and_then_to_one() {
+    let rig = rig();
+    let mut nodes = rig.start(8).await;
+    let mut others = nodes[0].map().owners();
+    let dead = others.pop_last().unwrap();
+    let hashes_of_others = |node: &Node| -> u128 {
+        let map = node.map();
+        others.iter().flat_map(|&it| map.shards_of(it)).map(|shard| shard.range.count()).sum()
+    };
+    let before = hashes_of_others(&nodes[0]);
+    nodes.retain(|node| node.epoch() != Some(dead));
+    rig.until("the recovery", async || !nodes[0].map().members.contains_key(&dead)).await;
+    assert_eq!((count_writers(&nodes[0]), hashes_of_others(&nodes[0])), (7, before));
+
+    rig.until("three writers", async || count_writers(&nodes[0]) == 3).await;
+    assert!(others.is_subset(&nodes[0].map().owners()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_of_all_comes_back_with_the_writers_that_it_had() {
+    let mut rig = Rig::new();
+    drop(rig.start(9).await);
+    rig.config.writer_load = NonZero::new(100);
+    let released = rig.host.count(Event::ShardReleased);
+    let nodes = rig.start(20).await;
+    assert_eq!(count_writers(&nodes[0]), 9);
+    assert_eq!(rig.host.count(Event::ShardReleased), released, "shards moved twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_standbys_of_before_a_restart_are_sealed_as_soon_as_they_count_as_silent() {
+    let rig = rig();
+    let nodes = rig.start(40).await;
+    let old = Vec::from_iter(nodes.iter().map(|node| node.epoch().unwrap()));
+    // Their addresses fall silent, as those of machines without power do.
+    let _silent = Vec::from_iter(
+        nodes.iter().map(|node| rig.intercept(node, &format!("{:?}", node.epoch()))),
+    );
+    drop(nodes);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let nodes = join_all((0..40).map(async |_| rig.try_start().await.unwrap())).await;
+    let started = rig.host.now();
+    rig.until("the seals", async || old.iter().all(|&node| !nodes[0].map().is_live(node))).await;
+    let took = rig.host.now() - started;
+    assert!(took < Duration::from_millis(2300), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_cluster_starts_with_about_the_writers_that_it_had() {
+    let mut rig = Rig::new();
+    drop(rig.start(9).await);
+    freshet_rig::rebuild::lose_and_rebuild(&rig).await;
+    rig.config.writer_load = NonZero::new(100);
+    let first = rig.try_start().await.unwrap();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert!(first.gauges().shards < first.map().shards().len() / 4);
+    let _others = rig.start(19).await;
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert!((8..=12).contains(&count_writers(&first)), "{}", count_writers(&first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_is_balanced_although_one_writer_has_only_pinned_shards() {
+    let mut rig = rig();
+    let mut nodes = rig.start(3).await;
+    rig.config.zone = "another".to_owned();
+    nodes.extend(rig.start(1).await);
+    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    load(&rig, &nodes[0], 400, 15).await;
+    rig.until("balance", async || nodes[0].is_balanced()).await;
+    assert_eq!(count_writers(&nodes[0]), 4);
+
+    let node = nodes[3].epoch();
+    for shard in nodes[0].map().shards_of(node.unwrap()) {
+        nodes[0].propose(Command::Pin { shard: shard.id(), node }).await.unwrap();
+    }
+    rig.host.sleep(Duration::from_secs(20)).await;
+    assert!(nodes.iter().all(Node::is_balanced));
+}

@@ -1,0 +1,169 @@
+//! Large records: no single request to the store limits how fast a node takes them.
+
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::cluster::Plan;
+use freshet_core::stream::{Append, Op};
+use freshet_core::{Bodies, StreamName};
+use freshet_host::{Event, Host};
+use freshet_node::Node;
+use freshet_rig::faults::Faults;
+use freshet_rig::{Rig, append, create, impatient, name, plan_shard, read_all};
+use futures::future::join_all;
+
+/// Less than any timeout, so that no held request has been sent again yet.
+const A_MOMENT: Duration = Duration::from_millis(100);
+
+/// A rig whose objects are of 64 KiB, so that a checkpoint of a few hundred is large.
+fn with_small_objects() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.tuning.sizes.object_bytes = 64 << 10;
+    rig.config.stream_object_bytes = 2 << 10;
+    rig
+}
+
+/// Text that compresses by no more than half.
+fn random_text(host: &Host, bytes: usize) -> String {
+    (0..bytes / 16).map(|_| format!("{:016x}", host.random())).collect()
+}
+
+fn random_append(host: &Host, bytes: usize) -> Op {
+    let body = Vec::from_iter((0..bytes / 8).flat_map(|_| host.random().to_le_bytes()));
+    Op::Append(Append { bodies: Bodies::one(&body).unwrap(), ..Append::default() })
+}
+
+/// Appends the records at once, with producer counters from `first` on.
+async fn append_all(node: &Node, name: &StreamName, first: usize, records: &[String]) {
+    let numbered = (first as u64..).zip(records);
+    join_all(numbered.map(|(counter, record)| append(node, name, counter, record))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_stream_is_checkpointed_in_parallel_parts_that_no_compaction_copies() {
+    let rig = with_small_objects();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let records = Vec::from_iter((0..16 * 20).map(|_| random_text(&rig.host, 8000)));
+
+    let uploads = faults.hold("put streams/");
+    append_all(&node, &name(0), 0, &records[..16]).await;
+    uploads.caught(1).await;
+    rig.host.sleep(A_MOMENT).await;
+    assert_eq!(faults.calls("put streams/").len(), 8);
+    drop(uploads);
+
+    for first in (16..records.len()).step_by(16) {
+        rig.until_trimmed().await;
+        append_all(&node, &name(0), first, &records[first..first + 16]).await;
+    }
+    rig.until_trimmed().await;
+    assert!(rig.host.count(Event::Compacted) > 0);
+    // Each object has a blank before it.
+    assert_eq!(faults.calls("put streams/").len(), 2 * 8 * 20);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
+    assert!(rig.verify().await.problems.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tables_of_a_large_checkpoint_are_uploaded_in_parallel() {
+    let rig = with_small_objects();
+    let (node, faults) = rig.start_faulty().await;
+    join_all((0..200).map(async |stream| create(&node, &name(stream)).await)).await;
+    rig.until_trimmed().await;
+
+    let uploads = faults.hold("put runs/");
+    let before = faults.calls("put runs/").len();
+    let record = random_text(&rig.host, 1024);
+    join_all((0..200).map(async |stream| append(&node, &name(stream), 0, &record).await)).await;
+    uploads.caught(1).await;
+    rig.host.sleep(A_MOMENT).await;
+    assert!(faults.calls("put runs/").len() > before + 1);
+    assert!(faults.calls("put streams/").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_overlap_under_a_heavy_load_and_a_split_waits_for_them() {
+    let mut rig = Rig::new();
+    rig.config.tuning.checkpoint_bytes = 1 << 10;
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    rig.until_trimmed().await;
+
+    let uploads = faults.hold("put runs/");
+    let before = faults.calls("put runs/").len();
+    let records = Vec::from_iter((0..6).map(|_| random_text(&rig.host, 8000)));
+    for (counter, record) in (0..).zip(&records) {
+        append(&node, &name(0), counter, record).await;
+    }
+    rig.host.sleep(A_MOMENT * 2).await;
+    assert_eq!(faults.calls("put runs/").len(), before + 4);
+
+    let splits = rig.host.count(Event::ShardSplit);
+    plan_shard(&node, &name(0), Plan::Split).await;
+    rig.host.sleep(A_MOMENT * 2).await;
+    assert_eq!(rig.host.count(Event::ShardSplit), splits);
+    drop(uploads);
+    rig.until("the split", async || rig.host.count(Event::ShardSplit) > splits).await;
+    rig.until_trimmed().await;
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_is_taken_whole_and_spread_over_several_log_objects() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+
+    let _untrimmed = faults.hold("sql commit");
+    let op = random_append(&rig.host, 1 << 20);
+    let streams = node.streams(impatient(Tenant::DEFAULT));
+    let answers = join_all((0..48).map(|_| streams.call(name(0), op.clone()))).await;
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+    let objects = rig.store.list("log/", "log/".."~").await.unwrap();
+    assert!(objects.iter().all(|object| object.bytes < 16 << 20), "{objects:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_batch_is_sent_again_only_once_it_has_had_time_to_transfer() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+
+    // By then the idle batch is written. The blanks of further keys are not counted.
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let keys = rig.keys("log/").await;
+    let writes = || keys.iter().map(|key| faults.calls(&format!("put {key}")).len()).sum::<usize>();
+    let upload = faults.hold("put log/");
+    let before = writes();
+    let _answer = node.call(name(0), random_append(&rig.host, 8 << 20));
+    upload.caught(1).await;
+    rig.host.sleep(Duration::from_millis(350)).await;
+    assert_eq!(writes(), before + 2, "only the two copies that make it durable");
+    rig.host.sleep(Duration::from_millis(100)).await;
+    assert_eq!(writes(), before + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_writes_the_checkpoints_of_a_long_log_in_parallel() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let records = Vec::from_iter((0..10).map(|_| random_text(&rig.host, 8000)));
+    let dead = rig.start(1).await.remove(0);
+    create(&dead, &name(0)).await;
+    for (counter, record) in (0..).zip(&records) {
+        append(&dead, &name(0), counter, record).await;
+    }
+    drop(dead);
+
+    rig.config.tuning.checkpoint_bytes = 16 << 10;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let uploads = faults.hold("put runs/");
+    let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    uploads.caught(1).await;
+    rig.host.sleep(A_MOMENT).await;
+    assert_eq!(faults.calls("put runs/").len(), records.len());
+    drop(uploads);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
+}

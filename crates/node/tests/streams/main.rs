@@ -1,0 +1,36 @@
+//! Tests of whole nodes on a paused clock, one situation at a time: what streams do: reads, feeds, forks, producers, clocks and expiry.
+
+mod answers;
+mod basics;
+mod batches;
+mod claims_and_settings;
+mod clocks;
+mod cold;
+mod costly_calls;
+mod deadlines;
+mod expiry_model;
+mod feed;
+mod fixed_expiry_model;
+mod forks;
+mod gathering;
+mod growth;
+mod histories;
+mod index_memory;
+mod lanes;
+mod large_records;
+mod listing;
+mod objects;
+mod one_clock;
+mod overload;
+mod paging;
+mod producers;
+mod retention;
+mod rows;
+mod short_pages;
+mod shortened_retention;
+mod spills;
+mod stress;
+mod tenants;
+mod ttl;
+mod ttl_in_outages;
+mod ttl_of_waiting_clients;
