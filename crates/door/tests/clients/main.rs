@@ -1,0 +1,7 @@
+//! What a port does with clients that behave and misbehave, over sockets in memory and on a clock that runs as fast
+//! as it can.
+
+mod lifetime;
+mod responses;
+mod rig;
+mod uploads;
