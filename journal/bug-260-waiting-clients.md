@@ -11,7 +11,7 @@
 2. A refused append comes back at the end of the queue, behind its producer's later appends. Each of those is refused in turn, and so the stream goes round in laps of which only
    one is stored. The waste makes the queue longer, and the longer queue makes more laps.
 
-**Fix.** The node no longer refuses an append for a gap that its own queue may explain. The append *fell back* into the queue, and was submitted again in its turn. (It now [waits at its owner](../crates/http/src/transport/gap_wait.rs) for the same time.)
+**Fix.** The node no longer refuses an append for a gap that its own queue may explain. The append *fell back* into the queue, and was submitted again in its turn. (It now waits at its owner for the same time.)
 
 - The first time, it takes the place that its arrival gives it. That removes the first half.
 - After that it goes to the end of the queue, where a retry of its predecessor would be. So one failed append starts no laps. It is refused when a whole queue has gone by without progress.
@@ -74,12 +74,12 @@ The first three were found by logging a real node's pools and queues. A model on
 |---|---|---|
 | A new connection's first token raised the limit of the poll that read it. So a piece of each new connection passed the whole queue, and held memory for that long: 2.4 MB for each second of queue. | That poll reads no more. | `a_new_connections_first_token_lets_no_backlog_pass_its_tenants_queue` |
 | Once such appends had filled the memory for requests, all connections left the queue for CPU, and took turns at memory. The node then had no order at all, and did not even see a queue. | They wait for memory oldest first, and that wait counts as the queue. | `backlogs_that_wait_for_memory_are_read_oldest_first` |
-| The receive queues were full after 15 s. What stayed in the sockets was dated by when it was read, up to a whole queue late. The collapse came when the queue's front reached those requests. | It is dated by its first bytes, and the connection is [retired](../crates/http/src/transport/receive_queue.rs) before younger requests join it. | `backlogs_that_have_stayed_in_their_sockets_are_read_oldest_first`, `a_retired_connection_is_answered_and_keeps_its_tails_unless_memory_is_short` |
+| The receive queues were full after 15 s. What stayed in the sockets was dated by when it was read, up to a whole queue late. The collapse came when the queue's front reached those requests. | It is dated by its first bytes, and the connection is retired before younger requests join it. | `backlogs_that_have_stayed_in_their_sockets_are_read_oldest_first`, `a_retired_connection_is_answered_and_keeps_its_tails_unless_memory_is_short` |
 | An upload that the busy node polled seldom counted as stalled, and was evicted. | While its tenant's queue is long, any byte is progress. | `an_overload_of_producers_with_many_appends_in_flight_ends_once_its_cause_has` |
 | A wait for memory ended after 8 s, though the requests that held it were only waiting for CPU. | It goes on while older work is in that queue. | The same |
 | An append whose body came a whole queue after its head had 1.5 s left, and ended `unknown` at its gap. | Its time counts from its submission. | The same |
 
-Order can still be lost, as when a connection breaks. Only the client has the memory to sort its backlog, and it does so when it stops sending. So after 20 s of overload, a refused producer is [paused](../crates/admission/src/pauses.rs)
+Order can still be lost, as when a connection breaks. Only the client has the memory to sort its backlog, and it does so when it stops sending. So after 20 s of overload, a refused producer is paused
 by a 429, for at least the length of the queue, and its later appends are refused unread. The test is `producers_whose_appends_a_long_overload_has_shuffled_work_off_their_backlog`.
 
 These are single runs of the review's script `storm.py --rate 19000 --clients patient --hold 45`, on one release node of one thread. That load took about 90% of its core. Each row includes those above it, unless it says otherwise.

@@ -10,7 +10,7 @@ grows, and with it the retries.
 
 **Fixed in part.**
 
-- **An HTTP/2 backlog that its client has mostly cancelled [is not parsed](../crates/http/src/transport/frame_filter.rs).** The connection gets `GOAWAY`, its open requests go on,
+- **An HTTP/2 backlog that its client has mostly cancelled is not parsed.** The connection gets `GOAWAY`, its open requests go on,
   and the others had no effect. The test is `a_backlog_of_cancelled_requests_is_not_parsed_and_its_connections_open_ones_go_on`.
 - **A connection that gives up stays one for as long as it cancels.** After a wait of 8 s its cancellations used to be excused, and a minute later its stale requests were served in full.
   The test is `a_client_that_gives_up_stays_one_for_as_long_as_it_cancels_however_long_it_waits`.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use freshet_host::{Host, Instant, Task, ThreadPool};
+use freshet_host::{Host, Task, ThreadPool};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::{Notify, oneshot};
@@ -54,27 +54,8 @@ struct MemoryWaiters {
     bytes: usize,
 }
 
-impl MemoryWaiters {
-    /// Adds a place at the end. The waiters that have an age then take their places in the order of their ages,
-    /// and the others stay where they are.
-    fn push(&mut self, waiter: MemoryWaiter) {
-        let (since, mut place) = (waiter.since, self.waiters.len());
-        self.bytes += waiter.bytes;
-        self.waiters.push_back(waiter);
-        let Some(since) = since else { return };
-        while let Some(before) = self.waiters.range(..place).rposition(|it| it.since.is_some())
-            && self.waiters[before].since > Some(since)
-        {
-            self.waiters.swap(before, place);
-            place = before;
-        }
-    }
-}
-
 struct MemoryWaiter {
     bytes: usize,
-    /// When the waiter's work arrived, if it must not pass older work.
-    since: Option<Instant>,
     grant: oneshot::Sender<MemoryPermit>,
 }
 
@@ -132,7 +113,10 @@ impl ClientPool {
         bytes: usize,
         priority: Priority,
     ) -> Option<MemoryPermit> {
-        self.wait(tenant, bytes, priority, None).await
+        if let Some(permit) = self.try_take(tenant, bytes, priority) {
+            return Some(permit);
+        }
+        self.join_queue(tenant, bytes, priority)?.await.ok()
     }
 
     /// Like [`Self::take`], for work that cannot be refused: it waits for as long as it has to.
@@ -142,31 +126,12 @@ impl ClientPool {
         bytes: usize,
         priority: Priority,
     ) -> MemoryPermit {
-        self.take_in_order(tenant, bytes, priority, None).await
-    }
-
-    /// Like [`Self::take_eventually`]. The waiters that say `since` when their work has waited are served oldest first.
-    pub async fn take_in_order(
-        &self,
-        tenant: Tenant,
-        bytes: usize,
-        priority: Priority,
-        since: Option<Instant>,
-    ) -> MemoryPermit {
         loop {
-            if let Some(permit) = self.wait(tenant, bytes, priority, since).await {
+            if let Some(permit) = self.take(tenant, bytes, priority).await {
                 return permit;
             }
             self.inner.host.sleep_about(FULL_QUEUE_BACKOFF).await;
         }
-    }
-
-    /// When the oldest of the tenant's work arrived that waits [in order](Self::take_in_order).
-    pub(crate) fn oldest_arrival(&self, tenant: Tenant) -> Option<Instant> {
-        let queues = self.inner.has_waiters.load(Relaxed).then(|| self.inner.queues.lock())?;
-        let own = queues.range(..=(tenant, Priority::MAX)).rev();
-        let own = own.take_while(|((other, _), _)| *other == tenant);
-        own.filter_map(|(_, queue)| queue.waiters.iter().find_map(|it| it.since)).min()
     }
 
     /// Counts memory that is in use already. If that takes the pool far over its limit, holders are
@@ -195,25 +160,11 @@ impl ClientPool {
         }
     }
 
-    async fn wait(
-        &self,
-        tenant: Tenant,
-        bytes: usize,
-        priority: Priority,
-        since: Option<Instant>,
-    ) -> Option<MemoryPermit> {
-        if let Some(permit) = self.try_take(tenant, bytes, priority) {
-            return Some(permit);
-        }
-        self.join_queue(tenant, bytes, priority, since)?.await.ok()
-    }
-
     fn join_queue(
         &self,
         tenant: Tenant,
         bytes: usize,
         priority: Priority,
-        since: Option<Instant>,
     ) -> Option<oneshot::Receiver<MemoryPermit>> {
         let mut queues = self.inner.queues.lock();
         let queue = queues.entry((tenant, priority)).or_default();
@@ -221,7 +172,8 @@ impl ClientPool {
             return None;
         }
         let (grant, granted) = oneshot::channel();
-        queue.push(MemoryWaiter { bytes, since, grant });
+        queue.bytes += bytes;
+        queue.waiters.push_back(MemoryWaiter { bytes, grant });
         self.inner.has_waiters.store(true, Relaxed);
         self.inner.ran_short.notify_one();
         Some(granted)

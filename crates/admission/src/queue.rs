@@ -191,16 +191,6 @@ impl FairQueue {
         flows.iter().map(|(other, queue)| queue.backlog.min(share(other))).sum()
     }
 
-    /// The lowest rank among the flow's waiters.
-    pub fn first_rank(&self, flow: Flow) -> Option<u64> {
-        if self.available() > 0 {
-            return None;
-        }
-        let state = self.state.lock();
-        let waiters = &state.tenants.get(&flow.tenant)?.flows.get(&flow)?.waiters;
-        waiters.first_key_value().map(|(&(rank, _), _)| rank)
-    }
-
     /// Forgives any overdraft and adds `permits`, up to `capacity`, for a queue whose permits are
     /// consumed and not released. If some waiters are still left, returns how far the virtual clock
     /// has advanced, which is the service that each tenant has just had.

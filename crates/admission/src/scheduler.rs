@@ -11,12 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::{Host, Instant, Task, ThreadPool, yield_now};
-use futures::future::select;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::timing::SERVICE_RATE_WINDOW;
-use crate::{Claim, FairQueue, Flow, MemoryPermit, MemoryPool, Patience, ProducerPauses, Tenant};
+use crate::{Claim, FairQueue, Flow, Patience, Tenant};
 
 /// Estimates of CPU time in microseconds. Only their proportions need be right.
 pub mod cost {
@@ -49,20 +48,9 @@ pub mod cost {
 /// The cost of the work that a thread may begin in one round, before other tasks are polled.
 const QUANTUM: u32 = 1000;
 
-/// The backlog that a request over HTTP/1.1 counts as. It may be one of thousands from a client's pool,
-/// and those must not shut out the HTTP/2 connections that send little.
-const SINGLE_REQUEST_BACKLOG: usize = 64;
-
-/// While more of a tenant's requests than this are [ahead](Scheduler::count_as_ahead) for each thread, none of its
-/// work passes older work. Each may hold its memory until that has begun, so they would otherwise fill the node.
-const MAX_AHEAD_PER_THREAD: usize = 256;
-
 /// Divides the CPU of the threads that serve requests between tenants.
 pub struct Scheduler {
     inner: Arc<SchedulerInner>,
-    /// Counts each tenant's requests that are ahead. Its limit is for each tenant, and not for all.
-    ahead: Arc<MemoryPool>,
-    pub pauses: ProducerPauses,
     _refillers: Vec<Task<()>>,
 }
 
@@ -76,38 +64,13 @@ struct SchedulerInner {
     service: Mutex<ServiceRate>,
 }
 
-/// The work that one connection has waiting for CPU.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Backlog {
-    /// When the oldest of it arrived.
-    pub since: Instant,
-    /// About how many requests it is.
-    pub requests: usize,
-    /// Whether it is the rest of work that has begun, such as the bodies of requests whose heads have been read.
-    pub has_begun: bool,
-}
-
-impl Backlog {
-    /// The backlog of a request that waits by itself.
-    pub fn single(since: Instant) -> Self {
-        Self { since, requests: SINGLE_REQUEST_BACKLOG, has_begun: false }
-    }
-}
-
 /// The queues among which a tenant's CPU time is divided.
 #[derive(Clone, Copy)]
 enum Discipline {
-    /// First come, first served. That keeps the longest wait short, and a producer's appends in order
-    /// across its connections.
+    /// First come, first served. That keeps the longest wait short.
     OldestFirst,
-    /// The same work by the size of its backlog, so that a connection that sends little passes its
-    /// tenant's flood. Work is served by whichever of the two queues reaches it first.
-    SmallestFirst,
     /// Batch calls, which are so long that requests behind them would hardly move.
     LongWork,
-    /// Takes the place of `SmallestFirst` for clients that give up, while their tenant is being paused. A refusal
-    /// pauses only a client that is still there to read it.
-    NewestFirst,
 }
 
 impl Discipline {
@@ -116,11 +79,7 @@ impl Discipline {
     fn flow(self, tenant: Tenant, patience: Patience) -> Flow {
         let weight = match self {
             Self::OldestFirst => 6,
-            // Whatever passes lengthens the longest wait.
-            Self::SmallestFirst => 1,
             Self::LongWork => 4,
-            // The oldest requests of these clients have mostly been cancelled.
-            Self::NewestFirst => 48,
         };
         Flow { tenant, class: 2 * self as u8 + patience as u8, weight }
     }
@@ -176,15 +135,10 @@ impl Scheduler {
             service: service.into(),
         });
         let refiller = |_| host.spawn(ThreadPool::Requests, inner.clone().refill_forever());
-        Self {
-            ahead: MemoryPool::new(MAX_AHEAD_PER_THREAD * threads),
-            pauses: ProducerPauses::new(host),
-            _refillers: (0..threads).map(refiller).collect(),
-            inner,
-        }
+        Self { _refillers: (0..threads).map(refiller).collect(), inner }
     }
 
-    /// The predicted time for which a new request over HTTP/1.1 would wait for CPU.
+    /// The predicted time for which a new request would wait for CPU.
     pub fn delay(&self, tenant: Tenant, patience: Patience) -> Duration {
         self.inner.delay(Discipline::OldestFirst.flow(tenant, patience))
     }
@@ -194,11 +148,6 @@ impl Scheduler {
         self.inner.delay(Discipline::LongWork.flow(tenant, patience))
     }
 
-    /// How long it takes to serve one of several flows work of this `cost`.
-    pub(crate) fn time_for(&self, cost: u32) -> Duration {
-        self.inner.service.lock().time_for(cost.into())
-    }
-
     /// For how long the queue has had waiters without a break.
     pub fn saturated_for(&self) -> Duration {
         self.inner.service.lock().saturated_for
@@ -206,53 +155,17 @@ impl Scheduler {
 
     /// Waits until a request that has just arrived may use `cost` of CPU time.
     pub async fn acquire_cpu(&self, tenant: Tenant, patience: Patience, cost: u32) {
-        let backlog = Backlog::single(self.inner.host.now());
-        self.acquire_cpu_for(tenant, patience, backlog, cost).await;
-    }
-
-    /// Waits until a client with this backlog may use `cost` of CPU time.
-    pub async fn acquire_cpu_for(
-        &self,
-        tenant: Tenant,
-        patience: Patience,
-        backlog: Backlog,
-        cost: u32,
-    ) {
         if self.try_acquire_cpu(cost) {
             return;
         }
-        let wait = |discipline: Discipline, rank| {
-            let flow = discipline.flow(tenant, patience);
-            self.inner.queue.claim(Claim { flow, rank, cost, remaining_cost: cost.into() })
-        };
-        let by_age = wait(Discipline::OldestFirst, rank_by_age(backlog.since));
-        if self.may_pass(tenant) {
-            let by_size = wait(Discipline::SmallestFirst, backlog.requests as u64);
-            select(by_age, by_size).await.factor_first().0.spend();
-        } else if patience == Patience::GivesUp && self.pauses.expects_producers(tenant) {
-            let rank = if backlog.has_begun { 0 } else { u64::MAX - rank_by_age(backlog.since) };
-            select(by_age, wait(Discipline::NewestFirst, rank)).await.factor_first().0.spend();
-        } else {
-            by_age.await.spend();
-        }
+        let (flow, rank) =
+            (Discipline::OldestFirst.flow(tenant, patience), rank_by_age(self.inner.host.now()));
+        self.inner
+            .queue
+            .claim(Claim { flow, rank, cost, remaining_cost: cost.into() })
+            .await
+            .spend();
         self.inner.refill_if_low();
-    }
-
-    /// Whether the tenant's small backlogs may be served before its older ones. A producer that has paused sends
-    /// its whole backlog at once, on several connections, and passing would shuffle that again.
-    pub fn may_pass(&self, tenant: Tenant) -> bool {
-        self.ahead.held_by(tenant) <= self.ahead.limit() && !self.pauses.expects_producers(tenant)
-    }
-
-    /// Counts a request that has passed older work, and may depend on it, until the result is dropped.
-    pub fn count_as_ahead(&self, tenant: Tenant) -> MemoryPermit {
-        self.ahead.charge(tenant, 1)
-    }
-
-    /// When the oldest work arrived that waits in this tenant's queue.
-    pub(crate) fn oldest_arrival(&self, tenant: Tenant, patience: Patience) -> Option<Instant> {
-        let rank = self.inner.queue.first_rank(Discipline::OldestFirst.flow(tenant, patience))?;
-        Some(Instant(Duration::from_nanos(rank)))
     }
 
     /// Takes `cost` of CPU time if that needs no wait, and returns whether it did.

@@ -21,30 +21,6 @@ pub const MIN_RETRY_AFTER_S: u32 = 1;
 /// node is.
 pub const MAX_RETRY_AFTER_S: u32 = 4;
 
-/// A queue for CPU from this length on can part a producer's appends by more than their owner waits. It is half of
-/// that wait, since a retry needs time for its way too.
-pub const LONG_CPU_WAIT: Duration = Duration::from_secs(1);
-
-/// No producer is paused for a shorter overload than this. It is twice the time that a failover may take.
-pub const LONGEST_BURST: Duration = Duration::from_secs(20);
-
-/// An overload counts as over once its queue has not been seen to be long for so long. It outlasts the longest
-/// `Retry-After` of a burst, during which the queue may be short.
-pub const OVERLOAD_FORGOTTEN_AFTER: Duration = Duration::from_secs(MAX_RETRY_AFTER_S as u64 + 1);
-
-/// The time within which a client replaces a connection that the node closes.
-pub const RECONNECTION_TIME: Duration = Duration::from_secs(1);
-
-/// The shortest pause of a producer, and how often the pauses that have ended are forgotten.
-pub const SHORTEST_PRODUCER_PAUSE: Duration = Duration::from_secs(MIN_RETRY_AFTER_S as u64);
-
-/// The longest pause that an overload's length alone leads to, before refusals have shown the size of its backlog.
-pub const LONGEST_PAUSE_FOR_UNSEEN: Duration = Duration::from_secs(60);
-
-/// The longest time over which the return of paused producers is spread. It must be several times as long as
-/// their backlog takes to refuse, or they come back before all of their appends have.
-pub const LONGEST_PRODUCER_PAUSE: Duration = Duration::from_secs(300);
-
 /// The time constant of the moving average of the scheduler's service rate, from which queueing
 /// delay is predicted. It spans hundreds of rounds, and still follows a change of load within a
 /// second.

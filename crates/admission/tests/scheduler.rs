@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::Patience::{self, GivesUp, Waits};
-use freshet_admission::{Admission, Backlog, ClientMemory, Overload, Tenant};
+use freshet_admission::{Admission, ClientMemory, Tenant};
 use freshet_host::{Host, RealMachine};
-use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, advance};
 use tokio_util::task::AbortOnDropHandle;
@@ -101,38 +100,4 @@ async fn requests_whose_clients_have_gone_take_no_cpu_from_those_behind_them() {
     let abandoned = tokio::time::timeout(10 * ROUND, offer(&node, (1, Waits), 10_000, 1)).await;
     assert!(abandoned.is_err());
     assert!(offer(&node, (1, Waits), 1, 1).await.waits[0] <= 3 * ROUND);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_connection_with_few_requests_passes_its_tenants_flood_which_goes_oldest_first() {
-    let (node, _clock) = start();
-    let wait = async |(since_ms, requests): (u64, usize)| {
-        let since = freshet_host::Instant(Duration::from_millis(since_ms));
-        let backlog = Backlog { since, requests, has_begun: false };
-        node.scheduler.acquire_cpu_for(Tenant::DEFAULT, Waits, backlog, 10 * COST).await;
-        since_ms
-    };
-    assert!(node.scheduler.try_acquire_cpu(10 * COST));
-    let flood = (0..6).rev().map(|since_ms| (since_ms, 1000 + since_ms as usize));
-    let waiting = FuturesUnordered::from_iter(flood.chain([(99, 10)]).map(wait));
-    let mut order = waiting.collect::<Vec<_>>().await;
-    assert!(order[..2].contains(&99), "{order:?}");
-    order.retain(|&since_ms| since_ms != 99);
-    assert_eq!(order, [0, 1, 2, 3, 4, 5]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn clients_that_give_up_are_served_newest_first_while_their_tenant_is_being_paused() {
-    let (node, _clock) = start();
-    let overload = Overload { cpu_time: ROUND, queue: ROUND, lasted: Duration::from_secs(30) };
-    assert!(node.scheduler.pauses.draw(Tenant::DEFAULT, overload).is_some());
-    let wait = async |since_ms| {
-        let backlog = Backlog::single(freshet_host::Instant(Duration::from_millis(since_ms)));
-        node.scheduler.acquire_cpu_for(Tenant::DEFAULT, GivesUp, backlog, 10 * COST).await;
-        since_ms
-    };
-    assert!(node.scheduler.try_acquire_cpu(10 * COST));
-    let order = FuturesUnordered::from_iter((0..100).map(wait)).collect::<Vec<_>>().await;
-    let newest = order[..20].iter().filter(|&&since_ms| since_ms >= 80).count();
-    assert!((15..20).contains(&newest), "{order:?}");
 }

@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-use freshet_admission::LONGEST_PRODUCER_PAUSE;
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::{OutageRow, ShardOutage, ShardOutages};
 use freshet_core::timing::CALL_ENDS_WITHIN;
@@ -17,6 +16,7 @@ use freshet_host::{Host, Instant};
 use freshet_meta::{Commit, TableKey, TableRow};
 
 use crate::context::NodeContext;
+use crate::timing::control::LONGEST_CLIENT_PAUSE;
 use crate::timing::owner::{OUTAGE_CHECK_INTERVAL, SHORTEST_OWN_OUTAGE};
 
 /// The row for an outage of the shard that has this range and epoch.
@@ -55,7 +55,7 @@ impl OutageLog {
         let now = host.wall();
         for &outage in &stored {
             // Clients that were told to pause stay away, whoever serves the shard.
-            let is_pause = outage.start <= now && outage.end <= now + LONGEST_PRODUCER_PAUSE;
+            let is_pause = outage.start <= now && outage.end <= now + LONGEST_CLIENT_PAUSE;
             outages.add(if is_pause { outage } else { outage.ended_by(now) });
         }
         Self {

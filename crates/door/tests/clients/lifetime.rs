@@ -42,7 +42,10 @@ async fn a_connection_is_charged_for_what_it_holds_and_no_longer() {
     };
     let (mut client, _) = rig.send("").await;
     assert_eq!(charged_kib().await, 32);
-    client.write_all(format!("GET /two HTTP/1.1\r\nx: {}", "x".repeat(60_000)).as_bytes()).await.unwrap();
+    client
+        .write_all(format!("GET /two HTTP/1.1\r\nx: {}", "x".repeat(60_000)).as_bytes())
+        .await
+        .unwrap();
     assert!(charged_kib().await >= 28 + 58);
     client.write_all(b"\r\n\r\n").await.unwrap();
     read_through(&mut client, "abcdef\r\n").await;
@@ -124,6 +127,7 @@ async fn a_connection_is_read_though_its_tenant_has_no_memory_for_requests() {
     let rig = Rig::new(SCARCE);
     let _requests = rig.admission.requests.charge(Tenant::DEFAULT, SCARCE.requests);
     let (settings, ping) = ("\0\0\0\x04\0\0\0\0\0", "\0\0\x08\x06\0\0\0\0\0anybody?");
-    let (mut client, _) = rig.send(format!("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n{settings}{ping}")).await;
+    let (mut client, _) =
+        rig.send(format!("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n{settings}{ping}")).await;
     timeout(MOMENT, read_through(&mut client, "anybody?")).await.unwrap();
 }

@@ -47,7 +47,9 @@ async fn a_slow_reader_that_makes_progress_is_not_evicted() {
     let (mut client, _) = rig.send("GET /large HTTP/1.1\r\n\r\n").await;
     read_head(&mut client).await;
     let admission = rig.admission.clone();
-    tokio::spawn(async move { admission.responses.take(Tenant::DEFAULT, 1, priority::READ_AHEAD).await });
+    tokio::spawn(async move {
+        admission.responses.take(Tenant::DEFAULT, 1, priority::READ_AHEAD).await
+    });
     for _ in 0..20 {
         client.read_exact(&mut [0; BUDGET_BYTES / 2]).await.unwrap();
         sleep(SECOND / 4).await;
@@ -99,7 +101,8 @@ async fn a_deadline_comes_on_time_and_not_for_the_request_that_has_taken_a_cance
 
 #[tokio::test(start_paused = true)]
 async fn the_next_request_is_answered_whenever_it_is_sent() {
-    let (rig, requests) = (Rig::new(PLENTY), b"GET /two HTTP/1.1\r\n\r\nGET /next HTTP/1.1\r\n\r\n");
+    let (rig, requests) =
+        (Rig::new(PLENTY), b"GET /two HTTP/1.1\r\n\r\nGET /next HTTP/1.1\r\n\r\n");
     for with_first in [21, 22, 30, requests.len()] {
         for during_response in [with_first, with_first.max(35), requests.len()] {
             let (mut client, _) = rig.connect(64).await;

@@ -6,7 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_admission::{Admission, ClientMemory, Tenant};
 use freshet_door::framing::{Head, ResponseHead};
-use freshet_door::{Application, Body, BodyError, Door, Notice, Port, RequestHandle, RequestId, Response, ResponseBody};
+use freshet_door::{
+    Application, Body, BodyError, Door, Notice, Port, RequestHandle, RequestId, Response,
+    ResponseBody,
+};
 use freshet_host::{Host, RealMachine};
 use futures::{FutureExt, StreamExt, stream};
 use h2::SendStream;
@@ -20,8 +23,12 @@ use tokio::time::{sleep, timeout};
 pub const PLENTY: ClientMemory =
     ClientMemory { connections: 1 << 30, uploads: 1 << 30, requests: 1 << 30, responses: 1 << 30 };
 pub const BUDGET_BYTES: usize = 100_000;
-pub const SCARCE: ClientMemory =
-    ClientMemory { uploads: BUDGET_BYTES, requests: 10 * BUDGET_BYTES, responses: BUDGET_BYTES, ..PLENTY };
+pub const SCARCE: ClientMemory = ClientMemory {
+    uploads: BUDGET_BYTES,
+    requests: 10 * BUDGET_BYTES,
+    responses: BUDGET_BYTES,
+    ..PLENTY
+};
 pub const LIMIT_BYTES: usize = 1 << 20;
 pub const SECOND: Duration = Duration::from_secs(1);
 /// Too short for any timer to have fired.
@@ -83,7 +90,9 @@ impl Application for TestApplication {
         self.0.lock().push(notice);
         match notice {
             Notice::Room => push(door, request),
-            Notice::Deadline | Notice::ShuttingDown => door.respond(request, &ResponseHead::new(StatusCode::NO_CONTENT), &[]),
+            Notice::Deadline | Notice::ShuttingDown => {
+                door.respond(request, &ResponseHead::new(StatusCode::NO_CONTENT), &[])
+            }
             Notice::Gone => assert!(!door.is_open(request)),
         }
     }
@@ -104,7 +113,9 @@ async fn handle(path: String, request: RequestHandle) -> Response {
             sleep(SECOND).await;
             let received = request.receive_body(LIMIT_BYTES).await;
             status = status_for(&received);
-            body = ResponseBody::Full(received.map(|it| it.bytes.into_owned().into()).unwrap_or_default());
+            body = ResponseBody::Full(
+                received.map(|it| it.bytes.into_owned().into()).unwrap_or_default(),
+            );
         }
         "/large" => {
             let priority = freshet_door::priority::of_body(10 * BUDGET_BYTES);
@@ -113,9 +124,14 @@ async fn handle(path: String, request: RequestHandle) -> Response {
         }
         "/two" => {
             let last = stream::once(sleep(10 * SECOND).map(|()| "last"));
-            body = ResponseBody::Streaming(stream::iter(["0123456789abcdef", ""]).chain(last).map(Bytes::from).boxed());
+            body = ResponseBody::Streaming(
+                stream::iter(["0123456789abcdef", ""]).chain(last).map(Bytes::from).boxed(),
+            );
         }
-        "/flood" => body = ResponseBody::Streaming(stream::repeat(Bytes::from(vec![0; BUDGET_BYTES])).boxed()),
+        "/flood" => {
+            body =
+                ResponseBody::Streaming(stream::repeat(Bytes::from(vec![0; BUDGET_BYTES])).boxed())
+        }
         "/kept" => {
             let kept = request.admission().requests.charge(Tenant::DEFAULT, 1);
             request.keep_until_closed(std::future::pending().map(|()| drop(kept)));
@@ -136,7 +152,8 @@ impl Rig {
     pub fn new(memory: ClientMemory) -> Self {
         let admission = Admission::new(&Host::new(RealMachine::on_current_runtime()), 2, memory);
         let notices = Notices::default();
-        let port = Port::open(admission.clone(), None, [(); 2].map(|()| TestApplication(notices.clone())));
+        let port =
+            Port::open(admission.clone(), None, [(); 2].map(|()| TestApplication(notices.clone())));
         Self { port, admission, notices }
     }
 
@@ -180,7 +197,11 @@ impl Http2 {
     }
 
     /// Sends the head of a request, and declares the size of its body if it has one.
-    pub async fn begin_upload(&self, path: &str, bytes: Option<usize>) -> (ResponseFuture, SendStream<Bytes>) {
+    pub async fn begin_upload(
+        &self,
+        path: &str,
+        bytes: Option<usize>,
+    ) -> (ResponseFuture, SendStream<Bytes>) {
         let head = Request::post(format!("http://node{path}"));
         let head = bytes.into_iter().fold(head, |head, bytes| head.header("content-length", bytes));
         self.0.clone().ready().await.unwrap().send_request(head.body(()).unwrap(), false).unwrap()

@@ -68,7 +68,8 @@ async fn a_whole_body_waits_for_room_among_the_requests_and_is_refused_if_none_c
 async fn uploads_that_find_no_memory_do_not_keep_those_that_hold_it_from_arriving() {
     let rig = Rig::new(ClientMemory { uploads: BUDGET_BYTES, ..PLENTY });
     let client = rig.http2(65_535).await;
-    let ((response, mut body), began) = (client.begin_upload("/upload", Some(800_000)).await, Instant::now());
+    let ((response, mut body), began) =
+        (client.begin_upload("/upload", Some(800_000)).await, Instant::now());
     let mut others = Vec::new();
     for piece in 1..=40 {
         body.send_data(vec![0; 20_000].into(), piece == 40).unwrap();
@@ -101,7 +102,9 @@ async fn large_bodies_arrive_in_time_while_other_work_makes_every_round_long() {
 async fn a_body_that_is_asked_for_late_waits_in_its_client_and_arrives_whole() {
     let rig = Rig::new(PLENTY);
     let client = rig.http2(1 << 20).await;
-    for (size, is_declared) in [(10, true), (900_000, true), (900_000, false), (LIMIT_BYTES + 1, false)] {
+    for (size, is_declared) in
+        [(10, true), (900_000, true), (900_000, false), (LIMIT_BYTES + 1, false)]
+    {
         let bytes = Vec::from_iter((0..size).map(|it| (it % 251) as u8));
         let (response, mut body) = client.begin_upload("/late", is_declared.then_some(size)).await;
         body.send_data(bytes.clone().into(), true).unwrap();
@@ -121,7 +124,9 @@ async fn a_client_that_waits_for_100_continue_gets_it_only_once_there_is_memory(
     let (rig, began) = (Rig::new(SCARCE), Instant::now());
     let busy = rig.admission.uploads.charge(Tenant::DEFAULT, BUDGET_BYTES);
     tokio::spawn(async { drop((sleep(SECOND).await, busy)) });
-    let (mut client, _) = rig.send("POST /upload HTTP/1.1\r\ncontent-length: 5000\r\nexpect: 100-continue\r\n\r\n").await;
+    let (mut client, _) = rig
+        .send("POST /upload HTTP/1.1\r\ncontent-length: 5000\r\nexpect: 100-continue\r\n\r\n")
+        .await;
     assert_eq!(status(&mut client).await, "100");
     assert!(began.elapsed() >= SECOND);
     client.write_all(&[0; 5000]).await.unwrap();
@@ -131,7 +136,8 @@ async fn a_client_that_waits_for_100_continue_gets_it_only_once_there_is_memory(
 #[tokio::test(start_paused = true)]
 async fn the_body_of_a_request_is_never_taken_for_the_next_request() {
     let (rig, smuggled) = (Rig::new(PLENTY), "GET /two HTTP/1.1\r\n\r\n");
-    let (mut client, _) = rig.send(format!("GET /next HTTP/1.1\r\ncontent-length: {}\r\n\r\n", smuggled.len())).await;
+    let (mut client, _) =
+        rig.send(format!("GET /next HTTP/1.1\r\ncontent-length: {}\r\n\r\n", smuggled.len())).await;
     assert_eq!(status(&mut client).await, "204");
     client.write_all(format!("{smuggled}GET /next HTTP/1.1\r\n\r\n").as_bytes()).await.unwrap();
     assert_eq!(status(&mut client).await, "204");

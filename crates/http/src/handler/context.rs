@@ -72,10 +72,15 @@ impl RequestContext {
     }
 
     /// Waits for the request's own memory. Meanwhile it counts as an upload, since a client can send requests faster
-    /// than the node's work frees that pool.
+    /// than the node's work frees that pool. It fails at once if the client gives up, and the wait for CPU is too long.
     pub async fn begin(&self) -> Result<(), Refusal> {
-        let Admission { requests, uploads, .. } = self.admission();
-        let (tenant, bytes) = (self.requester.tenant, self.own_bytes());
+        let Admission { requests, uploads, scheduler, .. } = self.admission();
+        let (Requester { tenant, patience, .. }, bytes) = (self.requester, self.own_bytes());
+        if patience == Patience::GivesUp
+            && patience.refusal_for_cpu(scheduler.delay(tenant, patience)).is_some()
+        {
+            return Err(Refusal::Overloaded(Shortage::Cpu));
+        }
         if bytes == 0 {
             return Ok(());
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_admission::{Backlog, Patience, Tenant};
+use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::relief::CLIENT_GROUPS;
 use freshet_node::Node;
 use freshet_rig::{Rig, append, create, name, read_all, soon};
@@ -30,8 +30,7 @@ async fn on_slow_cpu<T>(work: impl Future<Output = T>) -> T {
 /// Waits for CPU behind 15 s of a flood that arrives now.
 async fn wait_behind_flood(node: &Node) {
     let (scheduler, began) = (&node.admission().scheduler, node.host().now());
-    let backlog = Backlog { since: began, requests: 1000, has_begun: false };
-    let turn = || scheduler.acquire_cpu_for(Tenant::DEFAULT, Patience::Waits, backlog, 1000);
+    let turn = || scheduler.acquire_cpu(Tenant::DEFAULT, Patience::Waits, 1000);
     join_all((0..1500).map(|_| turn())).await;
     assert!(node.host().now() - began > Duration::from_secs(10), "the queue was too short");
 }

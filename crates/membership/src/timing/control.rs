@@ -264,7 +264,9 @@ pub const UNHEARD_RELAY_IS_CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 const _: () =
     assert!(UNHEARD_RELAY_IS_CUT_OFF_AFTER.as_millis() < CUT_OFF_RELAY_NOTICED_WITHIN.as_millis());
 /// For how long after its seal such a node's clients are awaited. No node asks a client to wait longer.
-pub const SEALED_RELAY_AWAITED_FOR: Duration = freshet_admission::LONGEST_PRODUCER_PAUSE;
+pub const SEALED_RELAY_AWAITED_FOR: Duration = LONGEST_CLIENT_PAUSE;
+/// The longest `Retry-After` of any node that may be in the cluster. Release 0.3.0 pauses producers for so long.
+pub const LONGEST_CLIENT_PAUSE: Duration = Duration::from_secs(300);
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover
 /// that called for it, and so that one sweep serves a series of failures.
 pub const SWEEP_DELAY: Duration = Duration::from_secs(10);
