@@ -2,7 +2,7 @@
 //!
 //! | The door | Its next turn begins |
 //! |---|---|
-//! | Has work left | When the thread's other tasks have run, such as the WAL's writer and the links |
+//! | Has work left, or its turn was as long as a tick | When the thread's other tasks have run, such as the WAL's writer and the links |
 //! | Is busy | At the next tick of the runtime's timer, in about a millisecond. Nothing wakes it before. |
 //! | Is neither | As soon as a socket, an order, an answer or a timer is ready |
 //!
@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use crate::Application;
-use crate::timing::BUSY_WINDOW;
+use crate::timing::{BUSY_WINDOW, LONG_TURN};
 use crate::turn::Turns;
 
 /// The requests and pieces of responses in one [`BUSY_WINDOW`] from which a door is busy.
@@ -33,6 +33,7 @@ pub(crate) async fn run(mut turns: Turns<impl Application>) {
     let (mut meter, mut alarm) = (BusyMeter::default(), Alarm::default());
     let mut sockets = None;
     loop {
+        let began = host.now();
         let work = turns.take_turn();
         if turns.door.is_over() {
             return;
@@ -42,7 +43,7 @@ pub(crate) async fn run(mut turns: Turns<impl Application>) {
         if is_busy {
             sockets = None;
         }
-        if turns.door.has_work_left() {
+        if turns.door.has_work_left() || is_busy && host.now() - began >= LONG_TURN {
             yield_now().await;
             continue;
         }

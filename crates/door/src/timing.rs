@@ -9,6 +9,9 @@ use freshet_admission::Patience;
 /// The time over which a door counts its work, to tell whether it is busy enough to tick.
 pub const BUSY_WINDOW: Duration = Duration::from_millis(8);
 
+/// After a turn of this length the next has enough to do without a tick.
+pub const LONG_TURN: Duration = Duration::from_millis(1);
+
 /// The time for which one turn may shake hands.
 pub const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
 

@@ -54,6 +54,7 @@ impl<A: Application> Turns<A> {
 
     /// Returns how many requests and pieces of responses the turn had.
     pub fn take_turn(&mut self) -> u32 {
+        self.door.is_hurried = false;
         self.door.mailbox.silence();
         self.door.read_clock();
         self.door.obey_orders();

@@ -62,6 +62,7 @@ pub struct Door {
     pub(crate) read_cost: u32,
     /// The requests and the pieces of responses in this turn.
     pub(crate) work: u32,
+    pub(crate) is_hurried: bool,
     is_shutting_down: bool,
 }
 
@@ -111,6 +112,11 @@ impl Door {
 
     pub fn is_shutting_down(&self) -> bool {
         self.is_shutting_down
+    }
+
+    /// Says that the application has work left, so that the next turn waits for no tick.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
     }
 
     /// Whether the request is still to be answered, and its client is there.
@@ -199,6 +205,7 @@ impl Door {
             has_new_handler: false,
             read_cost: 0,
             work: 0,
+            is_hurried: false,
             is_shutting_down: false,
         }
     }
@@ -220,10 +227,11 @@ impl Door {
 
     /// Whether another turn would have work though nothing new happened.
     pub(crate) fn has_work_left(&self) -> bool {
-        !(self.ready.is_empty()
-            && self.handshakes.is_empty()
-            && self.touched.is_empty()
-            && self.deliveries.is_empty())
+        self.is_hurried
+            || !(self.ready.is_empty()
+                && self.handshakes.is_empty()
+                && self.touched.is_empty()
+                && self.deliveries.is_empty())
     }
 
     pub(crate) fn earliest_timer(&self) -> Option<Instant> {
