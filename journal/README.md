@@ -142,6 +142,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [Starved uploads](starved-uploads.md): a busy node read large bodies too slowly, and blamed their clients with 408.
 - [The target load](the-target-load.md): eight machines carry 250,000 appends/s, and the runs that first failed say why.
 - [A thousand nodes](a-thousand-nodes.md): one PostgreSQL behind PgBouncer serves 1,000 nodes with about one core.
+- [Where the time goes](where-the-time-goes.md): the brief's load on 80 machines, by phase, step and resource.
 
 ## The code
 

@@ -239,6 +239,7 @@ impl Attempt {
         } else {
             Route::Usual
         };
+        let sent = Instant::now();
         let mut reply = match worker.send_to(node, route, request).await {
             Err(Failure::Retry { setback: Setback::Overtook, .. })
                 if first <= before.acknowledged =>
@@ -249,6 +250,10 @@ impl Attempt {
             outcome => outcome?,
         };
         reply.whole_body().await?;
+        let timing = reply.headers.get("server-timing").and_then(|value| value.to_str().ok());
+        if let Some(timing) = timing.filter(|_| worker.shared.measures(sent)) {
+            worker.tally().steps.record(sent.elapsed(), timing);
+        }
         let ack = protocol::ack(&reply);
         if worker.plan().workload != Workload::Bare {
             ack.check(self.append.records(), before, stream.known())?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{Latencies, NpmTally, Setback};
+use crate::{Latencies, NpmTally, Setback, Steps};
 
 /// One fault tends to show on many streams, and a few examples say enough.
 const WRONG_ANSWERS_KEPT: usize = 20;
@@ -25,6 +25,9 @@ pub struct Tally {
     pub crowd_spread: Latencies,
     /// How late the generator itself was. This is part of the other latencies.
     pub lag: Latencies,
+    /// Of the requests that got an append acknowledged. The Rust client does not show its own.
+    #[serde(default)]
+    pub steps: Steps,
     /// By the second of Unix time, while the load was measured.
     pub timeline: BTreeMap<u64, Second>,
     /// The longest time from an append's first send to its acknowledgement.
@@ -169,6 +172,7 @@ impl AddAssign for Tally {
         self.crowd_delivery += other.crowd_delivery;
         self.crowd_spread += other.crowd_spread;
         self.lag += other.lag;
+        self.steps += other.steps;
         add_by_key(&mut self.timeline, other.timeline);
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.longest_unavailable = self.longest_unavailable.max(other.longest_unavailable);

@@ -1,6 +1,7 @@
 //! What was measured of one load, for people and as figures.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use freshet_load::{ClientSummary, Latencies, Tally};
@@ -13,6 +14,10 @@ use super::store_meter::StoreUse;
 
 const PERCENTILES: [(&str, f64); 5] =
     [("p50", 50.0), ("p90", 90.0), ("p99", 99.0), ("p999", 99.9), ("max", 100.0)];
+
+/// The requests whose steps are shown, by the percentiles of their whole time.
+const BANDS: [(&str, Range<f64>); 3] =
+    [("typical", 45.0..55.0), ("near_p99", 98.5..99.5), ("slowest_1%", 99.0..100.0)];
 
 /// All that was measured in one run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -109,6 +114,8 @@ impl Report {
             ("wrong_answers", json!(tally.wrong_answers)),
             ("timeline", json!(tally.timeline_json())),
         ]);
+        let steps = BANDS.map(|(name, band)| (name, json!(tally.steps.mean_ms(band))));
+        figures.insert("steps_ms".into(), self::figures(steps).into());
         figures.append(&mut self.peers.figures());
         for (name, latencies) in self.latencies() {
             figures.insert(format!("{name}_count"), latencies.count().into());
@@ -144,6 +151,13 @@ impl fmt::Display for Report {
         let p99s = tally.timeline.values().filter_map(|second| second.delivery.percentile_ms(99.0));
         if let Some(worst) = p99s.reduce(f64::max) {
             line("worst second", format!("delivery p99 of {worst:.0} ms"))?;
+        }
+        for (name, band) in BANDS {
+            let means = tally.steps.mean_ms(band).into_iter().filter(|&(_, ms)| ms >= 0.5);
+            let steps = Vec::from_iter(means.map(|(step, ms)| format!("{step} {ms:.0}")));
+            if !steps.is_empty() {
+                line(&name.replace('_', " "), format!("ms in {}", steps.join(", ")))?;
+            }
         }
         line("unavailable", format!("{} ms at most", tally.longest_unavailable.as_millis()))?;
         line("longest wait", format!("{} ms", tally.longest_wait.as_millis()))?;
