@@ -12,3 +12,71 @@ writers. So these need the whole, on 80 machines:
 2. In creating the streams and after a kill of all, when have half, 90% and all of the machines finished, and why are the last ones last?
 
 A cluster of seven small machines first rehearses the scripts.
+
+## The method
+
+All machines are virtual, on shared hosts, with four cores: 80 for nodes in three zones, 40 for generators, and 8 for the store. PostgreSQL has one of eight cores. A round trip takes 2 ms.
+Nodes run `serve --threads 2 --slow-request 400ms`. The store takes 30 to 150 ms and fails 1% of its PUTs, and each node reaches it through a front on its own machine.
+Traffic passes through tunnels that use the machines' own cores, so **a packet costs more here than on a network card**. Each figure is of one run. Generator `I` runs:
+
+    freshet-lab bench bulk --urls $URLS --streams 950000 --first $((I * 950000)) --appends 0 --in-flight 3
+    freshet-lab bench steady --urls $URLS --admin-urls $ADMIN_URLS --rate 250000 --tailers 300000 --streams 2000000 --zipf 0.6 \
+      --sizes mixed --clients mix --workers 2 --share $I/40 --seed $SEED --begin-at $TIME --warm-up 20s --duration 90s --save share-$I.json
+
+The generators stand in for the balancer, by `/ready`. npm's real producers were not run, only their model. The second command ran again with another seed, for a kill of all nodes and their start 3 s later.
+[`sample.py`](../testing/lab/machines/sample.py) read each machine's counters every second, and [`summarise.py`](../testing/lab/machines/summarise.py) gives the shares below.
+The steps are those of `Server-Timing`, which `bench merge` adds up. They leave out the Rust client, which writes a third of the streams.
+
+## At `dd8f31ab`
+
+Every answer was right, and no producer lost a record.
+
+| Phase | Took | The limit, and how it is counted | Half; 90%; the last |
+|---|---|---|---|
+| Create 38 million streams | 69 s | 14 s: 360,000 creates were in flight, and each needs 0.13 s for the log. Their CPU is 4 s of all cores. | Of the generators: 66; 68; 69 s |
+| Create 2 million singly, and attach the tails | 18 s | 6 s: 41,000 in flight, at 0.12 s each | 17; 17; 18 s |
+| Steady load: from append to delivery | p50 174 ms, **p99 781** | 120 and 171 ms: the wait for a cut, then the second of the PUTs that begin every 20 ms, by 200,000 draws, and two round trips | The generators' p99s: 760; 890; 1,020 ms |
+| A kill of all: from the start until all have joined | 1.7 s | | Of the nodes: 1.4; 1.6; 1.7 s |
+| Until the dead logs are fenced | 2.7 s | | 2.1; 2.3; 2.7 s |
+| Until the shards are served | 3.8 s | About 1.5 s: an estimate of 15 requests to the store, one after another | 3.3; 3.7; 3.8 s |
+| Until every tail has caught up | 11 s | | Of the generators: 9; 10; 11 s |
+| Until every stream is served | **12 s** | About 3 s: that 1.5 s, and 1.1 million waiting appends at 800,000 a second | 11; 12; 12 s |
+
+| An append, in ms | All | `wal` | `relay` | `queue` | `hold`, `load` | Elsewhere in the node | Outside the node |
+|---|---|---|---|---|---|---|---|
+| The typical one | 169 | 144 | 17 | 0 | 0 | 1 | 7 |
+| At the 99th percentile | 602 | 361 | 161 | 23 | 7 | 12 | 37 |
+| The slowest 1% | 805 | 368 | 179 | 75 | 107 | 16 | 59 |
+
+| Share of a machine's four cores | Computing: Freshet | Sending: the tunnel, the front and the kernel's own threads | Disk | Withheld by the host | Idle | What it waited for |
+|---|---|---|---|---|---|---|
+| Creating: a writer | 22% | 9% | 0 | 5% | 65% | Moves, and the slowest writer of each batch |
+| Creating: 68 standbys | 1% | 2% | 0 | 2% | 96% | Shards |
+| Steady: 23 writers | 27% | 35% | 0 | 7% | 31% | A core: the two request threads ran for 0.94 s a second, and stood in the run queue for 0.63 |
+| Steady: 57 standbys | 14% | 21% | 0 | 8% | 57% | Requests |
+| The 4 s after the shards were served: 78 writers | 29% | 33% | 0 | 8% | 30% | A core, and 12,000 GETs a second for cold streams |
+| Steady: the generators | 19% | 31% | 0 | 7% | 43% | Their schedule, on which they were 0.7 ms late at the median, and 4.3 at p99 |
+| Steady: the store | 4% | 9% | 0 | 5% | 84% | Its own delays. A bare PUT took 157 ms at p99. |
+| Steady: PostgreSQL, of eight cores | 18% | 11% | 0 | 5% | 66% | Statements, which took 0.15 ms on average, and 2 ms at most |
+
+The first column of the last three rows is that machine's own program. A quarter of Freshet's time is in the kernel, mostly for sockets.
+
+### Why the last were last
+
+**The quiet p99 is three slow machines, which kept their shards.** Of 573,000 appends and batch calls that took over 400 ms, 87% belonged to three of the 23 writers. Their hosts withheld 1.1 to 1.7 cores,
+against 0.1 from the median writer. The log's loop shares the request threads, so it cut 31 to 34 batches a second there instead of 50, and `wal` took 340 ms.
+Four standbys lost as much, and were no trouble.
+
+- **A writer has no slack to lose.** Its two request threads are running or runnable 78% of the time.
+- **Relief did not help.** It dismissed clients 98 times, at well writers too, and they came back. After 90 s, two of the three still had 7 shards, while 57 nodes had none.
+- **Packets are over half of a writer's work.** It sends and receives 44,000 a second for 11,000 appends. Half are on its links to other nodes.
+- **The database and the store are not causes.** We had suspected the heartbeat before each acknowledgement.
+- **The longest delivery, of 31 s, was mostly a wait in the client:** no append took over 6.5 s from its first sending. One stream was still draining at 30 records a second after the load had ended.
+  That is the pace of a stock producer's five requests in flight, which cannot catch up on a busy stream.
+
+**Creating waited for writers.** It began on three, and had 8 after 16 s, 12 after 24 s, and 23 at the end. Each step moved shards, and a batch waits for its slowest item. The generators finished together, since all wait for the same writers.
+The 23 stayed, and their 1,170 PUTs a second made the requests $16,000 a month. Traffic between zones added $3,300.
+
+**After the kill, the last streams waited behind the backlog.** The review's 106 s did not recur. This time 78 nodes each adopted about three shards, and worked off the backlog and 1.3 million cold streams in 4 s.
+Then the last streams' clients were in their timeouts and pauses: 160,000 appends had been given up after 3 s. The price came afterwards. Going back to 23 writers took 90 s and 105 handoffs, at up to 7,400 PUTs and
+12,000 GETs a second. It also gave twelve shards to a machine that had lost 1.2 cores. When the load then read all streams back, 66,000 reads got 503, and those that we looked up had waited for that machine.
