@@ -13,6 +13,7 @@ import re
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
 Values = dict[str, float]
@@ -34,7 +35,7 @@ def samples(path: Path) -> Iterator[Values]:
 def rates(period: list[Values]) -> Values:
     """How much each counter grew in a second. One that falls has lost a process or a connection, and that step is left out."""
     growth: Values = defaultdict(float)
-    for before, after in zip(period, period[1:]):
+    for before, after in pairwise(period):
         for name, value in after.items():
             growth[name] += max(0, value - before.get(name, 0))
     return defaultdict(float, {name: amount / growth["time"] for name, amount in growth.items()})
