@@ -14,6 +14,7 @@ mod log_queue;
 mod log_store;
 mod logging;
 mod memory_limit;
+mod names;
 mod rebuild;
 mod replace_file;
 mod restore;

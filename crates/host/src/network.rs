@@ -44,7 +44,7 @@ impl Tcp {
 #[async_trait]
 impl Network for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        MigratingSocket::open(TcpStream::connect(address).await?)
+        MigratingSocket::open(freshet_names::connect(address).await?)
     }
 
     async fn accept(&self) -> io::Result<Connection> {

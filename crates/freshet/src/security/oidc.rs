@@ -70,7 +70,7 @@ impl OidcFlags {
         };
         let first_url = safe_url(self.oidc_jwks.as_ref().unwrap_or(&issuer))?;
         let mut http =
-            Client::builder().timeout(FETCH_PROVIDER_KEYS_TIMEOUT).redirect(Policy::none());
+            crate::names::http_client(FETCH_PROVIDER_KEYS_TIMEOUT).redirect(Policy::none());
         if first_url.scheme() == "http" {
             // A container may have no authorities, which matters only if they are needed.
             http = http.no_proxy().tls_certs_only([]);

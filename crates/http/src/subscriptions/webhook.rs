@@ -124,7 +124,9 @@ impl WebhookSender {
 
     async fn client_for(&self, url: &Url) -> reqwest::Result<&Client> {
         let builder = |is_allowed| {
-            let builder = Client::builder().no_proxy().redirect(Policy::none());
+            // The limit on connecting is divided among a name's addresses, so a dead one leaves time for the next.
+            let builder = Client::builder().connect_timeout(crate::timing::MIN_WEBHOOK_TIMEOUT);
+            let builder = builder.no_proxy().redirect(Policy::none());
             builder.pool_max_idle_per_host(0).dns_resolver(Arc::new(FilteringResolver(is_allowed)))
         };
         if url.scheme() == "https" {

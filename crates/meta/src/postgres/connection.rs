@@ -1,8 +1,10 @@
 //! One connection to one host. The calling task drives its I/O, so no background task outlives it.
 
 use std::future::poll_fn;
+use std::net::IpAddr;
 use std::pin::pin;
 
+use freshet_names::first_to_connect;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use tokio::time::timeout;
@@ -24,21 +26,29 @@ pub struct PostgresConnection {
 }
 
 impl PostgresConnection {
-    /// The server's timeout covers the whole handshake, since a host may accept and then say nothing.
+    /// The server's timeout covers the whole handshake, since a host may accept and then say nothing. It leaves
+    /// out the look-up, which has the C library's limits.
     pub async fn open(server: &Server) -> Answered<Self> {
+        let addresses = server.addresses().await?;
         let connecting = timeout(server.connect_timeout, async {
-            let (mut config, tls) = server.current_settings().await?;
-            let mut connected = config.connect(tls.clone()).await;
-            let may_work_in_plain_text = |error: &Error| {
-                is_of_tls(error)
-                    || error.code() == Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION)
+            let (config, tls) = server.current_settings().await?;
+            let connect = |address: Option<IpAddr>| {
+                let (mut config, tls) = (config.clone(), tls.clone());
+                address.map(|address| config.hostaddr(address));
+                async move {
+                    let connected = config.connect(tls.clone()).await;
+                    if config.get_ssl_mode() == SslMode::Prefer
+                        && connected.as_ref().is_err_and(may_work_in_plain_text)
+                    {
+                        return config.ssl_mode(SslMode::Disable).connect(tls).await.or(connected);
+                    }
+                    connected
+                }
             };
-            if config.get_ssl_mode() == SslMode::Prefer
-                && connected.as_ref().is_err_and(may_work_in_plain_text)
-            {
-                let plain = config.ssl_mode(SslMode::Disable).connect(tls).await;
-                connected = plain.or(connected);
-            }
+            let connected = match addresses {
+                Some(addresses) => first_to_connect(addresses, |it| connect(Some(it))).await,
+                None => connect(None).await,
+            };
             connected.map_err(|error| explain(server, error))
         });
         let timed_out = |_| Unavailable(format!("connecting to {} timed out", server.name));
@@ -75,6 +85,10 @@ impl PostgresConnection {
     pub fn unless_closed(mut self) -> Option<Self> {
         (&mut self.driver).now_or_never().is_none().then_some(self)
     }
+}
+
+fn may_work_in_plain_text(error: &Error) -> bool {
+    is_of_tls(error) || error.code() == Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION)
 }
 
 /// The driver shows an error's kind only in its message.

@@ -31,6 +31,8 @@ pub struct Server {
     pub connect_timeout: Duration,
     /// Whether it is beyond loopback, and plain text has not been allowed.
     pub must_verify: bool,
+    /// What to look up: its `hostaddr` or its host. A socket has neither.
+    host: Option<String>,
     config: Config,
     tls: DatabaseTls,
     password_file: Option<PathBuf>,
@@ -86,9 +88,6 @@ impl Server {
 
         let mut config = options.driver_config()?;
         config.host(host).port(port).ssl_mode(if is_socket { SslMode::Disable } else { tls.mode });
-        address.map(|address| config.hostaddr(address));
-        // If a name has several addresses, a silent one must not come first every time.
-        config.load_balance_hosts(tokio_postgres::config::LoadBalanceHosts::Random);
         if config.get_application_name().is_none() {
             config.application_name("freshet");
         }
@@ -100,6 +99,7 @@ impl Server {
             name: format!("{host}:{port}"),
             connect_timeout: config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT),
             must_verify,
+            host: (!is_socket).then(|| address.map_or(host.to_owned(), |it| it.to_string())),
             password_file: options.get("password_file").map(PathBuf::from),
             passwords: options.file("passfile", ".pgpass").map(|file| (file, wanted)),
             config,
@@ -111,6 +111,12 @@ impl Server {
     pub fn database_address(&self) -> String {
         let database = self.config.get_dbname().or(self.config.get_user());
         format!("{}/{}", self.name, database.unwrap_or_default())
+    }
+
+    /// Its addresses as of now, unless it is a socket. If one is a standby's, it does not come first every time.
+    pub async fn addresses(&self) -> Answered<Option<Vec<IpAddr>>> {
+        let Some(host) = &self.host else { return Ok(None) };
+        freshet_names::look_up_shuffled(host).await.map(Some).map_err(Unavailable::because)
     }
 
     /// The settings for a new connection, with the password and the certificate that their files hold now.

@@ -45,10 +45,9 @@ enum LateCopy {
 
 impl AdminClient {
     pub fn new(flags: AdminFlags) -> Result<Self> {
-        let mut http = reqwest::Client::builder()
+        let mut http = crate::names::http_client(timing::ADMIN_REQUEST_TIMEOUT)
             .redirect(Policy::custom(keep_method))
-            .no_proxy()
-            .timeout(timing::ADMIN_REQUEST_TIMEOUT);
+            .no_proxy();
         if let Some(token) = flags.common.token()? {
             http = http.default_headers([(AUTHORIZATION, token.header())].into_iter().collect());
         }
@@ -201,6 +200,10 @@ impl AdminClient {
             url.query_pairs_mut().extend_pairs(query);
         }
         url.path_segments_mut().ok().context("it is no URL")?.pop_if_empty().extend(path);
+        // A slow name server must not use up the request's time. The request reports a failure.
+        if let Some(name) = url.domain() {
+            _ = freshet_names::look_up(name).await;
+        }
         let response = self.http.request(method, url).body(body.to_owned()).send().await?;
         Ok((response.status(), response.text().await?))
     }

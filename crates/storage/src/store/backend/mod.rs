@@ -6,6 +6,7 @@ mod clients;
 mod endpoints;
 mod errors;
 mod express;
+mod names;
 mod old_versions;
 mod single_pages;
 mod tags;

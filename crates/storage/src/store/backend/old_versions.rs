@@ -92,6 +92,7 @@ impl VersionListing {
     async fn client(&self) -> object_store::Result<&HttpClient> {
         let options =
             ClientOptions::new().with_allow_http(true).with_timeout(timing::LONGEST_STORE_REQUEST);
+        let options = super::names::with_cached_names(&options);
         self.client.get_or_try_init(async || ReqwestConnector::default().connect(&options)).await
     }
 

@@ -89,8 +89,9 @@ fn signing_account(request: &HttpRequest) -> Option<String> {
 
 impl HttpConnector for UploadChecksum {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
-        let for_credentials = options.clone().with_timeout(timing::LONGEST_CREDENTIALS_REQUEST);
+        let options = super::names::with_cached_names(options);
+        let client = ReqwestConnector::default().connect(&options)?;
+        let for_credentials = options.with_timeout(timing::LONGEST_CREDENTIALS_REQUEST);
         Ok(HttpClient::new(ChecksummingClient { client, for_credentials, checksum: self.clone() }))
     }
 }
