@@ -93,7 +93,8 @@ impl LargeLoadOptions {
         interval: Duration,
     ) -> Result<(LargeStream, Latencies)> {
         let config = ProducerConfig::of(ContentType::BINARY).or_create(Expiry::Never);
-        let buffer_bytes = UNACKNOWLEDGED_BYTES / self.streams;
+        // The producers of one client share their buffer.
+        let buffer_bytes = UNACKNOWLEDGED_BYTES / self.streams.min(CLIENTS as u32);
         let producer = client.producer(ProducerConfig { buffer_bytes, ..config });
         let end = Instant::now() + self.duration;
         let (sent, mut unacknowledged) = mpsc::unbounded_channel();
