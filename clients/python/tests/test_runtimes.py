@@ -4,6 +4,7 @@ import asyncio
 import subprocess
 import sys
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest import IsolatedAsyncioTestCase, TestCase
@@ -64,6 +65,38 @@ class Plain(TestCase):
 
         self.assertEqual([asyncio.run(job(it)) for it in range(3)], [[0], [0, 1], [0, 1, 2]])
         asyncio.run(client.aclose())
+
+    def test_the_event_loops_of_several_threads_may_share_an_async_client(self):
+        client = AsyncFreshet(URL, token=mint())
+
+        async def job(number):
+            async with asyncio.timeout(30):
+                await (await client.producer(create=True).append("threads", number))
+                await client.append("threads", [number])
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda it: asyncio.run(job(it)), range(20)))
+        self.assertEqual(sorted(values(self.client.read("threads"))), sorted([*range(20)] * 2))
+
+    def test_an_async_producer_refuses_a_second_loop_only_while_the_first_has_records(self):
+        producer = AsyncFreshet(URL, token=mint()).producer(create=True)
+
+        async def job(value):
+            await producer.append("one-loop", value)
+            await producer.flush()
+
+        async def first():
+            await producer.append("one-loop", "first")
+            with ThreadPoolExecutor() as pool:
+                for call in job("refused"), producer.flush():
+                    with self.assertRaisesRegex(RuntimeError, "another event loop"):
+                        pool.submit(asyncio.run, asyncio.wait_for(call, 5)).result()
+            await producer.flush()
+
+        asyncio.run(first())
+        with ThreadPoolExecutor() as pool:
+            pool.submit(asyncio.run, job("later")).result()
+        self.assertEqual(values(self.client.read("one-loop")), ["first", "later"])
 
     def test_a_logging_handler_may_wait_for_the_client(self):
         self.run_module("""

@@ -1,7 +1,14 @@
 // `POST /v1/batch`: sends items, and retries those that are safe to retry.
 
 import type { Cluster, Effect, NodeRequest } from "./cluster.js";
-import { type ErrorFields, foreignAnswer, FreshetError, hasCode, isTransient } from "./error.js";
+import {
+  type ErrorFields,
+  foreignAnswer,
+  FreshetError,
+  hasCode,
+  isTransient,
+  TooLarge,
+} from "./error.js";
 import { checkName } from "./records.js";
 import type { Backoff } from "./retry.js";
 import { awakeNow, RESPONSE_TIMEOUT_MS } from "./timing.js";
@@ -64,7 +71,8 @@ export function notLookedUp(cause: FreshetError): FreshetError {
  * Sends items, and returns what came of them, in order. Items for one stream must be
  * appends of one producer, whose counters keep them in order through retries.
  *
- * A node rejects a whole call for one record's size or name. Then each stream gets a call of its own.
+ * A call that is too large for a proxy, or has a record that is too large for the node, is halved. A node also
+ * rejects a whole call for one name. Then each stream gets a call of its own.
  */
 export async function sendBatch<Reply>(
   cluster: Cluster,
@@ -73,17 +81,20 @@ export async function sendBatch<Reply>(
 ): Promise<Attempts<Reply>[]> {
   cluster.router.noteCall();
   const results = items.map((): Attempts<Reply> => ({ last: undefined!, inDoubt: false }));
-  await sendWithRetries(cluster, items, results, [...items.keys()], options);
+  const send = async (open: number[]): Promise<void> => {
+    await sendWithRetries(cluster, items, results, open, options);
+    const refused = open.filter((place) => results[place]!.last instanceof TooLarge);
+    if (refused.length < 2) return;
+    await Promise.all([send(refused.splice(0, refused.length >> 1)), send(refused)]);
+  };
+  await send([...items.keys()]);
   const rejected = new Map<string, number[]>();
   results.forEach(({ last }, place) => {
-    if (!(last instanceof FreshetError && hasCode(last, "invalid", "forbidden"))) return;
+    if (last instanceof TooLarge || !hasCode(last, "invalid", "forbidden")) return;
     const { stream } = items[place]!;
     rejected.set(stream, [...(rejected.get(stream) ?? []), place]);
   });
-  if (rejected.size > 1) {
-    const sendApart = (open: number[]) => sendWithRetries(cluster, items, results, open, options);
-    await Promise.all(Array.from(rejected.values(), sendApart));
-  }
+  if (rejected.size > 1) await Promise.all(Array.from(rejected.values(), send));
   return results;
 }
 

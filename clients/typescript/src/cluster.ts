@@ -8,12 +8,13 @@ import {
   FreshetError,
   hasCode,
   isTransient,
+  TooLarge,
 } from "./error.js";
 import { parseExactly } from "./json.js";
 import { Recognitions } from "./recognition.js";
 import { Backoff, RetryBudget } from "./retry.js";
 import { type Route, Router } from "./router.js";
-import { endsWorkWithItsRequest, resendsRequests } from "./runtime.js";
+import { endsWorkWithItsRequest, hasFewConnections, resendsRequests } from "./runtime.js";
 import {
   DEFAULT_PATIENCE_MS,
   MAP_TIMEOUT_MS,
@@ -368,6 +369,7 @@ function rejection({ status, headers }: HttpResponse, text: string): FreshetErro
     return new FreshetError({ code: "deleted_since", message, last_deletion }, { headers });
   if (headers.get("freshet-refusal-reason") === "gone")
     return new FreshetError({ code: "gone", message }, { headers });
+  if (status === 413) return new TooLarge({ code: "invalid", message }, { headers });
   const refusal =
     headers.get("freshet-outcome") === "refused" ? REFUSALS_BY_STATUS[status] : undefined;
   const code = refusal ?? CODES_BY_STATUS[status] ?? (status >= 500 ? "unknown" : "invalid");
@@ -378,5 +380,8 @@ function noAnswer(url: string, cause: unknown): FreshetError {
   // Node.js tells when no connection was made, so that nothing was sent. Browsers never do.
   const wasNotSent = (cause as { cause?: { code?: string } }).cause?.code === "ECONNREFUSED";
   const code = wasNotSent ? "unavailable" : "unknown";
-  return new FreshetError({ code, message: `${url} did not answer: ${cause}` }, { cause });
+  const advice = hasFewConnections(url)
+    ? "; without TLS, all of a browser's tabs share six connections to it, and each tail takes one"
+    : "";
+  return new FreshetError({ code, message: `${url} did not answer: ${cause}${advice}` }, { cause });
 }

@@ -70,6 +70,9 @@ export class FreshetError extends Error {
   }
 }
 
+/** A 413, which may be a proxy's. The same records may pass in smaller calls. */
+export class TooLarge extends FreshetError {}
+
 export function hasCode(error: unknown, ...codes: ErrorCode[]): error is FreshetError {
   return error instanceof FreshetError && codes.includes(error.code);
 }

@@ -9,6 +9,7 @@ import { createEarly } from "./early-creation.js";
 import { asInvalid, FreshetError, hasCode } from "./error.js";
 import { checkOptions } from "./options.js";
 import { encodeRecord, type RecordHeaders, TextPieces } from "./records.js";
+import { endsWorkWithItsRequest, RequestMark } from "./runtime.js";
 import type { QueuedRecord, RecordSequence, StreamQueue } from "./stream-queue.js";
 
 export interface AppendOptions {
@@ -44,6 +45,8 @@ export class Producer<T = unknown> {
   readonly #halted = new Map<string, FreshetError>();
   /** The error that stands for all failed records: the first, unless a later one may be stored. */
   #failure: FreshetError | undefined;
+  /** The request that has first used the producer, where no other may. */
+  #request: RequestMark | undefined;
 
   /** Use `Freshet.producer` instead. */
   constructor(dispatcher: Dispatcher, client: Maker, claimed?: StreamQueue) {
@@ -59,6 +62,7 @@ export class Producer<T = unknown> {
    */
   append(stream: string, value: T, options?: AppendOptions): Promise<number> {
     try {
+      this.#checkRequest();
       return this.#enqueue(stream, value, options);
     } catch (error) {
       return reportedByFlush(Promise.reject(error));
@@ -77,6 +81,7 @@ export class Producer<T = unknown> {
     { sequence = {}, ...options }: AppendOptions = {},
   ): Promise<void> {
     checkOptions("a producer's append", options);
+    this.#checkRequest();
     const { headers } = options;
     const text = this.#dispatcher.isJson ? undefined : new TextPieces();
     let allSettled: Promise<unknown> | undefined;
@@ -130,12 +135,14 @@ export class Producer<T = unknown> {
   }
 
   /** Resolves when the buffer has room. A loop that does not await `append` should await this. */
-  ready(): Promise<void> {
+  async ready(): Promise<void> {
+    this.#checkRequest();
     return this.#dispatcher.waitForRoom();
   }
 
   /** Waits until this producer's records so far are settled. It rejects if any has ever failed. */
   async flush(): Promise<void> {
+    this.#checkRequest();
     const cohort = this.#cohort;
     if (cohort && cohort.unsettled > 0) {
       const settled = new Promise<void>((resolve) => (cohort.onSettled = resolve));
@@ -144,6 +151,13 @@ export class Producer<T = unknown> {
     }
     await this.#flushed;
     if (this.#failure) throw this.#failure;
+  }
+
+  /** Refuses a caller who would wait for calls and timers that end with another request. */
+  #checkRequest(): void {
+    if (!endsWorkWithItsRequest() || (this.#request ??= new RequestMark()).isOfThisRequest) return;
+    const message = "this producer belongs to another request; make one inside each request";
+    throw new FreshetError({ code: "invalid", message });
   }
 
   /** Makes any deletion of the name from now on end the sequence. `signal` tells that its wait is over. */

@@ -8,6 +8,33 @@ export function endsWorkWithItsRequest(): boolean {
   return globalThis.navigator?.userAgent === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
 }
 
+/** Tells the request that has made it from all others, in a runtime that ends work with its request. */
+export class RequestMark {
+  /** Cloudflare Workers let no other request use a response's body. */
+  #response = new Response("mark");
+
+  get isOfThisRequest(): boolean {
+    try {
+      this.#response.clone();
+    } catch {
+      return false;
+    }
+    // Each clone would leave a branch of the body behind.
+    this.#response = new Response("mark");
+    return true;
+  }
+}
+
+/** Whether all of a browser's tabs share six connections to this address, since only TLS brings HTTP/2. */
+export function hasFewConnections(url: string): boolean {
+  return isBrowser() && url.startsWith("http:");
+}
+
+export function isHiddenTab(): boolean {
+  const { document } = globalThis as { document?: { visibilityState?: string } };
+  return document?.visibilityState === "hidden";
+}
+
 export function isBrowser(): boolean {
   return "document" in globalThis || "importScripts" in globalThis;
 }

@@ -8,7 +8,14 @@
 // A sequence that began before the queue was opened may have an earlier one, which its appends name instead.
 
 import type { Attempts, LookedUp } from "./batch.js";
-import { afterDoubt, FreshetError, hasCode, streamDeleted, streamReplaced } from "./error.js";
+import {
+  afterDoubt,
+  FreshetError,
+  hasCode,
+  streamDeleted,
+  streamReplaced,
+  TooLarge,
+} from "./error.js";
 import type { Openings } from "./openings.js";
 import type { EncodedRecord } from "./records.js";
 
@@ -98,6 +105,8 @@ export class StreamQueue {
   #appends: Append[] = NONE;
   #nextCounter = 0;
   #lookUps = 0;
+  /** The size at which an append is full. It falls whenever one is refused as too large. */
+  #appendBytes = APPEND_BYTES;
   /** How far the opening has got. It is `confirmed` once an append with it has been acknowledged. */
   #opening: "due" | "sent" | "looked up" | "remembered" | "confirmed";
 
@@ -169,7 +178,7 @@ export class StreamQueue {
     let lastDeletion = this.lastDeletion!;
     for (const record of this.#records) {
       bytes += record.bytes;
-      if (count > 0 && (bytes > APPEND_BYTES || count === APPEND_RECORDS)) break;
+      if (count > 0 && (bytes > this.#appendBytes || count === APPEND_RECORDS)) break;
       count++;
       const atStart = record.sequence?.lastDeletionAtStart;
       if (isLater(lastDeletion, atStart)) lastDeletion = atStart!;
@@ -215,6 +224,9 @@ export class StreamQueue {
         if (later.state === "sent") break;
         if (later.state === "overtook") later.state = "due";
       }
+    } else if (oldest && this.#mayHalve(oldest)) {
+      this.#appendBytes = oldest.records.reduce((sum, { bytes }) => sum + bytes, 0) / 2;
+      this.#beginEpoch();
     } else if (oldest?.state instanceof FreshetError) {
       this.#context.openings?.forget(this.stream);
       if (this.#isRefusedForSequence(oldest)) this.#dropSequences(oldest.lastDeletion);
@@ -249,6 +261,12 @@ export class StreamQueue {
       !oldest.inDoubt &&
       hasCode(oldest.state, "not_found", "deleted_since")
     );
+  }
+
+  /** Whether the oldest append is certainly not stored, and its records may pass in smaller ones, of a new epoch. */
+  #mayHalve({ state, records, inDoubt }: Append): boolean {
+    const isCertain = this.#context.openings !== undefined && !inDoubt;
+    return isCertain && state instanceof TooLarge && records.length > 1 && !this.claim;
   }
 
   /** Whether the oldest append is certainly not stored, and only a sequence's earlier look-up may be to blame. */

@@ -4,6 +4,7 @@ import { type Cluster, type NodeRequest, parseJson } from "./cluster.js";
 import { type ErrorFields, FreshetError, isTransient, streamReplaced } from "./error.js";
 import { decodeRecords, type Page, type Position, type StreamRecord } from "./records.js";
 import type { Backoff } from "./retry.js";
+import { ConnectionTurn } from "./turn.js";
 
 /** Where to begin: at most one of these. By default, at the oldest record. */
 export interface Start {
@@ -137,8 +138,12 @@ export async function* resumingLines<Line extends { error?: ErrorFields }>(
   for (;;) {
     const route = cluster.router.route();
     const attempt = { ...request(), route };
+    const turn = new ConnectionTurn(route.url, attempt.signal);
     try {
-      for await (const text of splitLines(cluster.open(attempt))) {
+      for await (const text of splitLines(
+        cluster.open({ ...attempt, signal: turn.signal }),
+        turn,
+      )) {
         attempt.signal?.throwIfAborted();
         const line = parseJson<Line>(text);
         const error = line.error && new FreshetError(line.error);
@@ -146,25 +151,33 @@ export async function* resumingLines<Line extends { error?: ErrorFields }>(
         if (isProgress(line)) {
           backoff?.succeed();
           backoff = undefined;
+          turn.hasProgressed = true;
         }
         yield line;
       }
       throw new FreshetError({ code: "unavailable", message: "the node ended its response" });
     } catch (error) {
+      if (turn.isOver && error === turn.signal?.reason) continue;
       cluster.router.moveOnAfter(error, route);
       backoff ??= cluster.backoff();
       if (!isTransient(error) || !(await backoff.pause(attempt.signal))) throw error;
+    } finally {
+      turn.end();
     }
   }
 }
 
 /** Yields the whole lines of a text, without the empty ones that keep a tail alive. */
-async function* splitLines(pieces: AsyncIterable<string>): AsyncGenerator<string> {
+async function* splitLines(
+  pieces: AsyncIterable<string>,
+  turn: ConnectionTurn,
+): AsyncGenerator<string> {
   let unfinished = "";
   for await (const piece of pieces) {
     const lines = piece.split("\n");
     lines[0] = unfinished + lines[0];
     unfinished = lines.pop()!;
+    turn.isInLine = unfinished !== "";
     yield* lines.filter((line) => line !== "");
   }
 }

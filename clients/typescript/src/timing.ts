@@ -57,6 +57,8 @@ export const ANSWER_CHECK_EVERY_MS = 1000;
 export const TAIL_REOPEN_PAUSE_MS = 20;
 /** How long a stream that nobody follows stays in a shared tail, in case another change comes first. */
 export const TAIL_REMOVAL_DELAY_MS = 1000;
+/** For how long a hidden tab holds one of its browser's few connections, before it lines up for one again. */
+export const HIDDEN_TAB_TURN_MS = 1000;
 /** How often a follower that works through a backlog uses its stream. It is half of the shortest TTL. */
 export const FOLLOWER_TOUCH_EVERY_MS = 500;
 /** How often a running timer reads the clock. */

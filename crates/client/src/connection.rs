@@ -5,7 +5,7 @@
 //! a connection falls silent we dial a second one, which only a node that is running can answer.
 
 use std::error::Error as _;
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use http::uri::{Authority, Scheme};
 use http::{HeaderValue, Request, Response};
 use http_body_util::Full;
@@ -21,10 +22,10 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::rt::Executor;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::TcpStream;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
@@ -33,9 +34,11 @@ use tokio_util::sync::CancellationToken;
 use crate::draining_socket::DrainingSocket;
 use crate::{Trust, timing};
 
-/// The most requests that are open on one connection. It is below a node's limit, beyond which
-/// hyper would queue a request unsent while its timeout ran.
+/// The most requests that are open on one connection, unless the server allows fewer, as most proxies do. Beyond the
+/// server's limit, hyper would queue a request unsent while its timeout ran.
 const MAX_STREAMS: usize = 1024;
+/// The limit that is assumed until the server's settings have come.
+const STREAMS_BEFORE_SETTINGS: usize = 7;
 /// The HTTP/2 window of one request, which is the most that an unread tail buffers here.
 const WINDOW_BYTES: u32 = 4 << 20;
 /// The HTTP/2 window of the connection. It is the largest allowed, so that unread tails do not
@@ -43,6 +46,8 @@ const WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 
 type Http2Sender = SendRequest<RevocableBody>;
+/// Gives the server's present limit on open requests, which is 0 once the connection has ended.
+type StreamLimit = Box<dyn Fn() -> usize + Send + Sync>;
 
 /// Where a node listens.
 #[derive(Clone)]
@@ -68,7 +73,7 @@ impl NodeEndpoint {
         let usual_port = if self.tls.is_some() { 443 } else { 80 };
         let host = self.address.host();
         let port = self.address.port_u16().unwrap_or(usual_port);
-        let socket = TcpStream::connect(format!("{host}:{port}")).await?;
+        let socket = freshet_names::connect(&format!("{host}:{port}")).await?;
         socket.set_nodelay(true)?;
         let socket = DrainingSocket(socket);
         Ok(match &self.tls {
@@ -80,6 +85,8 @@ impl NodeEndpoint {
 
 pub struct Http2Connection {
     sender: Http2Sender,
+    limit: StreamLimit,
+    opened_at: Instant,
     free_streams: Arc<Semaphore>,
 }
 
@@ -98,12 +105,21 @@ impl Http2Connection {
         };
         let tasks = ConnectionTasks::default();
         let free_streams = detector.free_streams.clone();
-        let sender = dial(endpoint, detector.heard.clone(), tasks.clone()).await?;
+        let (sender, limit) = dial(endpoint, detector.heard.clone(), tasks.clone()).await?;
         tokio::spawn(async move {
             detector.watch().await;
             tasks.0.cancel();
         });
-        Ok(Self { sender, free_streams })
+        Ok(Self { sender, limit, opened_at: Instant::now(), free_streams })
+    }
+
+    /// Waits for a moment, if the server has yet to say how many requests it takes.
+    pub async fn wait_for_settings(&self) {
+        while (self.limit)() == STREAMS_BEFORE_SETTINGS
+            && self.opened_at.elapsed() < timing::SETTINGS_COME_WITHIN
+        {
+            sleep(timing::LOOK_FOR_SETTINGS_EVERY).await;
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -113,7 +129,8 @@ impl Http2Connection {
     /// Reserves room for one request. Returns `None` if the connection is full.
     pub fn reserve(&self) -> Option<StreamSlot> {
         let permit = self.free_streams.clone().try_acquire_owned().ok()?;
-        Some(StreamSlot { sender: self.sender.clone(), permit })
+        let open = MAX_STREAMS - self.free_streams.available_permits();
+        (open <= (self.limit)()).then(|| StreamSlot { sender: self.sender.clone(), permit })
     }
 }
 
@@ -221,7 +238,7 @@ async fn dial(
     endpoint: &NodeEndpoint,
     heard: Arc<AtomicBool>,
     tasks: ConnectionTasks,
-) -> io::Result<Http2Sender> {
+) -> io::Result<(Http2Sender, StreamLimit)> {
     let socket = endpoint.connect(&["h2"]).await?;
     let socket =
         InspectReader::new(socket, move |bytes| _ = heard.fetch_or(!bytes.is_empty(), Relaxed));
@@ -231,12 +248,16 @@ async fn dial(
         .keep_alive_timeout(timing::RESPONSE_TIMEOUT)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_max_send_streams(STREAMS_BEFORE_SETTINGS)
         .max_frame_size(256 << 10)
         .handshake(TokioIo::new(socket))
         .await
         .map_err(io::Error::other)?;
-    tasks.execute(connection);
-    Ok(sender)
+    let connection = Arc::new(Mutex::new(connection));
+    let running = Arc::downgrade(&connection);
+    tasks.execute(poll_fn(move |context| connection.lock().poll_unpin(context)));
+    let limit = move || running.upgrade().map_or(0, |it| it.lock().current_max_send_streams());
+    Ok((sender, Box::new(limit)))
 }
 
 /// Runs hyper's tasks for one connection. Cancelling them closes it, and fails its open requests.

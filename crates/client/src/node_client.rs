@@ -35,7 +35,7 @@ pub struct NodeClient {
     endpoint: NodeEndpoint,
     token: Option<Token>,
     pub last_refusal: LastRefusal,
-    /// The open connections. There is more than one only if tails have filled the first.
+    /// The open connections. There is more than one only if requests have filled the first.
     connections: Arc<Mutex<Vec<Http2Connection>>>,
     /// Used in their place, once the address has turned out to be that of a proxy without HTTP/2.
     http1: OnceLock<Http1Pool>,
@@ -341,6 +341,9 @@ impl NodeClient {
         let endpoint = self.endpoint.clone();
         let dialling = async move {
             let mut connections = connections.lock().await;
+            if let Some(newest) = connections.last() {
+                newest.wait_for_settings().await;
+            }
             if let Some(slot) = free_slot(&mut connections) {
                 return Ok(slot);
             }
@@ -426,6 +429,36 @@ mod tests {
         }))
         .await;
         assert_eq!(*count.borrow(), 4000);
+    }
+
+    #[tokio::test]
+    async fn requests_beyond_a_servers_limit_get_as_many_more_connections_as_they_need() {
+        for (limit, wanted_connections) in [(4096, 1), (128, 3), (50, 6)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            let (accepted, connections) = watch::channel(0);
+            // No request is answered before all have arrived.
+            let arrived = Arc::new(tokio::sync::Barrier::new(300));
+            let service = service_fn(move |_: Request<Incoming>| {
+                let arrived = arrived.clone();
+                async move {
+                    arrived.wait().await;
+                    io::Result::Ok(Response::new(Full::<Bytes>::default()))
+                }
+            });
+            tokio::spawn(async move {
+                while let Ok((socket, _)) = listener.accept().await {
+                    accepted.send_modify(|count| *count += 1);
+                    let mut builder = Builder::new(TokioExecutor::new());
+                    builder.max_concurrent_streams(limit);
+                    tokio::spawn(builder.serve_connection(TokioIo::new(socket), service.clone()));
+                }
+            });
+            let node = NodeClient::new(&url, &Config::default()).unwrap();
+            let calls = (0..300).map(|_| node.call(Method::GET, "/", Bytes::new(), None));
+            assert!(join_all(calls).await.iter().all(Result::is_ok), "with {limit}");
+            assert_eq!(*connections.borrow(), wanted_connections);
+        }
     }
 
     #[tokio::test]

@@ -17,6 +17,10 @@ pub const WORKER_COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The timeout for getting a connection. Nothing has been sent yet, so another node can be tried.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for a new connection's limit on requests, before another is opened for it.
+pub const SETTINGS_COME_WITHIN: Duration = Duration::from_millis(500);
+/// How often it looks meanwhile. hyper tells nobody when settings come.
+pub const LOOK_FOR_SETTINGS_EVERY: Duration = Duration::from_millis(1);
 /// The timeout for the head of a response, and for each later part of it. A node may hold a request
 /// for 10 s, and sends something on a tail every 5 s.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);

@@ -424,6 +424,22 @@ export const cases = {
     }
   },
 
+  async "a producer splits what a proxy finds too large, down to one record"({ connect, network, direct, prefix }) {
+    const call = await connect();
+    const produce = (name, value) => call("produce", { stream: prefix + name, value, create: true });
+    const records = range(600).map((number) => `${number}`.padEnd(1000, "x"));
+    for (const limit of [400_000, 30_000]) {
+      network.maxBodyBytes = limit;
+      // The records gather behind the look-up.
+      network.plan(`${prefix}${limit}`, (forward) => sleep(500).then(forward));
+      assert.deepEqual(await Promise.all(records.map((it) => produce(limit, it))), range(600));
+      assert.deepEqual(await values(direct.read(prefix + limit)), records);
+    }
+    const mixed = ["before", "x".repeat(40_000), "after"].map((it) => produce("mixed", it).catch((error) => error.code));
+    assert.deepEqual(await Promise.all(mixed), [0, "invalid", "invalid"]);
+    assert.deepEqual(await values(direct.read(`${prefix}mixed`)), ["before"]);
+  },
+
   async "large calls that have timed out together go again one at a time"({ connect, network, prefix }) {
     const call = await connect({ patienceMs: 20_000 });
     const produce = (name, value) => call("produce", { stream: prefix + name, value, create: true });

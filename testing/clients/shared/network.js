@@ -29,6 +29,8 @@ export async function startNetwork(test, cluster, speaksHttp2) {
     plan: (text, ...planned) => plans.set(text, planned).get(text),
     /** For a node's place, the fault that all of its requests meet. */
     broken: new Map(),
+    /** A larger request gets 413, as from an ingress. */
+    maxBodyBytes: Infinity,
     editMap: (map) => map,
     /** Ends these nodes' connections, and has their addresses answer 401. Returns the requests that get that. */
     async giveToStranger(nodes) {
@@ -50,6 +52,7 @@ export async function startNetwork(test, cluster, speaksHttp2) {
       return response.writeHead(401).end();
     }
     const body = await buffer(request);
+    if (body.length > network.maxBodyBytes) return response.writeHead(413).end();
     const headers = Object.entries(request.headers).filter(([name]) => FORWARDED.test(name));
     const send = async () => {
       const init = { method: request.method, headers, body: body.length > 0 ? body : undefined };

@@ -10,7 +10,7 @@ from typing import Any
 
 from . import _timing
 from ._cluster import Cluster, Effect, Request
-from ._error import FreshetError, foreign_answer, parse_error
+from ._error import FreshetError, TooLarge, foreign_answer, parse_error
 from ._records import check_name
 from ._retry import Backoff
 
@@ -71,16 +71,28 @@ async def send_batch(cluster: Cluster, items: Sequence[Item], owner: str | None)
     """Sends items, first to `owner`, and notes in each what came of it.
 
     Items for one stream must be appends of one producer, whose counters keep them in order. A node
-    rejects a whole call for one record's size or name. Then each stream gets a call of its own.
+    rejects a whole call for one name. Then each stream gets a call of its own.
     """
     cluster.router.note_call()
-    await _send_with_retries(cluster, items, owner)
+    await _send_in_halves(cluster, items, owner)
     rejected: dict[str, list[Item]] = {}
     for item in items:
-        if isinstance(item.last, FreshetError) and item.last.code in ("invalid", "forbidden"):
+        last = item.last
+        if isinstance(last, TooLarge):
+            continue
+        if isinstance(last, FreshetError) and last.code in ("invalid", "forbidden"):
             rejected.setdefault(item.stream, []).append(item)
     if len(rejected) > 1:
-        await asyncio.gather(*(_send_with_retries(cluster, it, owner) for it in rejected.values()))
+        await asyncio.gather(*(_send_in_halves(cluster, it, owner) for it in rejected.values()))
+
+
+async def _send_in_halves(cluster: Cluster, items: Sequence[Item], owner: str | None) -> None:
+    """Halves a call that is too large for a proxy, or has a record that is too large for the node."""
+    await _send_with_retries(cluster, items, owner)
+    refused = [item for item in items if isinstance(item.last, TooLarge)]
+    if middle := len(refused) // 2:
+        halves = refused[:middle], refused[middle:]
+        await asyncio.gather(*(_send_in_halves(cluster, it, owner) for it in halves))
 
 
 async def _send_with_retries(cluster: Cluster, items: Sequence[Item], owner: str | None) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import threading
 from collections.abc import AsyncGenerator, AsyncIterable, Callable, Iterable, Sequence
 from contextlib import AsyncExitStack, ExitStack, aclosing
 from functools import partial
@@ -137,8 +138,10 @@ async def _enqueue(
 ) -> None:
     if handle.dispatcher.is_full():
         await handle.dispatcher.wait_for_room()
-    handle.dispatcher.reserve(record)
-    handle.enqueue(record, sequence)
+    with handle.dispatcher.changing_loop:
+        handle.dispatcher.check_loop()
+        handle.dispatcher.reserve(record)
+        handle.enqueue(record, sequence)
 
 
 def _resolve(receipt: asyncio.Future[int], outcome: Outcome) -> None:
@@ -158,7 +161,7 @@ class AsyncFreshet:
     seconds. `transport` takes httpx's settings for TLS and proxies.
     With `direct`, a call goes straight to its stream's owner, where that is within reach.
 
-    After `fork()` the child has connections and producer IDs of its own, and a later event loop has
+    After `fork()` the child has connections and producer IDs of its own, and each event loop has
     its own connections. That cannot be so for a `transport` that has been used, so then calls raise.
     """
 
@@ -175,6 +178,8 @@ class AsyncFreshet:
         self._executors = ProcessLocal(partial(Executor, self._cluster, self._note_deletion))
         self._on_close: ProcessLocal[AsyncExitStack] = ProcessLocal(AsyncExitStack)
         self._producers = ProcessLocal(partial(SharedProducerState, self._cluster))
+        # Tells apart the threads whose event loops may run producers at the same time.
+        self._thread: Callable[[], int] = threading.get_ident
 
     async def __aenter__(self) -> Self:
         return self
@@ -240,7 +245,7 @@ class AsyncFreshet:
             if current_process() != holder:
                 raise RuntimeError("this claim was made before fork(); claim the stream again")
             made = ProducerHandle(
-                self._producers.get(), tuning | {"content_type": info.content_type}
+                self._producers.get(), tuning | {"content_type": info.content_type}, self._thread()
             )
             made.claimed = made.dispatcher.claimed_queue(stream, opening)
             return made
@@ -400,7 +405,7 @@ class AsyncFreshet:
         self._producers.get().note_deletion(name, is_prefix)
 
     def _handles(self, options: ProducerOptions) -> ProcessLocal[ProducerHandle]:
-        return ProcessLocal(lambda: ProducerHandle(self._producers.get(), options))
+        return ProcessLocal(lambda: ProducerHandle(self._producers.get(), options, self._thread()))
 
     def _worker(
         self,

@@ -13,7 +13,7 @@ import httpx
 
 from . import _timing
 from ._connections import ConnectionsByLoop
-from ._error import DeletedSince, FreshetError, after_doubt, foreign_answer
+from ._error import DeletedSince, FreshetError, TooLarge, after_doubt, foreign_answer
 from ._json import parse_json
 from ._process import ProcessLocal
 from ._retry import Backoff, RetryBudget
@@ -283,4 +283,4 @@ def _rejection(status: int, headers: Mapping[str, str], body: bytes) -> FreshetE
     if headers.get("freshet-refusal-reason") == "gone":
         code = "gone"
     message = f"status {status}: {body.decode(errors='replace').strip()}"
-    return FreshetError(code, message)._in_response(headers)
+    return (TooLarge if status == 413 else FreshetError)(code, message)._in_response(headers)

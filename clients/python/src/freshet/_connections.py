@@ -12,6 +12,7 @@ import httpx
 
 from . import _timing
 from ._http1 import Http1Connection
+from ._names import NamesTransport
 from ._process import ProcessLocal, current_process
 from ._recognition import Recognitions
 from ._router import Route
@@ -27,14 +28,16 @@ class Connections:
         self.renewing = asyncio.Lock()
         self.upload_turn = asyncio.Lock()
         self._tls = tls
+        self._needs_httpx = transport is not None or bool(
+            getproxies().keys() & {"http", "https", "all"}
+        )
+        if tls and not self._needs_httpx:
+            transport = NamesTransport(tls)
         self.http = httpx.AsyncClient(
             timeout=httpx.Timeout(_timing.RESPONSE_TIMEOUT, connect=_timing.CONNECT_TIMEOUT),
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
             verify=self._tls or True,
             transport=transport,
-        )
-        self._needs_httpx = transport is not None or bool(
-            getproxies().keys() & {"http", "https", "all"}
         )
         # For each node, the idle connections for small calls, with the most recently used last.
         self._idle: dict[str, list[Http1Connection]] = {}

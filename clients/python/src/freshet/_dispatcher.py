@@ -104,6 +104,17 @@ class Dispatcher:
         self._is_lingering = False
         self._tasks: set[asyncio.Task[None]] = set()
         self._call_finished = asyncio.Event()
+        # The event loop that has last given it a record, and the lock under which that changes.
+        self.loop: asyncio.AbstractEventLoop | None = None
+        self.changing_loop = threading.RLock()
+
+    def check_loop(self) -> None:
+        """Raises if another event loop is at work here."""
+        if self.loop is not asyncio.get_running_loop() and (self._tasks or self.unsettled):
+            raise RuntimeError(
+                "this producer has unsettled records in another event loop; "
+                "make a producer inside each job"
+            )
 
     def try_reserve(self, record: QueuedRecord) -> bool:
         """Takes the record's share of the buffer for another thread, unless that is full."""
@@ -122,6 +133,7 @@ class Dispatcher:
 
     async def wait_for_room(self) -> None:
         while self.is_full():
+            self.check_loop()
             await self._call_finished.wait()
 
     def refuse(self, record: QueuedRecord, error: FreshetError) -> None:
@@ -138,6 +150,7 @@ class Dispatcher:
     ) -> None:
         """Queues a record that has its share of the buffer."""
         if not self._is_lingering:
+            self.loop = asyncio.get_running_loop()
             self._context.openings.age(monotonic())
             self._fill_window_after(self._linger)
         key = claimed or record.stream
@@ -167,6 +180,7 @@ class Dispatcher:
         """Waits until those that are in `records` now are settled."""
         for record in list(records):
             while record in self.unsettled:
+                self.check_loop()
                 await self._call_finished.wait()
 
     def _settle(self, record: QueuedRecord, outcome: Outcome) -> None:

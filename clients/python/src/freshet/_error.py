@@ -57,6 +57,10 @@ class DeletedSince(FreshetError):
         self.last_deletion = last_deletion
 
 
+class TooLarge(FreshetError):
+    """A 413, which may be a proxy's. The same records may pass in smaller calls."""
+
+
 def parse_error(fields: dict[str, Any]) -> FreshetError:
     if "last_deletion" in fields:
         return DeletedSince(fields["last_deletion"])

@@ -6,6 +6,7 @@ another. All other streams' share the calls of each round.
 
 import asyncio
 import secrets
+import threading
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -61,6 +62,7 @@ class Executor:
         # The streams with appends in flight, with the numbers of the producer IDs that those use. A
         # stream remembers every ID for good, so each append takes the lowest that is free.
         self._ids_in_use: set[tuple[str, int]] = set()
+        self._taking_id = threading.Lock()
 
     async def one(self, operation: Operation[R]) -> R:
         """Carries one operation out, and raises if it fails."""
@@ -128,8 +130,9 @@ class Executor:
                 step.error = stream_deleted() if isinstance(item.last, DeletedSince) else item.last
 
     def _take_stamp(self, taken: list[tuple[str, int]], stream: str) -> str:
-        number = next(it for it in count() if (stream, it) not in self._ids_in_use)
-        self._ids_in_use.add((stream, number))
+        with self._taking_id:
+            number = next(it for it in count() if (stream, it) not in self._ids_in_use)
+            self._ids_in_use.add((stream, number))
         taken.append((stream, number))
         return f'{{"id":"{self._id}.{number}","epoch":{next(self._epochs)},"seq":0}}'
 

@@ -36,7 +36,7 @@ class SharedProducerState:
         self.unreported: dict[object, FreshetError] = {}
 
         @lru_cache(_KEPT_DISPATCHERS)
-        def dispatcher_for(**options: Unpack[ProducerOptions]) -> Dispatcher:
+        def dispatcher_for(_thread: int, /, **options: Unpack[ProducerOptions]) -> Dispatcher:
             return Dispatcher(cluster, options, self._busy)
 
         self.dispatcher_for = dispatcher_for
@@ -47,8 +47,10 @@ class SharedProducerState:
         self.unreported[producer] = _worse(self.unreported.get(producer), error)
 
     def note_deletion(self, name: str, is_prefix: bool = False) -> None:
-        for dispatcher in self._busy:
-            dispatcher.note_deletion(name, is_prefix)
+        # To the producers of another loop, it is like another client's deletion.
+        for dispatcher in list(self._busy):
+            if dispatcher.loop is asyncio.get_running_loop():
+                dispatcher.note_deletion(name, is_prefix)
 
     async def flush(self) -> None:
         """Waits for every producer's records, for the client's closing."""
@@ -69,8 +71,8 @@ class ProducerHandle:
     whom a signal's handler or a cancellation may take away while it waits.
     """
 
-    def __init__(self, shared: SharedProducerState, options: ProducerOptions) -> None:
-        self.dispatcher = shared.dispatcher_for(**options)
+    def __init__(self, shared: SharedProducerState, options: ProducerOptions, thread: int) -> None:
+        self.dispatcher = shared.dispatcher_for(thread, **options)
         # For the holder of a claim: the queue that takes all of its records.
         self.claimed: StreamQueue | None = None
         self._shared = shared

@@ -11,7 +11,7 @@ from typing import cast
 import httptools
 import httpx
 
-from . import _timing
+from . import _names, _timing
 
 
 class Http1Connection(asyncio.Protocol):
@@ -30,14 +30,24 @@ class Http1Connection(asyncio.Protocol):
 
     @classmethod
     async def open(cls, url: httpx.URL, tls: SSLContext | None) -> "Http1Connection":
-        connection = cls(url)
         host, port = url.raw_host.decode(), url.port or (443 if tls else 80)
-        try:
+
+        async def connect_to(address: str) -> "Http1Connection":
+            connection = cls(url)
             async with asyncio.timeout(_timing.CONNECT_TIMEOUT):
-                await connection._loop.create_connection(lambda: connection, host, port, ssl=tls)
+                await connection._loop.create_connection(
+                    lambda: connection,
+                    address,
+                    port,
+                    ssl=tls,
+                    server_hostname=host if tls else None,
+                )
+            return connection
+
+        try:
+            return await _names.connect(host, connect_to)
         except OSError as error:
             raise httpx.ConnectError(repr(error)) from error
-        return connection
 
     def is_usable(self) -> bool:
         is_fresh = monotonic() - self._used_at < _timing.KEEP_ALIVE

@@ -140,6 +140,8 @@ class Freshet:
         self._client = AsyncFreshet(
             url, token=token, patience=patience, transport=transport, direct=direct
         )
+        # Whichever thread makes a producer, it runs on the client's own.
+        self._client._thread = lambda: 0
         self._threads = ProcessLocal(self._start_thread)
         close = partial(self._close, _timing.CALLBACK_PATIENCE_AT_EXIT)
         # The thread is a daemon, so without this the end of the program would drop queued records.

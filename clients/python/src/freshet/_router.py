@@ -86,8 +86,9 @@ class Router:
 
     async def aclose(self) -> None:
         self._wants_map = False
-        if self._refreshing and self._refreshing.cancel():
-            await asyncio.wait([self._refreshing])
+        task = self._refreshing
+        if task and task.get_loop() is asyncio.get_running_loop() and task.cancel():
+            await asyncio.wait([task])
 
     def owner_of(self, stream: str) -> str | None:
         """The URL of the stream's owner, unless the client does not know it, or cannot use it."""

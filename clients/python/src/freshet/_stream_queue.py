@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from ._batch import Item
-from ._error import FreshetError, after_doubt, stream_deleted, stream_replaced
+from ._error import FreshetError, TooLarge, after_doubt, stream_deleted, stream_replaced
 from ._openings import Openings
 
 # The most appends in flight to a stream, which remembers the record numbers of this many.
@@ -96,6 +96,7 @@ class ClaimedOpening:
 
 class StreamQueue:
     __slots__ = (
+        "_append_bytes",
         "_appends",
         "_context",
         "_look_ups",
@@ -127,6 +128,8 @@ class StreamQueue:
         self._appends: list[Append] = []
         self._next_counter = 0
         self._look_ups = 0
+        # The size at which an append is full. It falls whenever one is refused as too large.
+        self._append_bytes = _APPEND_BYTES
         # How far the opening has got. It is `confirmed` once an append with it is acknowledged.
         self._opening: Literal["due", "sent", "looked up", "remembered", "confirmed"]
         self.last_deletion: str | None
@@ -196,7 +199,7 @@ class StreamQueue:
         assert last_deletion
         for record in self._records:
             size += record.size
-            if count > 0 and (size > _APPEND_BYTES or count == _APPEND_RECORDS):
+            if count > 0 and (size > self._append_bytes or count == _APPEND_RECORDS):
                 break
             count += 1
             at_start = record.sequence.last_deletion_at_start if record.sequence else None
@@ -246,6 +249,9 @@ class StreamQueue:
             error = stream_deleted() if is_outdated else oldest
             if appends[0].in_doubt:
                 self.fail_all(after_doubt(error))
+            elif isinstance(oldest, TooLarge) and len(appends[0].records) > 1 and not self.claim:
+                self._append_bytes = sum(record.size for record in appends[0].records) // 2
+                self._begin_epoch()
             elif is_outdated and appends[0].last_deletion != self.last_deletion:
                 self._drop_sequences(appends[0].last_deletion)
             elif self._may_open_again(error):

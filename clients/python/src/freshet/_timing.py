@@ -26,6 +26,10 @@ POLL_EVERY = DEFAULT_LINGER
 DEFAULT_SLOW_CALL = 0.5
 # The timeout for getting a connection. Nothing has been sent yet, so another node can be tried.
 CONNECT_TIMEOUT = 2.0
+# For how long a name's addresses are used without another look-up.
+ANSWER_FRESH_FOR = 1.0
+# How long after the start of a look-up the last answer is used in its place.
+LAST_ANSWER_AFTER = 0.25
 # How long an idle connection is used again. A node or a proxy could be closing an older one.
 KEEP_ALIVE = 5.0
 # The timeout for the head of a response, and for each later part of it. A node may hold a request

@@ -93,8 +93,10 @@ async fn send_apart_if_rejected(
     let mut results = send_to_owner(cluster, items).await;
     let mut rejected = HashMap::<_, Vec<_>>::new();
     for (place, result) in results.iter().enumerate() {
-        if let Err(Error::Rejected { status: 400 | 403 | 413, .. }) = result.last {
-            rejected.entry(&items[place].item.name).or_default().push(place);
+        if let Err(Error::Rejected { status: status @ (400 | 403 | 413), .. }) = result.last {
+            // A call that is too large has been halved already, unless it was in doubt.
+            let alone = (status == 413 && result.in_doubt).then_some(place);
+            rejected.entry((&items[place].item.name, alone)).or_default().push(place);
         }
     }
     if rejected.len() < 2 {
@@ -307,6 +309,10 @@ impl Dispatcher {
                 OpeningNews::None => {}
                 OpeningNews::WorthRemembering(time) => self.openings.remember(entry.key(), time),
                 OpeningNews::Failed => self.openings.forget(entry.key()),
+                OpeningNews::TooLarge => {
+                    self.next_epoch += 1;
+                    entry.get_mut().halve(self.next_epoch);
+                }
                 OpeningNews::Outdated => {
                     self.openings.forget(entry.key());
                     self.next_epoch += 1;

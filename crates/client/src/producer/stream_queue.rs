@@ -18,7 +18,7 @@ use crate::batch::ItemAttempts;
 /// The most appends in flight to one stream. A stream remembers the record numbers of this many of
 /// a producer's appends, so a retry is told its original numbers.
 const WINDOW: usize = 32;
-/// The size at which an append takes no more records.
+/// The size at which an append takes no more records, until one has been too large.
 const APPEND_BYTES: usize = 256 << 10;
 /// The most look-ups for one queue, whose name may be deleted again and again.
 const MAX_LOOK_UPS: u8 = 2;
@@ -30,6 +30,8 @@ pub struct StreamQueue {
     pub after_deletion: Option<Vec<QueuedRecord>>,
     opening: OpeningState,
     look_ups: u8,
+    /// The size at which an append takes no more records.
+    append_bytes: usize,
     /// The records that are not yet part of an append.
     records: Vec<QueuedRecord>,
     /// The appends from the oldest that is not settled, whose counter is `front`.
@@ -66,6 +68,8 @@ pub enum OpeningNews {
     WorthRemembering(LogicalTime),
     /// It was out of date before any record could have been stored with it. See [`StreamQueue::open_again`].
     Outdated,
+    /// The oldest append is too large for a proxy or a node, and has several records. See [`StreamQueue::halve`].
+    TooLarge,
     /// The queue has failed, and is empty.
     Failed,
 }
@@ -107,6 +111,7 @@ impl StreamQueue {
             after_deletion: None,
             opening,
             look_ups: 0,
+            append_bytes: APPEND_BYTES,
             records: Vec::with_capacity(1),
             appends: VecDeque::with_capacity(1),
             front: 0,
@@ -157,9 +162,27 @@ impl StreamQueue {
         (self.epoch, self.opening, self.last_deletion) = (epoch, OpeningState::Due, None);
     }
 
+    /// Cuts every append in two, and makes later ones smaller. Their counters change, so they take a new epoch. No
+    /// append of the old one can be stored any more, since the oldest never has been.
+    pub fn halve(&mut self, epoch: u64) {
+        let oldest = self.appends.front().expect("it was too large");
+        self.append_bytes = self.append_bytes.min(oldest.bodies.bytes() as usize / 2).max(1);
+        for PendingAppend { bodies, mut waiters, .. } in std::mem::take(&mut self.appends) {
+            let second = waiters.split_off(waiters.len() / 2);
+            let mut records = bodies.records();
+            for waiters in [waiters, second].into_iter().filter(|it| !it.is_empty()) {
+                let own = Vec::from_iter(records.by_ref().take(waiters.len()));
+                let bodies = Bodies::from_records(own.into_iter()).expect("they have fitted");
+                let state = AppendState::Due;
+                self.appends.push_back(PendingAppend { bodies, waiters, state, in_doubt: false });
+            }
+        }
+        (self.epoch, self.front) = (epoch, 0);
+    }
+
     fn first_due(&self) -> Option<usize> {
         self.last_deletion?;
-        self.appends.iter().position(|append| matches!(append.state, AppendState::Due))
+        self.appends.iter().take(WINDOW).position(|append| matches!(append.state, AppendState::Due))
     }
 
     fn has_room(&self) -> bool {
@@ -186,7 +209,7 @@ impl StreamQueue {
         }
         let mut bytes = 0;
         let fits = |queued: &&QueuedRecord| {
-            let had_room = bytes < APPEND_BYTES;
+            let had_room = bytes < self.append_bytes;
             bytes += queued.record().size();
             had_room && bytes <= Bodies::MAX_APPEND_BYTES
         };
@@ -245,13 +268,20 @@ impl StreamQueue {
         let is_out_of_order =
             |append: &PendingAppend| matches!(append.state, AppendState::OutOfOrder);
         if self.appends.front().is_some_and(is_out_of_order) {
-            let out_of_order = self.appends.iter_mut().filter(|append| is_out_of_order(append));
+            // An append that is in flight may be refused too, and any that was sent behind it would then hold a call
+            // up for as long as an owner waits for a predecessor.
+            let is_in_flight = |it: &PendingAppend| matches!(it.state, AppendState::Sent { .. });
+            let in_reach = self.appends.iter_mut().take_while(|append| !is_in_flight(append));
+            let out_of_order = in_reach.filter(|append| is_out_of_order(append));
             out_of_order.for_each(|append| append.state = AppendState::Due);
         }
-        if let Some(PendingAppend { state: AppendState::Failed(error), in_doubt, .. }) =
+        if let Some(PendingAppend { state: AppendState::Failed(error), in_doubt, bodies, .. }) =
             self.appends.front()
         {
             let error = if *in_doubt { Error::UNKNOWN } else { error.clone() };
+            if matches!(error, Error::Rejected { status: 413, .. }) && bodies.count() > 1 {
+                return OpeningNews::TooLarge;
+            }
             // The oldest append is then the first of its epoch, without which a stream stores no later one.
             let may_be_outdated = self.opening == OpeningState::Remembered || self.creates();
             if may_be_outdated && error == Refusal::NotFound.into() && self.look_ups < MAX_LOOK_UPS
@@ -379,6 +409,18 @@ mod tests {
         assert!(sent(&mut queue).is_empty());
         queue.answer(0, stored(0));
         assert_eq!(sent(&mut queue), [1, 2, 3]);
+    }
+
+    #[test]
+    fn no_append_goes_again_behind_one_whose_answer_is_still_to_come() {
+        let (mut queue, _) = flying::<4>();
+        queue.answer(3, gap());
+        queue.answer(1, gap());
+        queue.answer(0, stored(0));
+        assert_eq!(sent(&mut queue), [1]);
+        queue.answer(2, gap());
+        queue.answer(1, stored(1));
+        assert_eq!(sent(&mut queue), [2, 3]);
     }
 
     #[test]
