@@ -18,7 +18,8 @@ export async function startCluster(test, labFlags = [], nodeFlags = ["--threads=
   const stateFile = resolve(scratch(), "state.json");
   const args = ["up", "--tenants=1", `--state=${stateFile}`, ...labFlags, "--", ...nodeFlags];
   const lab = process.env.FRESHET_LAB_BIN ?? program("freshet-lab");
-  start(test, lab, args, { stdio: ["ignore", "ignore", "pipe"] }).stderr.on("data", (text) => {
+  const running = start(test, lab, args, { stdio: ["ignore", "ignore", "pipe"] });
+  running.stderr.on("data", (text) => {
     if (/error/i.test(text)) process.stderr.write(text);
   });
   await until(() => existsSync(stateFile));
@@ -26,6 +27,7 @@ export async function startCluster(test, labFlags = [], nodeFlags = ["--threads=
   const key = createPrivateKey({ key: state.signing_key, encoding: "hex", format: "der", type: "pkcs8" });
 
   return {
+    state,
     nodes: state.nodes,
     urls: state.nodes.map((node) => node.url),
     /** Kills the node that a load balancer has named in `Served-By`. nginx lists all that it tried. */
@@ -33,6 +35,8 @@ export async function startCluster(test, labFlags = [], nodeFlags = ["--threads=
       const node = state.nodes.find(({ url }) => servedBy.endsWith(new URL(url).host));
       process.kill(node.pid, "SIGKILL");
     },
+    /** Cuts the first node from its peers, if the lab was given `--cuttable`. */
+    cutFirst: () => running.kill("SIGUSR1"),
     /** Mints a token as docs/security.md says. It lasts for `seconds`, or up to one more. */
     token({ read = ["*"], write = ["*"], seconds = 3600, ...rights } = {}) {
       const encode = (part) => Buffer.from(JSON.stringify(part)).toString("base64url");
@@ -63,6 +67,8 @@ export async function startHaproxy(test, cluster, edit = (settings) => settings)
 export async function startNginx(test, cluster, edit = (settings) => settings) {
   const address = `${OWN_HOST}:${nextPort++}`;
   const settings = deployed("nginx.conf", cluster)
+    .replace(/10\.0\.0\.(\d):4438/g, (_, number) => new URL(cluster.nodes[number - 1].admin_url).host)
+    .replace("/var/cache/nginx-freshet", "checks")
     .replace("listen 4437;", `listen ${address}; add_header Served-By $upstream_addr;`);
   const folder = scratch();
   // Started by root, nginx gives its workers to another user, who keeps large bodies here.

@@ -97,7 +97,7 @@ class Rendering(PackageTest):
         (deployment,) = render()["Deployment"]
         update, pod = deployment["spec"]["strategy"]["rollingUpdate"], pod_of(deployment)
         self.assertEqual(update, {"maxSurge": 1, "maxUnavailable": 0})
-        _, pause_s = pod["containers"][0]["lifecycle"]["preStop"]["exec"]["command"]
+        pause_s = variables_of(deployment)["FRESHET_STOP_DELAY"].removesuffix("s")
         longest_stop_s = 38
         self.assertGreater(pod["terminationGracePeriodSeconds"], int(pause_s) + longest_stop_s)
 

@@ -17,6 +17,7 @@ use freshet_node::NodeConfig;
 use crate::logging::LogFormat;
 use crate::memory_limit::memory_limit_bytes;
 use crate::security::{PortKind, SecurityFlags};
+use crate::timing::DEFAULT_STOP_DELAY;
 
 pub const LOCAL_FOLDER: &str = "freshet-data";
 pub const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
@@ -141,6 +142,12 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_URL")]
     url: Option<String>,
 
+    /// For how long after SIGTERM the node goes on serving while /ready fails, so that a load balancer
+    /// notices [default: 65s if /ready is being checked, other nodes remain, and --listen is not on loopback]
+    #[arg(long, env = "FRESHET_STOP_DELAY", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration)]
+    stop_delay: Option<Duration>,
+
     /// How the log is written. FRESHET_LOG sets how much, as in `debug` or `freshet_node=warn`
     #[arg(long, env = "FRESHET_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     pub log_format: LogFormat,
@@ -223,6 +230,13 @@ pub struct ServeFlags {
 impl ServeFlags {
     pub fn threads(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+
+    /// `has_balancer` says that a balancer may be checking this node, and has another to turn to. One on this
+    /// machine sees a refused connection at once, and tries the next node.
+    pub fn stop_delay(&self, has_balancer: bool) -> Duration {
+        let is_needed = has_balancer && !self.listen.ip().is_loopback();
+        self.stop_delay.unwrap_or(if is_needed { DEFAULT_STOP_DELAY } else { Duration::ZERO })
     }
 
     fn log_stores(&self) -> anyhow::Result<Vec<String>> {
@@ -330,6 +344,18 @@ mod tests {
         assert!(config(line).is_err());
         let config = config(&format!("{line} --advertise freshet-7:81")).unwrap();
         assert_eq!((&*config.url, &*config.peer_address), ("http://freshet-7:80", "freshet-7:81"));
+    }
+
+    #[test]
+    fn a_stop_waits_by_default_only_for_a_balancer_on_another_machine() {
+        let delays_s = |line: &str| {
+            let flags = crate::Cli::try_parse_from(line.split(' ')).unwrap().serve;
+            [true, false].map(|has_balancer| flags.stop_delay(has_balancer).as_secs())
+        };
+        assert_eq!(delays_s("freshet --listen 0.0.0.0:80"), [65, 0]);
+        assert_eq!(delays_s("freshet --listen 0.0.0.0:80 --stop-delay 0s"), [0, 0]);
+        assert_eq!(delays_s("freshet"), [0, 0]);
+        assert_eq!(delays_s("freshet --stop-delay 10s"), [10, 10]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use freshet_host::{Host, Network, RealMachine, ThreadPool};
 use freshet_http::AdminServer;
 use freshet_node::{Environment, Node, NodeConfig};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
@@ -63,7 +64,7 @@ async fn run_node(flags: ServeFlags, release: &str) -> anyhow::Result<()> {
     info!(%url, %admin_url, "joining");
     let node = tokio::select! {
         node = join(locations, peers, flags.threads(), config) => node?,
-        () = stop.next() => return Ok(()),
+        _ = stop.next() => return Ok(()),
     };
     let closing = CancellationToken::new();
     let webhooks = flags.security.webhook_targets();
@@ -71,19 +72,30 @@ async fn run_node(flags: ServeFlags, release: &str) -> anyhow::Result<()> {
         tokio::spawn(freshet_http::serve(clients, node.clone(), webhooks, closing.clone()));
     admin.joined(node.clone());
     info!("serving streams at {url}/v1/stream/{{name}}, and the console at {admin_url}");
-    tokio::select! {
+    let signal = tokio::select! {
         fatal = node.stopped() => bail!(fatal),
-        () = stop.next() => {}
-    }
+        signal = stop.next() => signal,
+    };
 
     info!("handing over; signal again to stop at once");
     admin.leaving();
+    let unready_since = Instant::now();
     let leave = async {
-        if let Some(tenants) = tenants {
-            freshet_http::record_usage_now(tenants, node.clone()).await;
-        }
+        let record_usage = async || {
+            if let Some(tenants) = &tenants {
+                freshet_http::record_usage_now(tenants.clone(), node.clone()).await;
+            }
+        };
+        record_usage().await;
         // Clients are served all through the handover, while load balancers see `/ready` fail.
         node.drain().await;
+        let delay = flags.stop_delay(admin.is_watched() && has_peers(&node));
+        // SIGINT comes from a person, who is waiting.
+        if signal == SignalKind::terminate() && unready_since.elapsed() < delay {
+            info!(?delay, "relaying until load balancers have noticed; see --stop-delay");
+            sleep(delay.saturating_sub(unready_since.elapsed())).await;
+            record_usage().await;
+        }
         closing.cancel();
         server.await?;
         node.leave().await;
@@ -94,8 +106,13 @@ async fn run_node(flags: ServeFlags, release: &str) -> anyhow::Result<()> {
         biased;
         left = leave => left,
         fatal = node.stopped() => bail!(fatal),
-        () = stop.next() => bail!("stopped in mid-handover; the other nodes will take over"),
+        _ = stop.next() => bail!("stopped in mid-handover; the other nodes will take over"),
     }
+}
+
+fn has_peers(node: &Node) -> bool {
+    let map = node.map();
+    map.members.keys().any(|&epoch| Some(epoch) != node.epoch() && map.is_live(epoch))
 }
 
 async fn join(
@@ -136,11 +153,11 @@ impl StopSignals {
         Ok(Self([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
     }
 
-    async fn next(&mut self) {
+    async fn next(&mut self) -> SignalKind {
         let [terminate, interrupt] = &mut self.0;
         tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            _ = terminate.recv() => SignalKind::terminate(),
+            _ = interrupt.recv() => SignalKind::interrupt(),
         }
     }
 }

@@ -15,6 +15,9 @@ pub const RELOAD_FILES_EVERY: Duration = Duration::from_secs(1);
 /// The timeout of one request to an identity provider.
 pub const FETCH_PROVIDER_KEYS_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The default of `--stop-delay`. AWS's balancers drop a target after two failed checks, which are 30 s apart.
+pub const DEFAULT_STOP_DELAY: Duration = Duration::from_secs(65);
+
 /// The timeout of a TLS handshake with a peer, so that a silent caller does not keep its place.
 pub const PEER_TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between two warnings of failed TLS, since a peer is dialled several times a second.

@@ -117,6 +117,17 @@ pub const HTTP1_SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 /// cannot use up the time before a SIGKILL. A request whose body is cut off has no effect.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
+// Load balancers.
+
+/// The longest time between two health checks that a balancer can be set to. It is AWS's and Google's.
+pub const HEALTH_CHECKS_COME_WITHIN: Duration = Duration::from_secs(300);
+
+/// How often a node looks whether it is unready. It sends no client away before two looks in a row have said so.
+pub const LOOK_AT_READINESS_EVERY: Duration = Duration::from_secs(1);
+
+/// How often an unready node dismisses each connection. It bounds the handshakes of clients that come back to it.
+pub const DISMISS_ALL_CLIENTS_EVERY: Duration = Duration::from_secs(2);
+
 // Backpressure.
 
 /// The least `Prefer: wait`, in seconds, with which a client counts as one that waits. It is the
@@ -165,17 +176,17 @@ pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 // Live reads.
 
-/// How long a long-poll waits for a record before it is answered with 204. It is well under the
-/// timeouts of proxies.
-pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a long-poll waits for a record before it is answered with 204. nginx can tell a frozen node only by
+/// its silence, so this is under the 6.5 s of deploy/nginx.conf. It is also under Envoy's 15 s for a whole response.
+pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a live response has to end by itself after its token has, before it is cut off. A client that
 /// reads needs only the time for the rest of one event.
 pub const TOKEN_END_GRACE: Duration = Duration::from_secs(2);
 
 /// The time between two comments in a response of server-sent events. They keep a proxy from taking a
-/// quiet stream for a dead node, as many do after 30 or 60 s.
-pub const SSE_COMMENT_INTERVAL: Duration = Duration::from_secs(25);
+/// quiet stream for a dead node, as deploy/nginx.conf does after 6.5 s.
+pub const SSE_COMMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How long a batch tail may be silent before it sends a keep-alive, by which its client tells
 /// quiet streams from a dead node.

@@ -35,6 +35,8 @@ FRESHET_URL: {{ include "freshet.scheme" . }}://{{ include "freshet.host" . }}:4
 FRESHET_THREADS: {{ quote .Values.cpus }}
 FRESHET_MEMORY: {{ mul .Values.memoryGiB 768 }}MiB
 FRESHET_LOG_FORMAT: json
+{{- /* A handover can be over before the Service has stopped sending clients here. */}}
+FRESHET_STOP_DELAY: 10s
 {{- with .Values.logStores }}
 {{- if not (has (len .) (list 1 3)) }}{{ fail "give logStores one bucket, or three" }}{{ end }}
 FRESHET_LOG_STORE: {{ join "," . | quote }}

@@ -38,8 +38,8 @@ spec:
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
       {{- include "freshet.pod" . | nindent 6 }}
-      # The pause below, then at most 20 s to hand over, 15 for clients to finish, and 3 to leave.
-      terminationGracePeriodSeconds: 60
+      # FRESHET_STOP_DELAY may be raised to 65 s. Then clients have 15 s to finish, and the node 5 to leave.
+      terminationGracePeriodSeconds: 120
       nodeSelector: {{ toJson $machines }}
       # These are preferences, so that the pods of a lost zone or machine can start elsewhere.
       topologySpreadConstraints:
@@ -82,12 +82,9 @@ spec:
             failureThreshold: 6
           readinessProbe:
             httpGet: {path: /ready, port: admin, scheme: {{ $scheme }}}
-            periodSeconds: 2
+            periodSeconds: 1
             timeoutSeconds: 2
-          # A handover can be over before the Service has stopped sending clients here.
-          lifecycle:
-            preStop:
-              exec: {command: [sleep, "10"]}
+            failureThreshold: 2
       {{- if or .Values.tlsSecret .Values.authConfigMap }}
           volumeMounts:
             {{- if .Values.tlsSecret }}

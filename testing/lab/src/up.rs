@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use freshet_fake_s3::{Conditions, LogStores};
-use freshet_harness::{Cluster, ClusterOptions, NodeState, State, StoreChoice};
+use freshet_harness::{Cluster, ClusterOptions, Direction, Link, NodeState, State, StoreChoice};
+use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
@@ -27,6 +28,9 @@ pub struct Args {
     /// Spread connections to `balancer_url` over the nodes.
     #[arg(long)]
     balancer: bool,
+    /// Let SIGUSR1 cut the first node from its peers.
+    #[arg(long)]
+    cuttable: bool,
     /// Make the nodes ask for tokens, and put one for each of this many tenants in the state file.
     #[arg(long, default_value_t = 0)]
     tenants: usize,
@@ -45,6 +49,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    let mut cut = signal(SignalKind::user_defined1())?;
     let mut told_to_stop = async || {
         tokio::select! {
             _ = interrupt.recv() => {}
@@ -69,6 +74,9 @@ pub async fn run(args: Args) -> Result<()> {
     // Whoever reads the state file is free to kill nodes, so a dead one is news but no failure.
     let mut all_lasted = true;
     while timeout(Duration::from_millis(50), told_to_stop()).await.is_err() {
+        if cut.recv().now_or_never().is_some() {
+            cluster.cut(0, Link::Peers, Direction::Both)?;
+        }
         for (node, status) in cluster.reap() {
             eprintln!("The node at {} ended with {status}.", state.nodes[node].url);
             all_lasted = false;
@@ -94,6 +102,7 @@ async fn start(args: &Args) -> Result<Cluster> {
         tenants: args.tenants,
         pgbouncer: args.pgbouncer,
         balancer: args.balancer,
+        cuttable: args.cuttable,
         log_dir: args.logs.clone(),
         ..ClusterOptions::default()
     })

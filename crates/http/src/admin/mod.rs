@@ -6,6 +6,7 @@ mod console;
 mod handler;
 mod handoffs;
 mod purge;
+mod readiness;
 mod state;
 mod status;
 mod tenants;
@@ -33,7 +34,7 @@ impl AdminServer {
         let routes = Router::new()
             .merge(console::routes())
             .route("/health", get("ok\n"))
-            .route("/ready", get(status::ready))
+            .route("/ready", get(readiness::ready))
             .route("/owner/{*name}", get(status::owner))
             .route("/cluster", get(status::cluster))
             .route("/stats", get(status::stats))
@@ -60,7 +61,9 @@ impl AdminServer {
             .route("/tenant/resume", post(tenants::resume))
             .fallback((StatusCode::NOT_FOUND, NO_SUCH_PATH));
         let tenants = port.keyring.as_ref().map(|keyring| keyring.tenants());
-        handler::serve(port, routes, AdminState { tenants, ..self.0 }).await;
+        let state = AdminState { tenants, ..self.0 };
+        let dismissals = readiness::dismiss_clients_while_unready(state.clone());
+        tokio::join!(handler::serve(port, routes, state), dismissals);
     }
 
     /// Provides the node once it has joined. Until then most routes answer 503.
@@ -72,6 +75,11 @@ impl AdminServer {
 
     /// Makes `/ready` fail from now on, so that load balancers send no more requests.
     pub fn leaving(&self) {
-        self.0.leaving.store(true, Relaxed);
+        self.0.readiness.is_leaving.store(true, Relaxed);
+    }
+
+    /// Whether a load balancer may be checking `/ready`.
+    pub fn is_watched(&self) -> bool {
+        self.0.readiness.is_watched()
     }
 }

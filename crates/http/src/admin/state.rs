@@ -5,23 +5,38 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_core::{NameHash, StreamName};
 use freshet_node::Node;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use super::handoffs::HandoffHistory;
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::tenancy::{SETTINGS_STREAM, Tenants};
-use crate::timing::APPLY_SETTINGS_TIMEOUT;
+use crate::timing::{APPLY_SETTINGS_TIMEOUT, HEALTH_CHECKS_COME_WITHIN};
 
 #[derive(Clone, Default)]
 pub struct AdminState {
     /// Empty until the node has joined the cluster.
     pub node: Arc<OnceLock<Node>>,
-    /// Set when the node begins to shut down.
-    pub leaving: Arc<AtomicBool>,
+    pub readiness: Arc<Readiness>,
     pub handoffs: HandoffHistory,
     /// `None` if authentication is off.
     pub tenants: Option<Arc<Tenants>>,
+}
+
+#[derive(Default)]
+pub struct Readiness {
+    /// Set when the node begins to shut down.
+    pub is_leaving: AtomicBool,
+    pub last_check_failed: AtomicBool,
+    pub last_asked_at: Mutex<Option<Instant>>,
+}
+
+impl Readiness {
+    /// Whether somebody, who may be a load balancer, has asked `/ready` lately.
+    pub fn is_watched(&self) -> bool {
+        self.last_asked_at.lock().is_some_and(|at| at.elapsed() < HEALTH_CHECKS_COME_WITHIN)
+    }
 }
 
 impl AdminState {

@@ -1,7 +1,6 @@
-//! The admin port's read-only routes: readiness, the cluster map, and this node's counters.
+//! The admin port's read-only routes: the cluster map, and this node's counters.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -11,35 +10,10 @@ use freshet_core::cluster::{ClusterMap, Damage, Plan, Shard, StopReason};
 use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
-use tokio::time::timeout;
 
 use super::purge;
 use super::state::AdminState;
 use crate::error::ApiError;
-use crate::timing::APPLY_SETTINGS_TIMEOUT;
-
-/// `GET /ready`: whether load balancers should send requests to this node.
-pub async fn ready(State(admin): State<AdminState>) -> Result<String, ApiError> {
-    if admin.leaving.load(Relaxed) {
-        Err(ApiError::unavailable("the node is leaving"))
-    } else if admin.node()?.is_ready() {
-        if admin.tenants.is_some() {
-            let catch_up = admin.tenants()?.catch_up();
-            let reason = "the node cannot tell whether tokens have been revoked";
-            timeout(APPLY_SETTINGS_TIMEOUT, catch_up)
-                .await
-                .ok()
-                .and_then(Result::ok)
-                .ok_or_else(|| ApiError::unavailable(reason))?;
-        }
-        Ok(match admin.node()?.database_silence().as_secs() {
-            0 => "ready\n".to_owned(),
-            seconds => format!("ready, but the database has not answered for {seconds} s\n"),
-        })
-    } else {
-        Err(ApiError::unavailable("the node is not routing requests just now"))
-    }
-}
 
 /// `GET /owner/{name}`: the shard that a stream is in, and the node that owns it.
 pub async fn owner(
