@@ -222,8 +222,6 @@ async fn a_live_response_ends_with_its_token_and_then_keeps_no_stream() {
     let node = &rig.start(1).await[0];
     let (keyring, issue) = keyring_and_issuer();
     let ([address, _], _servers) = serve_both_ports(node, &keyring).await;
-    let ends = node.host().wall().0 / 1000 + 12;
-    let token = &issue(0, ends);
     let sleep_until = |unix_s: u64| {
         rig.host.sleep(Duration::from_millis((unix_s * 1000).saturating_sub(node.host().wall().0)))
     };
@@ -234,6 +232,10 @@ async fn a_live_response_ends_with_its_token_and_then_keeps_no_stream() {
         let name = &StreamName::new(&format!("{}/s", name(number))).unwrap();
         create(node, name).await;
         give_ttl(node, name).await;
+        // A long-poll's token must end before its wait does.
+        let lasts_s = if reader.kind == Kind::LongPoll { 4 } else { 12 };
+        let ends = node.host().wall().0 / 1000 + lasts_s;
+        let token = &issue(0, ends);
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_recv_buffer_size(4096).unwrap();
         let socket = socket.connect(address).await.unwrap();
