@@ -54,7 +54,7 @@ The review's script for exports cannot parse the feed's new 400. A copy that can
 
 ## What is left
 
-[The manual](../docs/protocol.md#snapshots) lists what is not caught. Besides:
+[The manual](../docs/protocol.md#when-a-cluster-is-put-back) lists what is not caught. Besides:
 
 - A subscription's `acked_offset` has no salt until its first acknowledgement, if the feed made the link.
 - The first node of a cluster proposes no `Branch`, so a snapshot of a cluster that has never run can take the other history's positions.

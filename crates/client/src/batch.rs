@@ -12,7 +12,9 @@
 use std::collections::{HashMap, HashSet};
 
 use freshet_core::batch::{self, ConditionalItem, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
-use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Outcome, ProducerId, Refusal};
+use freshet_core::stream::{
+    Annotate, Answer, Append, OffsetTerm, Op, Outcome, ProducerId, Refusal,
+};
 use freshet_core::{LogicalTime, StreamName};
 use futures::future::join_all;
 use http::Method;
@@ -52,7 +54,8 @@ pub async fn send(
     let mut results = Vec::new();
     let mut valid = Vec::new();
     for (index, item) in items.into_iter().enumerate() {
-        match batch::check_op(&item.item.op) {
+        let op = &item.item.op;
+        match batch::check_op(op).and(batch::check_annotate(op, item.annotate.as_deref())) {
             Ok(()) => valid.push((index, item)),
             Err(invalid) => results.push((index, Err(invalid.into()))),
         }
@@ -226,6 +229,7 @@ struct BatchEntry<'a> {
     item: &'a Item,
     last_deletion: Option<LogicalTime>,
     offsets: Option<Box<OffsetTerm>>,
+    annotate: Option<Box<Annotate>>,
     /// Whether the item is meant for the stream that followed `last_deletion`, and for no later one.
     is_pinned: bool,
     result: Result<Answer, Error>,
@@ -238,11 +242,14 @@ struct BatchEntry<'a> {
 }
 
 impl<'a> BatchEntry<'a> {
-    fn new(ConditionalItem { item, last_deletion, offsets }: &'a ConditionalItem) -> Self {
+    fn new(
+        ConditionalItem { item, last_deletion, offsets, annotate }: &'a ConditionalItem,
+    ) -> Self {
         Self {
             item,
             last_deletion: *last_deletion,
             offsets: offsets.clone(),
+            annotate: annotate.clone(),
             is_pinned: last_deletion.is_some(),
             result: Err(Refusal::Unavailable.into()),
             in_doubt: false,
@@ -256,6 +263,7 @@ impl<'a> BatchEntry<'a> {
             item: self.item,
             last_deletion: self.last_deletion,
             offsets: self.offsets.clone(),
+            annotate: self.annotate.clone(),
         }
     }
 
@@ -376,6 +384,7 @@ fn is_idempotent(op: &Op) -> bool {
         | Op::Delete
         | Op::DeleteUnlessForked
         | Op::Replace(_)
+        | Op::Annotate { .. }
         | Op::Configure(_)
         | Op::ConfigureOnly(..) => false,
     }

@@ -28,7 +28,7 @@ impl ClaimHolder {
     ) -> Result<Self, Error> {
         let send = async |op, last_deletion| {
             let item = Item { name: name.clone(), op };
-            let item = ConditionalItem { item, last_deletion, offsets: None };
+            let item = ConditionalItem { item, last_deletion, offsets: None, annotate: None };
             batch::send_to_owner(cluster, &[item]).await.remove(0)
         };
         let Answer::LookedUp { last_deletion } = send(Op::LookUp, pin).await.result()? else {
@@ -76,7 +76,12 @@ impl ClaimHolder {
         }
         let op = Op::Append(Append { stamp: Some(self.stamp.clone()), ..append });
         let item = Item { name: self.name.clone(), op };
-        let item = ConditionalItem { item, last_deletion: Some(self.last_deletion), offsets: None };
+        let item = ConditionalItem {
+            item,
+            last_deletion: Some(self.last_deletion),
+            offsets: None,
+            annotate: None,
+        };
         let result = match batch::send(&self.cluster, [item]).await.remove(0) {
             Ok(Answer::Appended(ack)) => Ok(ack),
             other => Err(other.err().unwrap_or(Error::UNKNOWN)),

@@ -63,8 +63,9 @@ pub use freshet_core::feed::{
 };
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{
-    Ack, Activity, Answer, Append, Chunk, Configure, ContentType, Create, Expiry, Info, OffsetTerm,
-    Op, Page, Paging, ProducerId, Read, Refusal, Retention, Settings, Stamp, Start,
+    Ack, Activity, Annotate, Annotations, Answer, Append, BadMeta, Chunk, Configure, ContentType,
+    Create, Expiry, Info, Meta, OffsetTerm, Op, Page, Paging, ProducerId, Read, Refusal, Retention,
+    Settings, SnapshotMark, Stamp, Start,
 };
 pub use freshet_core::{
     BadHeaders, BadOffset, Bodies, Headers, MarkedOffset, Offset, OffsetMark, Record, Seq, Span,

@@ -6,7 +6,8 @@ use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::erasure::{ErasedPage, ForksPage};
 use freshet_core::stream::{Ack, Answer, Append, Chunk, ContentType, Create, Info, Op, Refusal};
 use freshet_core::stream::{
-    Configure, OffsetTerm, Page, Paging, Read, Settings, Start, read_after,
+    Annotate, Configure, Meta, OffsetTerm, Page, Paging, Read, Settings, SnapshotMark, Start,
+    read_after,
 };
 use freshet_core::{Bodies, LogicalTime, Offset, Seq, StreamName};
 use futures::stream::{self, BoxStream};
@@ -22,17 +23,40 @@ pub struct Stream {
     cluster: ClusterHandle,
     name: StreamName,
     last_deletion: Option<LogicalTime>,
+    annotate: Annotate,
 }
 
 impl Stream {
     pub(crate) fn new(cluster: ClusterHandle, name: StreamName) -> Self {
-        Self { cluster, name, last_deletion: None }
+        Self { cluster, name, last_deletion: None, annotate: Annotate::default() }
     }
 
     /// A handle whose appends, claims, trims, closing, deletion and changes of settings are only for the stream
     /// that followed `last_deletion`, which an [`Op::LookUp`] has given. They fail with `NotFound` once that is gone.
     pub fn pinned_to(self, last_deletion: LogicalTime) -> Self {
         Self { last_deletion: Some(last_deletion), ..self }
+    }
+
+    /// A handle whose creates, appends and changes of settings also merge this patch into the stream's metadata, in the
+    /// same commit.
+    pub fn with_meta(&self, patch: Meta) -> Self {
+        Self { annotate: Annotate { meta: Some(patch), ..self.annotate }, ..self.clone() }
+    }
+
+    /// A handle whose appends mark their first record as the stream's latest snapshot, for [`Start::Snapshot`].
+    pub fn as_snapshot(&self) -> Self {
+        let snapshot = Some(SnapshotMark::FirstRecord);
+        Self { annotate: Annotate { snapshot, ..self.annotate.clone() }, ..self.clone() }
+    }
+
+    /// The stream's metadata, which is empty at first.
+    pub async fn meta(&self) -> Result<Meta, Error> {
+        Ok(self.info().await?.activity.and_then(|it| it.annotations.meta).unwrap_or_default())
+    }
+
+    /// Sets the patch's keys in the stream's metadata, and removes those that are `null` in it.
+    pub async fn merge_meta(&self, patch: Meta) -> Result<(), Error> {
+        self.with_meta(patch).describe(Op::Annotate { stream: None }).await.map(drop)
     }
 
     pub fn name(&self) -> &StreamName {
@@ -209,8 +233,9 @@ impl Stream {
 
     /// Makes a call whose number, if it has one, was given as this offset.
     async fn call_at(&self, offset: Option<Offset>, op: Op) -> Result<Answer, Error> {
+        let annotate = self.annotate.clone().into_term().filter(|_| op.is_change());
         let (item, offsets) = (Item { name: self.name.clone(), op }, OffsetTerm::requiring(offset));
-        let item = ConditionalItem { item, last_deletion: self.last_deletion, offsets };
+        let item = ConditionalItem { item, last_deletion: self.last_deletion, offsets, annotate };
         batch::send(&self.cluster, [item]).await.remove(0)
     }
 }

@@ -28,6 +28,7 @@ pub mod stand_in;
 pub mod stream;
 pub mod timing;
 mod version;
+pub mod view;
 
 pub use headers::{BadHeaders, Headers};
 pub use life::ClusterLife;

@@ -59,7 +59,7 @@ impl<'a> Stem<'a> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Listed"))]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct ListedStream {
     pub name: StreamName,
     #[serde(deserialize_with = "escaped")]
@@ -71,7 +71,7 @@ pub struct ListedStream {
     pub closed: bool,
     /// The size of all records that have been appended to the stream, even if they are trimmed.
     pub bytes: u64,
-    /// The time of a client's latest write or trim.
+    /// The time of a client's latest write, trim or change of the metadata.
     pub changed_ms: Timestamp,
 }
 
@@ -82,7 +82,7 @@ fn escaped<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ContentType, D:
 }
 
 impl ListedStream {
-    pub fn new(name: StreamName, info: Info, Activity { bytes, changed }: Activity) -> Self {
+    pub fn new(name: StreamName, info: Info, Activity { bytes, changed, .. }: Activity) -> Self {
         let Info { settings, first, next, closed, .. } = info;
         let content_type = settings.content_type;
         Self { name, content_type, first, next, closed, bytes, changed_ms: changed }
@@ -90,7 +90,6 @@ impl ListedStream {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Listing"))]
 pub struct ListPage {
     /// In the order of their names. There may be few, or none, and still more to come.
     pub streams: Vec<ListedStream>,

@@ -7,6 +7,7 @@ use axum::response::IntoResponse;
 use freshet_admission::{MIN_RETRY_AFTER_S, Patience};
 use freshet_core::StreamTag;
 use freshet_core::stream::{Refusal, Shortage};
+use freshet_core::view::ViewError;
 use freshet_door::framing::Name;
 use http::{Response, StatusCode};
 
@@ -99,6 +100,15 @@ impl From<Refusal> for ApiError {
     }
 }
 
+impl From<ViewError> for ApiError {
+    fn from(error: ViewError) -> Self {
+        match error {
+            ViewError::TooManyToOrder => Self::bad_request(error),
+            ViewError::Refused(refusal) => refusal.into(),
+        }
+    }
+}
+
 impl From<ApiError> for ResponseBuilder {
     fn from(error: ApiError) -> Self {
         let retry_after_s = error.retry_after().unwrap_or_default().as_secs();
@@ -172,13 +182,17 @@ fn response_for(refusal: &Refusal, tag: StreamTag) -> ResponseBuilder {
         Refusal::StaleProducer { epoch } => {
             ResponseBuilder::new(StatusCode::FORBIDDEN).number(Name::ProducerEpoch, epoch)
         }
-        Refusal::TooManyForks | Refusal::TimeStepped | Refusal::NoRetention => conflict(),
+        Refusal::TooManyForks
+        | Refusal::TimeStepped
+        | Refusal::NoRetention
+        | Refusal::NotFinalised => conflict(),
         Refusal::Unpinned { id } => ResponseBuilder::new(StatusCode::PRECONDITION_REQUIRED)
             .text(Name::FreshetStreamId, id.to_string()),
         Refusal::Gone => absent(StatusCode::GONE),
-        Refusal::EpochStartsLate | Refusal::BeyondRecord | Refusal::ForkTooDeep => {
-            ResponseBuilder::new(StatusCode::BAD_REQUEST)
-        }
+        Refusal::EpochStartsLate
+        | Refusal::BeyondRecord
+        | Refusal::ForkTooDeep
+        | Refusal::MetaTooLarge => ResponseBuilder::new(StatusCode::BAD_REQUEST),
         Refusal::ProducerGap { expected, received } => conflict()
             .number(Name::ProducerExpectedSeq, expected)
             .number(Name::ProducerReceivedSeq, received),

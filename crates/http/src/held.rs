@@ -20,6 +20,7 @@ pub fn is_unsafe_when_late(op: &Op, terms: &Terms) -> bool {
         | Op::Skip(_)
         | Op::FenceProducers(_)
         | Op::Claim { .. }
+        | Op::Annotate { .. }
         | Op::Configure(_)
         | Op::ConfigureOnly(..) => false,
         Op::Read(_) | Op::Inspect | Op::LookUp | Op::LookUpName | Op::LookUpToReplace => false,

@@ -79,6 +79,8 @@ const APPEND_HEADERS: &[&str] = &[
     "freshet-if-next",
     "freshet-last-deletion",
     "freshet-trim",
+    "freshet-meta",
+    "freshet-snapshot",
 ];
 const CLAIM_HEADERS: &[&str] = &["freshet-claim", "freshet-if-epoch", "freshet-last-deletion"];
 const PATCH_HEADERS: &[&str] = &[
@@ -87,6 +89,7 @@ const PATCH_HEADERS: &[&str] = &[
     "freshet-retention",
     "freshet-keep-last",
     "freshet-stream-id",
+    "freshet-meta",
     "freshet-last-deletion",
 ];
 const PUT_HEADERS: &[&str] = &[
@@ -94,6 +97,7 @@ const PUT_HEADERS: &[&str] = &[
     "stream-forked-from",
     "stream-fork-offset",
     "stream-fork-sub-offset",
+    "freshet-meta",
     "freshet-last-deletion",
 ];
 
@@ -108,7 +112,10 @@ impl RouteInputs {
     pub const NONE: Self = Self { parameters: &[], headers: &[], has_body: false };
     pub const BODY: Self = Self { has_body: true, ..Self::NONE };
     pub const TAIL: Self = Self { headers: &[&["freshet-as-of"]], ..Self::BODY };
-    pub const LIST: Self = Self { parameters: &["prefix", "after", "limit"], ..Self::NONE };
+    pub const LIST: Self = Self {
+        parameters: &["prefix", "after", "limit", "include", "depth", "order", "since"],
+        ..Self::NONE
+    };
     pub const ERASURE: Self = Self { parameters: &["stream", "prefix", "after"], ..Self::NONE };
 
     pub fn of_stream(head: &Head) -> Self {

@@ -55,7 +55,10 @@ pub fn retention(seconds: Option<u64>, last: Option<u64>) -> Result<Option<Reten
 }
 
 /// The op for a `change` whose request names the TTL, the fixed expiry, both or neither. To remove one leaves the other.
-pub fn configure(change: Configure, names_ttl: bool, names_expires_at: bool) -> Op {
+pub fn configure(change: Configure, names_ttl: bool, names_expires_at: bool, has_meta: bool) -> Op {
+    if has_meta && change == (Configure { stream: change.stream, ..Configure::default() }) {
+        return Op::Annotate { stream: change.stream };
+    }
     match (change.expiry, names_ttl, names_expires_at) {
         (Some(Expiry::Never), true, false) => Op::ConfigureOnly(ExpiryKind::Idle, change),
         (Some(Expiry::Never), false, true) => Op::ConfigureOnly(ExpiryKind::At, change),

@@ -251,7 +251,10 @@ async fn serve_until_closed(
                 PeerRequest::Withdrawn(name, serial) => {
                     owner.server.refuse_withdrawn(&name, serial, &caller)
                 }
-                PeerRequest::List(request) => owner.lister.submit(request, &caller),
+                PeerRequest::List(request) => owner.lister.submit(request, None, &caller),
+                PeerRequest::View(request, view) => {
+                    owner.lister.submit(request, Some(view), &caller)
+                }
                 PeerRequest::Feed(poll) => owner.feeds.submit(poll, &caller),
                 PeerRequest::CutOff(from) => note_kept_away(owner, from, Duration::ZERO),
                 PeerRequest::KeptAway(from, left) => note_kept_away(owner, from, left),

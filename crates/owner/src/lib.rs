@@ -29,6 +29,7 @@ use std::time::Duration;
 use freshet_admission::MemoryPool;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::cluster::LogBuckets;
+use freshet_core::view::View;
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
 use freshet_host::ThreadPool::{Background, Compute, Helpers, Requests};
@@ -245,8 +246,8 @@ impl LocalOwner for Owner {
         self.server.submit(calls, caller);
     }
 
-    fn submit_list(&self, request: ListRequest, caller: &Caller) {
-        self.lister.submit(request, caller);
+    fn submit_list(&self, request: ListRequest, view: Option<View>, caller: &Caller) {
+        self.lister.submit(request, view, caller);
     }
 
     fn submit_feed_poll(&self, poll: FeedPoll, caller: &Caller) {

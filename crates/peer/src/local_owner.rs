@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshet_core::view::View;
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
 
@@ -23,7 +24,7 @@ pub trait LocalOwner: Send + Sync {
         caller: &Caller,
     );
 
-    fn submit_list(&self, request: ListRequest, caller: &Caller);
+    fn submit_list(&self, request: ListRequest, view: Option<View>, caller: &Caller);
 
     fn submit_feed_poll(&self, poll: FeedPoll, caller: &Caller);
 

@@ -7,6 +7,7 @@ use freshet_core::cluster::{ClusterMap, Moment};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use};
+use freshet_core::view::{StreamDetails, View};
 use freshet_core::{
     BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, SaltRange, Salted, Salts,
     Span, StreamEpoch, StreamId, StreamName, StreamTag,
@@ -42,6 +43,8 @@ pub enum PeerRequest<C = Call> {
     KeptAway(NodeEpoch, Duration),
     /// The sender, which has this epoch and can write no heartbeat, can use this link. It needs a link of version 3.
     Reaches(NodeEpoch),
+    /// A [`Self::List`] for a view. Only a cluster of version 3 has any.
+    View(ListRequest, View),
 }
 
 impl PeerRequest {
@@ -105,6 +108,18 @@ pub struct ListResponse {
     /// The streams in the page that seem to have expired, or whose oldest records do.
     pub expired: Vec<StreamName>,
     pub waits: CallWaits,
+    /// It is sent beside the rest, in a [`PeerResponse::View`].
+    #[serde(skip)]
+    pub view: Option<ViewDetails>,
+}
+
+/// What an owner's part of a view has beyond its part of the listing.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ViewDetails {
+    /// One for each stream in the page, in its order.
+    pub streams: Vec<StreamDetails>,
+    /// For an ordered view, how many streams have the prefix. The count stops once there are too many.
+    pub count: usize,
 }
 
 /// One operation on one stream, which a relay asks of the stream's owner.
@@ -154,8 +169,18 @@ impl Call {
     pub fn needs_v3(&self) -> bool {
         match &self.kind {
             CallKind::Do(Op::FenceProducers(_)) => true,
-            CallKind::Fork(step) => matches!(**step, ForkStep::ListOriginals { .. }),
-            _ => self.terms.saved_head().is_some(),
+            CallKind::Fork(step) if matches!(**step, ForkStep::ListOriginals { .. }) => true,
+            _ => self.terms.saved_head().is_some() || self.uses_annotations(),
+        }
+    }
+
+    pub fn uses_annotations(&self) -> bool {
+        match &self.kind {
+            CallKind::Do(Op::Read(read)) | CallKind::Subscribe(read, _) => {
+                read.from == Start::Snapshot
+            }
+            CallKind::Do(Op::Annotate { .. }) => true,
+            _ => self.terms.annotate.is_some(),
         }
     }
 }
@@ -273,6 +298,8 @@ pub enum PeerResponse {
     SaltedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts),
     /// A [`Feed`](Self::Feed), the salts of each of its changes, and its [durable prefix](FeedResponse::durable).
     SaltedFeed(u64, FeedResponse, Vec<Salts>, BatchNo),
+    /// A [`List`](Self::List) for a view, and its [details](ListResponse::view).
+    View(u64, ListResponse, ViewDetails),
 }
 
 impl PeerResponse {
@@ -297,7 +324,14 @@ impl PeerResponse {
         }
     }
 
-    /// The response with its salts back in their places.
+    pub fn list(serial: u64, mut response: ListResponse) -> Self {
+        match response.view.take() {
+            Some(details) => Self::View(serial, response, details),
+            None => Self::List(serial, Ok(response)),
+        }
+    }
+
+    /// The response with its salts and details back in their places.
     pub fn unpacked(self) -> Self {
         match self {
             Self::SaltedAnswer(key, mut outcome, tag, waits, salts) => {
@@ -308,6 +342,9 @@ impl PeerResponse {
                 response.durable = durable;
                 response.changes.iter_mut().zip(salts).for_each(|(it, salts)| it.salts = salts);
                 Self::Feed(serial, Ok(response))
+            }
+            Self::View(serial, response, details) => {
+                Self::List(serial, Ok(ListResponse { view: Some(details), ..response }))
             }
             response => response,
         }

@@ -27,6 +27,7 @@ pub mod streams;
 mod stripes;
 mod tails;
 pub mod timeline;
+mod view;
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
@@ -175,6 +176,7 @@ impl LinkObserver for Relay {
         match response {
             PeerResponse::NotOwner(key) => self.calls.receive_not_owner(link, key),
             PeerResponse::List(serial, response) => self.lists.receive(serial, response),
+            PeerResponse::View(..) => self.on_response(link, response.unpacked()),
             PeerResponse::Feed(serial, response) => self.feeds.receive(serial, response),
             // The link's own task deals with these.
             PeerResponse::Answer(..)

@@ -11,11 +11,12 @@ use freshet_admission::{MemoryPermit, Patience, Tenant};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::{Answer, Op, Refusal, Shortage};
+use freshet_core::view::{StreamDetails, View, keep_newest};
 use freshet_core::{HashRange, NodeEpoch, StreamName};
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::relay::{LIST_LINK_CHECK_INTERVAL, LIST_RETRY_PAUSE};
 use freshet_peer::admission::{NORMAL, Requester};
-use freshet_peer::wire::{CallKind, ListRequest, ListResponse};
+use freshet_peer::wire::{CallKind, ListRequest, ListResponse, ViewDetails};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -33,23 +34,49 @@ type ListOutcome = Result<ListResponse, Refusal>;
 
 pub struct ListClient {
     context: Arc<NodeContext>,
-    calls: Arc<CallTable>,
+    pub(super) calls: Arc<CallTable>,
     /// The requests that wait for an owner's response, by serial.
     in_flight: Mutex<BTreeMap<u64, oneshot::Sender<ListOutcome>>>,
 }
 
 /// The owners' parts of a page, merged.
-struct GatheredPage {
-    page: ListPage,
+pub(super) struct GatheredPage {
+    pub page: ListPage,
     /// The names in it that seem to have expired, wholly or in part.
-    expired: BTreeSet<StreamName>,
-    _memory: MemoryPermit,
+    pub expired: BTreeSet<StreamName>,
+    /// For a view, what else is known of its streams.
+    pub details: BTreeMap<StreamName, StreamDetails>,
+    /// For an ordered view, how many streams have the prefix.
+    pub count: usize,
+    memory: MemoryPermit,
+}
+
+impl GatheredPage {
+    fn absorb(&mut self, response: ListResponse, limit: usize, view: Option<View>) {
+        self.expired.extend(response.expired);
+        let ViewDetails { streams: details, count } = response.view.unwrap_or_default();
+        self.details.extend(response.page.streams.iter().map(|it| it.name.clone()).zip(details));
+        self.count += count;
+        if view.is_some_and(|view| view.is_ordered) {
+            self.page.streams.extend(response.page.streams);
+            keep_newest(&mut self.page.streams, limit, |name| self.expired.contains(name));
+        } else {
+            self.page.absorb(response.page, limit);
+        }
+        if self.details.len() > 2 * self.page.streams.len() {
+            let kept =
+                self.page.streams.iter().filter_map(|it| self.details.remove_entry(&it.name));
+            self.details = kept.collect();
+        }
+    }
 }
 
 /// Which streams a listing has.
 #[derive(Clone, Copy, PartialEq)]
-enum ListScope {
+pub(super) enum ListScope {
     Live,
+    /// The live ones that this view shows.
+    View(View),
     /// Also those that are soft-deleted.
     Stored,
     /// Only the live ones of shards that are neither stopped nor quarantined.
@@ -81,9 +108,12 @@ impl ListClient {
     ) -> Result<ListPage, Refusal> {
         let page = async {
             let limit = limit.clamp(1, MAX_LIMIT);
-            let GatheredPage { page, expired, _memory } =
+            let GatheredPage { page, expired, memory: _memory, .. } =
                 self.gather(requester, &names, limit, ListScope::Live).await?;
-            let apply_expiry = |listed| self.apply_expiry(requester.tenant, listed, &expired);
+            let apply_expiry = async |listed: ListedStream| match expired.contains(&listed.name) {
+                true => Ok(self.apply_expiry(requester.tenant, listed.name).await?.map(|it| it.0)),
+                false => Ok::<_, Refusal>(Some(listed)),
+            };
             let streams = try_join_all(page.streams.into_iter().map(apply_expiry)).await?;
             Ok(ListPage { streams: streams.into_iter().flatten().collect(), ..page })
         };
@@ -110,7 +140,7 @@ impl ListClient {
         Ok(self.until_deadline(requester, page).await?.page)
     }
 
-    async fn until_deadline<T>(
+    pub(super) async fn until_deadline<T>(
         &self,
         requester: Requester,
         listing: impl Future<Output = Result<T, Refusal>>,
@@ -131,7 +161,7 @@ impl ListClient {
     /// Gathers a page. The first page of a prefix begins with little memory. If it outgrows that and there is no more,
     /// or if an owner has no room, it gives up all that it holds and queues for a whole page's memory. So a flood of
     /// wide listings waits here, and not at the owners.
-    async fn gather(
+    pub(super) async fn gather(
         &self,
         Requester { tenant, patience, .. }: Requester,
         names: &NameRange,
@@ -142,7 +172,7 @@ impl ListClient {
             let memory = self.context.admission.requests.take(tenant, bytes, NORMAL);
             let memory = self.context.host.timeout(patience.longest_wait(), memory).await.flatten();
             let memory = memory.ok_or(Refusal::Overloaded(Shortage::Memory))?;
-            Ok(self.ask_owners(names, limit, scope, memory, waits_for_room).await)
+            Ok::<_, Refusal>(self.ask_owners(names, limit, scope, memory, waits_for_room).await)
         };
         let may_be_narrow = names.after.is_none() && !names.prefix.is_empty();
         if may_be_narrow {
@@ -160,13 +190,14 @@ impl ListClient {
         names: &NameRange,
         limit: usize,
         scope: ListScope,
-        mut memory: MemoryPermit,
+        memory: MemoryPermit,
         waits_for_room: bool,
     ) -> Result<GatheredPage, Refusal> {
         let NodeContext { host, map_watcher, admission, .. } = &*self.context;
         let tenant = memory.tenant();
-        let mut page = ListPage::default();
-        let mut expired = BTreeSet::new();
+        let view = if let ListScope::View(view) = scope { Some(view) } else { None };
+        let (page, expired, details) = Default::default();
+        let mut gathered = GatheredPage { page, expired, details, count: 0, memory };
         let mut unanswered = vec![HashRange::ALL];
         loop {
             let owners =
@@ -180,18 +211,18 @@ impl ListClient {
                     limit,
                     with_soft_deleted: scope == ListScope::Stored,
                 };
-                (hashes, self.ask_owner(owner, request).await)
+                (hashes, self.ask_owner(owner, request, view).await)
             });
             let mut outcomes = requests.buffer_unordered(PARALLEL_OWNERS);
             while let Some((hashes, outcome)) = outcomes.next().await {
                 match outcome {
                     Ok(response) => {
-                        page.absorb(response.page, limit);
-                        expired.extend(response.expired);
-                        if page.streams.len() * ListRequest::BYTES_PER_STREAM > memory.bytes() {
+                        gathered.absorb(response, limit, view);
+                        let streams = gathered.page.streams.len().min(MAX_LIMIT);
+                        if streams * ListRequest::BYTES_PER_STREAM > gathered.memory.bytes() {
                             let whole =
                                 admission.requests.try_take(tenant, ListRequest::BYTES, NORMAL);
-                            memory = whole.ok_or(Refusal::Overloaded(Shortage::Memory))?;
+                            gathered.memory = whole.ok_or(Refusal::Overloaded(Shortage::Memory))?;
                         }
                     }
                     Err(Refusal::Unavailable) => unanswered.extend(hashes),
@@ -200,7 +231,7 @@ impl ListClient {
                 }
             }
             if unanswered.is_empty() {
-                return Ok(GatheredPage { page, expired, _memory: memory });
+                return Ok(gathered);
             }
             unanswered.sort_by_key(|range| range.start);
             map_watcher.refresh_soon();
@@ -210,14 +241,19 @@ impl ListClient {
         }
     }
 
-    async fn ask_owner(&self, owner: Option<NodeEpoch>, request: ListRequest) -> ListOutcome {
+    async fn ask_owner(
+        &self,
+        owner: Option<NodeEpoch>,
+        request: ListRequest,
+        view: Option<View>,
+    ) -> ListOutcome {
         let link = owner.and_then(|owner| self.calls.pool.ready_link(owner));
         let link = link.ok_or(Refusal::Unavailable)?;
         let (sender, mut response) = oneshot::channel();
         self.in_flight.lock().insert(request.serial, sender);
         let _guard = ListRequestGuard { client: self, serial: request.serial };
         let submitted = self.context.host.now();
-        link.send_list(request);
+        link.send_list(request, view);
         while !link.is_closed() {
             let received = self.context.host.timeout(LIST_LINK_CHECK_INTERVAL, &mut response);
             let outcome = received.await.map(|it| it.unwrap_or(Err(Refusal::Unavailable)));
@@ -232,21 +268,18 @@ impl ListClient {
         Err(Refusal::Unavailable)
     }
 
-    /// Inspects a stream that is among the `expired`, and returns what is left of it, if anything. A
+    /// Inspects a stream that seems to have expired, and returns what is left of it, if anything. A
     /// listing may show an expiry only once it is durable, and inspecting makes the owner log it.
-    async fn apply_expiry(
+    pub(super) async fn apply_expiry(
         &self,
         tenant: Tenant,
-        listed: ListedStream,
-        expired: &BTreeSet<StreamName>,
-    ) -> Result<Option<ListedStream>, Refusal> {
-        if !expired.contains(&listed.name) {
-            return Ok(Some(listed));
-        }
-        match self.calls.submit(tenant, listed.name.clone(), CallKind::Do(Op::Inspect)).await {
+        name: StreamName,
+    ) -> Result<Option<(ListedStream, StreamDetails)>, Refusal> {
+        match self.calls.submit(tenant, name.clone(), CallKind::Do(Op::Inspect)).await {
             Ok(Answer::Found(mut info)) => {
-                let activity = info.activity.take().unwrap_or_default();
-                Ok(Some(ListedStream::new(listed.name, info, *activity)))
+                let mut activity = *info.activity.take().unwrap_or_default();
+                let details = StreamDetails { id: info.id, meta: activity.annotations.meta.take() };
+                Ok(Some((ListedStream::new(name, info, activity), details)))
             }
             Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(None),
             Err(refusal) => Err(refusal),

@@ -12,6 +12,7 @@ use freshet_core::feed::{
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
+use freshet_core::view::{View, ViewError, ViewPage};
 use freshet_core::{Offset, StreamId, StreamName, StreamTag};
 use freshet_membership::refusals::RefusedStreams;
 use freshet_peer::admission::Requester;
@@ -99,6 +100,19 @@ impl<'a> Streams<'a> {
         if !prefix.starts_with(StreamName::SYSTEM_PREFIX) {
             page.streams.retain(|listed| listed.name.as_str() != erasure_log::NAME);
         }
+        Ok(page)
+    }
+
+    /// Like [`Self::list`], with the streams that the `view` shows, and what it includes of each.
+    pub async fn view(
+        self,
+        names: NameRange,
+        limit: usize,
+        view: View,
+    ) -> Result<ViewPage, ViewError> {
+        let hides_log = !names.prefix.starts_with(StreamName::SYSTEM_PREFIX);
+        let mut page = self.relay.lists.view(self.requester, names, limit, view).await?;
+        page.streams.retain(|it| !(hides_log && it.listed.name.as_str() == erasure_log::NAME));
         Ok(page)
     }
 

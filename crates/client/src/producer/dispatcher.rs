@@ -281,7 +281,12 @@ impl Dispatcher {
             });
             bytes += op.bytes();
             let last_deletion = stream_queue.last_deletion;
-            items.push(ConditionalItem { item: Item { name, op }, last_deletion, offsets: None });
+            items.push(ConditionalItem {
+                item: Item { name, op },
+                last_deletion,
+                offsets: None,
+                annotate: None,
+            });
         }
         items
     }

@@ -5,7 +5,8 @@ use serde::de::IgnoredAny;
 
 use super::{Item, MAX_READS};
 use crate::stream::{
-    Append, BadProducerId, Configure, ContentType, Create, Expiry, Op, ProducerId, Read, Start,
+    Annotate, Append, BadProducerId, Configure, ContentType, Create, Expiry, Op, ProducerId, Read,
+    SnapshotMark, Start,
 };
 use crate::{BadHeaders, Bodies, Record, RecordTooLarge};
 
@@ -59,6 +60,10 @@ pub enum Invalid {
     NoSetting,
     #[error("read the last records before a time backwards, with a limit")]
     LastUntil,
+    #[error("give metadata only to a create, an append or a change of settings")]
+    Meta,
+    #[error("mark a snapshot only in an append with at least one record")]
+    Snapshot,
 }
 
 /// Validates a batch. An error gives the index of the first invalid item.
@@ -103,11 +108,31 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
         | Op::LookUpToReplace
         | Op::Claim { .. }
         | Op::FenceProducers(_)
+        | Op::Annotate { .. }
         | Op::LookUp
         | Op::Trim { .. }
         | Op::Delete
         | Op::DeleteUnlessForked => Ok(()),
     }
+}
+
+/// Validates what an item asks of its stream's annotations.
+pub fn check_annotate(op: &Op, annotate: Option<&Annotate>) -> Result<(), Invalid> {
+    let Some(Annotate { meta, snapshot }) = annotate else {
+        return require(!matches!(op, Op::Annotate { .. }), Invalid::NoSetting);
+    };
+    let takes_meta = matches!(
+        op,
+        Op::Create(_)
+            | Op::Append(_)
+            | Op::Configure(_)
+            | Op::ConfigureOnly(..)
+            | Op::Annotate { .. }
+    );
+    require(meta.is_none() || takes_meta, Invalid::Meta)?;
+    let has_records = matches!(op, Op::Append(append) if !append.bodies.is_empty());
+    let may_mark = |mark| mark == SnapshotMark::FirstRecord && has_records;
+    require(snapshot.is_none_or(may_mark), Invalid::Snapshot)
 }
 
 fn check_append(append: &Append) -> Result<(), Invalid> {

@@ -11,14 +11,16 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op, check_record};
+pub use self::check::{
+    Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_annotate, check_op, check_record,
+};
 pub use self::results::{
     TAGGED_MEDIA_TYPE, decode_results, encode_salted_results, encode_tagged_results,
 };
 pub use self::routes::{Routes, ShardRoute};
 use crate::codec::{self, DecodeError};
 use crate::feed::{CommitRequest, FeedRequest};
-use crate::stream::{Chunk, OffsetTerm, Op, Refusal, Start, Terms};
+use crate::stream::{Annotate, Chunk, OffsetTerm, Op, Refusal, Start, Terms};
 use crate::{LogicalTime, Offset, Salted, Salts, StreamName};
 
 /// The `Content-Type` of the binary encoding.
@@ -31,6 +33,8 @@ const VERSION: u8 = 2;
 const CONDITIONAL_VERSION: u8 = 3;
 /// The version of that list if any item has [`offsets`](ConditionalItem::offsets). A list of those follows it.
 const OFFSETS_VERSION: u8 = 4;
+/// The version of that list if any item [annotates](ConditionalItem::annotate). Lists of both follow it.
+const ANNOTATING_VERSION: u8 = 5;
 /// The version of a [`CommitRequest`].
 const COMMIT_VERSION: u8 = 3;
 
@@ -55,6 +59,8 @@ pub struct ConditionalItem<I = Item> {
     pub last_deletion: Option<LogicalTime>,
     #[serde(skip)]
     pub offsets: Option<Box<OffsetTerm>>,
+    #[serde(skip)]
+    pub annotate: Option<Box<Annotate>>,
 }
 
 impl ConditionalItem {
@@ -65,13 +71,14 @@ impl ConditionalItem {
     }
 
     pub fn into_parts(self) -> (Item, Terms) {
-        (self.item, Terms { last_deletion: self.last_deletion, offsets: self.offsets })
+        let Self { item, last_deletion, offsets, annotate } = self;
+        (item, Terms { last_deletion, offsets, annotate })
     }
 }
 
 impl From<Item> for ConditionalItem {
     fn from(item: Item) -> Self {
-        Self { item, last_deletion: None, offsets: None }
+        Self { item, last_deletion: None, offsets: None, annotate: None }
     }
 }
 
@@ -148,7 +155,11 @@ fn decode_in<'a, T: Deserialize<'a>>(expected: u8, bytes: &'a [u8]) -> Result<T,
 /// Adds the request of a batch to the end of `bytes`.
 pub fn encode_items(items: &[ConditionalItem<&Item>], bytes: &mut Vec<u8>) {
     let offsets = || items.iter().map(|item| &item.offsets);
-    if offsets().all(Option::is_none) {
+    let annotations = || items.iter().map(|item| &item.annotate);
+    if annotations().any(Option::is_some) {
+        let lists = (Vec::from_iter(offsets()), Vec::from_iter(annotations()));
+        codec::encode(&(ANNOTATING_VERSION, items, lists), bytes);
+    } else if offsets().all(Option::is_none) {
         codec::encode(&(CONDITIONAL_VERSION, items), bytes);
     } else {
         codec::encode(&(OFFSETS_VERSION, items, Vec::from_iter(offsets())), bytes);
@@ -159,13 +170,18 @@ pub fn encode_items(items: &[ConditionalItem<&Item>], bytes: &mut Vec<u8>) {
 pub fn decode_items(bytes: &[u8]) -> Result<Vec<ConditionalItem>, DecodeError> {
     match bytes.split_first() {
         Some((&CONDITIONAL_VERSION, list)) => codec::decode(list).map(|Bounded(items)| items),
-        Some((&OFFSETS_VERSION, lists)) => {
-            let (Bounded::<ConditionalItem>(items), Bounded(offsets)) = codec::decode(lists)?;
-            if items.len() != offsets.len() {
+        Some((&version @ (OFFSETS_VERSION | ANNOTATING_VERSION), mut lists)) => {
+            let Bounded::<ConditionalItem>(items) = codec::take(&mut lists)?;
+            let (Bounded(offsets), Bounded(annotations)) = match version {
+                ANNOTATING_VERSION => codec::decode(lists)?,
+                _ => (codec::decode(lists)?, Bounded(vec![None; items.len()])),
+            };
+            if items.len() != offsets.len() || items.len() != annotations.len() {
                 return Err(DecodeError::Malformed);
             }
-            let complete = |(item, offsets)| ConditionalItem { offsets, ..item };
-            Ok(items.into_iter().zip(offsets).map(complete).collect())
+            let complete =
+                |((item, offsets), annotate)| ConditionalItem { offsets, annotate, ..item };
+            Ok(items.into_iter().zip(offsets).zip(annotations).map(complete).collect())
         }
         _ => {
             decode::<Bounded<Item>>(bytes).map(|list| list.0.into_iter().map(Into::into).collect())

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
-use super::{ContentType, Info};
+use super::{BadMeta, ContentType, Info, Meta};
 use crate::{
     LogicalTime, Offset, Record, Salted, Salts, Seq, Span, StreamEpoch, StreamId, StreamTag,
     Timestamp,
@@ -311,6 +311,19 @@ pub enum Refusal {
     Unpinned { id: StreamId },
     #[error("give the stream a retention too, since without one it keeps all of its records")]
     NoRetention,
+    /// Only a request with metadata gets this.
+    #[error("remove a key: with this change, the metadata would be over {} bytes", Meta::MAX_BYTES)]
+    MetaTooLarge,
+    /// Only a request for metadata, a snapshot or a view gets this.
+    #[error("metadata, snapshots and views work once the cluster's upgrade is finalised")]
+    NotFinalised,
+}
+
+/// Only its size can fail a merge.
+impl From<BadMeta> for Refusal {
+    fn from(_: BadMeta) -> Self {
+        Self::MetaTooLarge
+    }
 }
 
 /// The resource that an overloaded node is short of.

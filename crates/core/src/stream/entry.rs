@@ -14,8 +14,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::encoding::next;
 use super::fork::{CopyState, ForkRef, Lineage, StreamAncestry};
 use super::{
-    CohortChoice, Cohorts, ProducerFence, ProducerId, ProducerState, Retention, Settings, Stamp,
-    TailState,
+    Annotations, CohortChoice, Cohorts, ProducerFence, ProducerId, ProducerState, Retention,
+    Settings, Stamp, TailState,
 };
 use crate::{LogicalTime, Salt, SaltRange, Seq, Span, StreamId, StreamName, Timestamp};
 
@@ -145,6 +145,11 @@ pub enum Change {
     /// Gives a restored stream a part of its saved head, or repeats its ancestors' names so that they outlast the
     /// loss of its creation. Only a cluster of version 3 or later logs it.
     Copy(Box<CopyChange>),
+    /// Replaces the annotations that it has. Only a cluster of version 3 or later logs it.
+    Annotate {
+        annotations: Box<Annotations>,
+        at: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -247,8 +252,11 @@ impl Change {
         appended.into_iter().chain(fenced)
     }
 
-    /// Whether this change may turn stored records into garbage for compaction to remove.
+    /// Whether this change may turn stored records or metadata into garbage for compaction to remove.
     pub fn obsoletes(&self) -> bool {
+        if let Self::Annotate { annotations, .. } = self {
+            return annotations.meta.is_some();
+        }
         !matches!(
             self,
             Self::Write(_)
@@ -297,6 +305,7 @@ impl Entry {
                     + content_type
                     + cohorts.sum::<usize>();
             }
+            Change::Annotate { annotations, .. } => return fixed + annotations.bytes(),
             Change::NarrowRef { fork_ref, .. } => return fixed + fork_ref.bytes(),
             Change::ExtendLineage(lineage) => {
                 let source = lineage.source.as_str().len();

@@ -12,8 +12,8 @@ use super::fork::{
 use super::producer::StampCheck;
 use super::skips::{SKIPPED_NUMBERS, records_before, start_of_last};
 use super::{
-    Activity, Change, CohortChoice, Cohorts, CopyChange, Entry, Expiry, Info, ProducerId,
-    ProducerState, Producers, Read, Settings, Stamp, Start, TailState, Ttl,
+    Activity, Annotations, Change, CohortChoice, Cohorts, CopyChange, Entry, Expiry, Info,
+    ProducerId, ProducerState, Producers, Read, Settings, Stamp, Start, TailState, Ttl,
 };
 use crate::salt::SaltEnd;
 use crate::{
@@ -59,6 +59,8 @@ pub struct StreamHead {
     /// The salts of the offsets that the delta's writes have created. Only rows from before salts are read with serde.
     #[serde(skip)]
     pub salts: Salts,
+    #[serde(skip)]
+    pub annotations: Option<Box<Annotations>>,
 }
 
 /// The last creation or deletion in a delta. `cleared` is a logical time after every deletion of
@@ -143,6 +145,11 @@ impl StreamHead {
                 at
             }
             &Change::Touch { at } => at,
+            Change::Annotate { annotations, at } => {
+                self.annotations.get_or_insert_default().absorb(Annotations::clone(annotations));
+                self.changed = self.changed.max(*at);
+                *at
+            }
             &Change::Claim { epoch, at } => {
                 let holder = ProducerId::of_claims(entry.stream);
                 self.producers.update(&holder, ProducerState::claimed(epoch));
@@ -171,6 +178,7 @@ impl StreamHead {
             // The remaining changes are not uses of the stream, so they leave `touched` alone.
             &Change::SoftDelete { cleared, .. } => {
                 self.fork_links.get_or_insert_default().soft_deleted = Some(cleared);
+                self.annotations = None;
                 return;
             }
             &Change::Retain { from, at, retention } => {
@@ -238,6 +246,13 @@ impl StreamHead {
         self.add_cohorts(newer.cohorts);
         if let Some(fork_links) = newer.fork_links {
             self.fork_links.get_or_insert_default().absorb(*fork_links);
+        }
+        if let Some(annotations) = newer.annotations {
+            self.annotations.get_or_insert_default().absorb(*annotations);
+        }
+        // Forks have their own, so nothing keeps a deleted stream's.
+        if self.is_soft_deleted() {
+            self.annotations = None;
         }
     }
 
@@ -345,7 +360,8 @@ impl StreamHead {
     }
 
     pub fn activity(&self) -> Activity {
-        Activity { bytes: self.appended_bytes, changed: self.changed }
+        let annotations = self.annotations.as_deref().cloned().unwrap_or_default();
+        Activity { bytes: self.appended_bytes, changed: self.changed, annotations }
     }
 
     /// A logical time after every deletion of this name, if the delta tells of one.

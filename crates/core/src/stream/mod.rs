@@ -9,6 +9,7 @@
 //!
 //! A head is only ever changed by applying entries, so replaying the WAL rebuilds it exactly.
 
+mod annotations;
 mod answer;
 mod claim;
 mod configure;
@@ -22,6 +23,7 @@ mod fork_rules;
 mod head;
 mod info;
 mod limited_list;
+mod meta;
 mod op;
 mod outages;
 mod producer;
@@ -37,6 +39,7 @@ pub mod skips;
 mod terms;
 mod ttl;
 
+pub use annotations::{Annotate, Annotations, SnapshotMark, annotate};
 pub use answer::{Ack, Answer, Chunk, Outcome, Page, Refusal, Shortage, add_salts};
 pub use configure::shortened_retention;
 pub use decision::{Context, Decision};
@@ -46,6 +49,7 @@ pub use fence::{FencePage, ProducerFence};
 pub use fork_rules::decide_fork_step;
 pub use head::{Origin, StreamHead};
 pub use info::{Activity, Info};
+pub use meta::{BadMeta, Meta};
 pub use op::{Append, Configure, Create, Op, Paging, Read, Start};
 pub use outages::{OutageRow, OutagesByShard, ShardOutage, ShardOutages};
 pub use producer::{ProducerState, Producers, Stamp};

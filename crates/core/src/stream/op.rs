@@ -56,6 +56,10 @@ pub enum Op {
     /// Follows an [`Import`](Self::Import) that has not brought all of its original's producers. The cluster must
     /// have version 3.
     FenceProducers(FencePage),
+    /// Changes nothing but what its call's [terms](super::Terms::annotate) ask for, and only in this `stream`, if that is given.
+    Annotate {
+        stream: Option<StreamId>,
+    },
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.
@@ -209,6 +213,8 @@ pub enum Start {
     Offset(Offset),
     /// Like [`At`](Self::At), for a read that renews no TTL, such as an export's. It does renew one in a tail.
     PeekAt(Seq),
+    /// The latest snapshot, or the oldest record if the stream has never had one. The cluster must have version 3.
+    Snapshot,
 }
 
 impl From<Offset> for Start {
@@ -245,7 +251,7 @@ impl Op {
         match self {
             Self::Append(append) => append.stamp.is_some() || append.bodies.is_empty(),
             // A second attempt could undo a change that another client has made since the first.
-            Self::Configure(_) | Self::ConfigureOnly(..) => false,
+            Self::Configure(_) | Self::ConfigureOnly(..) | Self::Annotate { .. } => false,
             // A second attempt would fence a successor, or with a condition be refused for the first's epoch.
             Self::Claim { .. } => false,
             _ => true,

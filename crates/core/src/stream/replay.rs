@@ -53,7 +53,10 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
                 renewals[0] = Some(Change::Tailed { at, tailed: TailState::Now });
             }
             // After these a TTL counts from the decision, with or without a failover.
-            Change::Trim { .. } | Change::Claim { .. } | Change::Skip { .. } => {}
+            Change::Trim { .. }
+            | Change::Claim { .. }
+            | Change::Annotate { .. }
+            | Change::Skip { .. } => {}
             // These are no uses.
             Change::Delete { .. }
             | Change::SoftDelete { .. }

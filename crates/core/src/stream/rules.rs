@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::annotations::resolve_snapshot;
 use super::claim::{check_holder, claim};
 use super::configure::configure;
 use super::fork::StreamAncestry;
@@ -95,7 +96,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         _ => context.required_offset(),
     };
     let end = if let Op::Read(read) = &op { read.paging.and_then(|it| it.before) } else { None };
-    match (op, head.info(context.after.epoch)) {
+    match (resolve_snapshot(head, op), head.info(context.after.epoch)) {
         (Op::Read(read), _) if read.stream.is_some_and(|id| id != head.id) => {
             refuse(Refusal::NotFound)
         }
@@ -151,7 +152,12 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             refuse(Refusal::Unavailable)
         }
         (Op::Read(read), Some(info)) => Decision::Read(read, info),
-        (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
+        (Op::Annotate { stream: Some(id) }, Some(info)) if id != info.id => {
+            refuse(Refusal::NotFound)
+        }
+        (Op::Inspect | Op::Annotate { .. }, Some(info)) => {
+            Decision::Answer(Ok(Answer::Found(info)))
+        }
         (Op::Trim { before }, Some(_)) if head.will_reach(before, context.era()) => {
             refuse(Refusal::Unavailable)
         }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::Annotations;
 use super::fence::{ProducerFence, fences};
 use super::fork::{AncestorNames, StreamAncestry};
 use super::limited_list::LimitedList;
@@ -22,6 +23,7 @@ pub struct SavedHead {
     pub fences: Vec<ProducerFence>,
     /// Whether [pages](super::FencePage) follow.
     pub has_more_fences: bool,
+    pub annotations: Annotations,
 }
 
 impl SavedHead {
@@ -31,7 +33,10 @@ impl SavedHead {
     /// About the memory that it points to.
     pub fn bytes(&self) -> usize {
         let ancestors: usize = self.ancestors.iter().map(AncestorNames::bytes_of).sum();
-        size_of_val(&self.originals[..]) + ancestors + ProducerFence::bytes_of(&self.fences)
+        size_of_val(&self.originals[..])
+            + self.annotations.bytes()
+            + ancestors
+            + ProducerFence::bytes_of(&self.fences)
     }
 }
 

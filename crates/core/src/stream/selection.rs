@@ -24,7 +24,8 @@ impl Selection {
         let before = read.paging.and_then(|paging| paging.before);
         let end = before.map_or(info.next, |before| before.seq.min(info.next));
         let (start, since) = match read.from {
-            Start::Oldest => (info.first, Timestamp(0)),
+            // The rules have put the number of any snapshot in its place.
+            Start::Oldest | Start::Snapshot => (info.first, Timestamp(0)),
             Start::Time(since) => (info.first, since),
             Start::Last(count) => (Seq(end.0.saturating_sub(count)).max(info.first), Timestamp(0)),
             Start::At(seq) | Start::PeekAt(seq) | Start::Offset(Offset { seq, .. }) => {

@@ -1,7 +1,8 @@
-//! What a client adds to an op to say which stream of the name it means.
+//! What a client adds to an op to say which stream of the name it means, and to annotate that stream.
 
 use serde::{Deserialize, Serialize};
 
+use super::Annotate;
 use super::saved_head::{SavedHead, originals};
 use crate::{LogicalTime, Offset, StreamTag};
 
@@ -12,6 +13,7 @@ pub struct Terms {
     pub last_deletion: Option<LogicalTime>,
     /// Boxed, since an ordinary append has none.
     pub offsets: Option<Box<OffsetTerm>>,
+    pub annotate: Option<Box<Annotate>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,13 +43,13 @@ impl Terms {
     }
 
     pub fn requiring(offset: Option<Offset>) -> Self {
-        Self { last_deletion: None, offsets: OffsetTerm::requiring(offset) }
+        Self { offsets: OffsetTerm::requiring(offset), ..Self::default() }
     }
 }
 
 impl From<Option<LogicalTime>> for Terms {
     fn from(last_deletion: Option<LogicalTime>) -> Self {
-        Self { last_deletion, offsets: None }
+        Self { last_deletion, ..Self::default() }
     }
 }
 
@@ -57,24 +59,27 @@ enum EncodedTerms {
     None,
     LastDeletion(LogicalTime),
     WithOffsets(Option<LogicalTime>, Box<OffsetTerm>),
+    Annotating(Option<LogicalTime>, Option<Box<OffsetTerm>>, Box<Annotate>),
 }
 
 impl From<Terms> for EncodedTerms {
-    fn from(Terms { last_deletion, offsets }: Terms) -> Self {
-        match offsets {
-            None => last_deletion.map_or(Self::None, Self::LastDeletion),
-            Some(offsets) => Self::WithOffsets(last_deletion, offsets),
+    fn from(Terms { last_deletion, offsets, annotate }: Terms) -> Self {
+        match (offsets, annotate) {
+            (None, None) => last_deletion.map_or(Self::None, Self::LastDeletion),
+            (Some(offsets), None) => Self::WithOffsets(last_deletion, offsets),
+            (offsets, Some(annotate)) => Self::Annotating(last_deletion, offsets, annotate),
         }
     }
 }
 
 impl From<EncodedTerms> for Terms {
     fn from(encoded: EncodedTerms) -> Self {
-        let (last_deletion, offsets) = match encoded {
-            EncodedTerms::None => (None, None),
-            EncodedTerms::LastDeletion(time) => (Some(time), None),
-            EncodedTerms::WithOffsets(time, offsets) => (time, Some(offsets)),
+        let (last_deletion, offsets, annotate) = match encoded {
+            EncodedTerms::None => (None, None, None),
+            EncodedTerms::LastDeletion(time) => (Some(time), None, None),
+            EncodedTerms::WithOffsets(time, offsets) => (time, Some(offsets), None),
+            EncodedTerms::Annotating(time, offsets, annotate) => (time, offsets, Some(annotate)),
         };
-        Self { last_deletion, offsets }
+        Self { last_deletion, offsets, annotate }
     }
 }

@@ -2,7 +2,8 @@
 //! resulting head must be the same.
 
 use freshet_core::stream::{
-    Append, Change, Configure, Entry, Expiry, Op, Retention, Start, StreamHead,
+    Annotate, Append, Change, Configure, Entry, Expiry, Op, Retention, SnapshotMark, Start,
+    StreamHead,
 };
 use freshet_core::{Seq, Timestamp, codec};
 use proptest::collection::vec;
@@ -28,6 +29,11 @@ enum Action {
     },
     Ask(Op),
     Configure(Configure),
+    Annotate {
+        key: u8,
+        value: Option<u8>,
+        is_snapshot: bool,
+    },
     /// The latest claim's holder appends.
     Hold {
         counter: u64,
@@ -51,6 +57,8 @@ fn action() -> impl Strategy<Value = Action> {
         3 => (0u64..60).prop_map(|before| Action::Ask(Op::Trim { before: Seq(before) })),
         3 => Just(Action::Ask(Op::read(Start::Oldest))),
         1 => Just(Action::Ask(Op::Append(Append { close: true, ..records(0) }))),
+        4 => (0u8..3, any::<Option<u8>>(), any::<bool>())
+            .prop_map(|(key, value, is_snapshot)| Action::Annotate { key, value, is_snapshot }),
         2 => (0u64..3).prop_map(Action::AddRef),
         4 => (0u64..3).prop_map(Action::DropRef),
         1 => Just(Action::Ask(Op::Delete)),
@@ -78,6 +86,16 @@ fn history(actions: Vec<Action>) -> Owner {
             Action::Configure(change) => {
                 drop(owner.ask(Op::Configure(Configure { stream: Some(owner.head.id), ..change })))
             }
+            Action::Annotate { key, value, is_snapshot } => {
+                let meta = serde_json::json!({ key.to_string(): value }).to_string().parse().ok();
+                let snapshot = is_snapshot.then_some(SnapshotMark::FirstRecord);
+                let op = if is_snapshot {
+                    Op::Append(records(1))
+                } else {
+                    Op::Annotate { stream: None }
+                };
+                drop(owner.ask_with(op, &Annotate { meta, snapshot }))
+            }
             Action::Hold { counter } => {
                 let claims = owner.log.iter().rev().map(|entry| &entry.change);
                 let epoch = { claims }.find_map(|it| match it {
@@ -104,7 +122,7 @@ fn encoded(value: &impl Serialize) -> Vec<u8> {
 fn stored_and_loaded(head: &StreamHead) -> StreamHead {
     let load = |head: &StreamHead| codec::decode::<StreamHead>(&encoded(head)).unwrap();
     let (bare, pages) = head.page_fork_refs(1).unwrap_or((head.clone(), Vec::new()));
-    let mut loaded = load(&bare);
+    let mut loaded = StreamHead { annotations: bare.annotations.clone(), ..load(&bare) };
     pages.iter().for_each(|page| loaded.absorb(load(page)));
     loaded
 }

@@ -73,6 +73,16 @@ impl Owner {
         self.carry_out(decision)
     }
 
+    /// Asks for an op that brings annotations.
+    pub fn ask_with(&mut self, op: Op, wanted: &Annotate) -> Outcome {
+        let (context, configures) = (self.context(None), matches!(op, Op::Annotate { .. }));
+        let decision = decide(&self.head, op, &context);
+        let (decision, change) = annotate(&self.head, decision, configures, Some(wanted), &context);
+        let outcome = self.carry_out(decision);
+        change.into_iter().for_each(|(stream, change)| self.log(stream, change));
+        outcome
+    }
+
     pub fn take(&mut self, step: ForkStep) -> Outcome {
         self.carry_out(decide_fork_step(&self.head, step, &self.context(None)))
     }

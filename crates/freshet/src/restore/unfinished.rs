@@ -439,6 +439,7 @@ impl RestoreNote {
             item: Item { name: self.name.clone(), op },
             last_deletion,
             offsets: None,
+            annotate: None,
         };
         client.batch_with_conditions([item]).await.remove(0)
     }

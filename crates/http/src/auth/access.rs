@@ -9,7 +9,7 @@ use aws_lc_rs::digest::{self, SHA256};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
-use freshet_core::stream::{Append, Expiry, Op, ProducerId, Retention, Settings};
+use freshet_core::stream::{Annotate, Append, Expiry, Op, ProducerId, Retention, Settings};
 use freshet_core::{StreamName, batch, erasure_log};
 use freshet_door::framing::{Name, ResponseHead};
 use futures::{StreamExt, stream};
@@ -241,6 +241,15 @@ impl Access {
         append
             .or_create
             .map_or(Ok(()), |expiry| self.may_limit_life(name, expiry, append.retention))
+    }
+
+    /// A merge can tell what the metadata holds, by being too large, so it needs the right to read. A snapshot hides the
+    /// earlier records from its readers, as a trim would.
+    pub fn may_annotate(&self, name: &StreamName, annotate: &Annotate) -> Result<(), ApiError> {
+        if annotate.meta.is_some() {
+            self.may(Right::Append, name).and(self.may(Right::Read, name))?;
+        }
+        annotate.snapshot.map_or(Ok(()), |_| self.may(Right::Trim, name))
     }
 
     /// An expiry deletes a stream and a retention trims it, with all that other writers have appended.

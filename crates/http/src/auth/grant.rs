@@ -52,6 +52,7 @@ impl Right {
             | Op::Append(_)
             | Op::Import(_)
             | Op::FenceProducers(_)
+            | Op::Annotate { .. }
             | Op::LookUp
             | Op::LookUpName
             | Op::LookUpToReplace => Self::Append,

@@ -3,7 +3,7 @@
 use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Invalid, Item};
 use freshet_core::codec::DecodeError;
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName};
-use freshet_core::stream::{Answer, Chunk, Outcome, Refusal, Terms};
+use freshet_core::stream::{Annotations, Answer, Chunk, Outcome, Refusal, Terms};
 use freshet_core::{BadHeaders, Record, StreamName};
 use freshet_door::framing::{Head, Name};
 use http::StatusCode;
@@ -64,9 +64,13 @@ impl BatchEncoding {
             Self::Json => json::items(body)?,
             Self::Binary { .. } => batch::decode_items(body).map_err(bad_list)?,
         };
-        let (items, terms): (Vec<_>, _) =
+        let (items, terms): (Vec<_>, Vec<_>) =
             items.into_iter().map(ConditionalItem::into_parts).unzip();
         batch::check(&items).map_err(|(index, invalid)| ApiError::from(invalid).at_item(index))?;
+        for (index, (item, terms)) in items.iter().zip(&terms).enumerate() {
+            let checked = batch::check_annotate(&item.op, terms.annotate.as_deref());
+            checked.map_err(|invalid| ApiError::from(invalid).at_item(index))?;
+        }
         Ok((items, terms))
     }
 
@@ -111,7 +115,8 @@ impl BatchEncoding {
         bytes
     }
 
-    /// Like [`Self::fit`], for the answer to a read with or without paging. Gives `None` for any other.
+    /// Like [`Self::fit`], for the answer to a read with or without paging, or to an inspection that has found
+    /// annotations. Gives `None` for any other.
     pub fn fit_read(self, answer: &mut Answer) -> Option<usize> {
         match answer {
             Answer::Read(chunk) => Some(self.fit(chunk)),
@@ -120,6 +125,14 @@ impl BatchEncoding {
                     records::shorten_page(page);
                 }
                 Some(self.fit(&mut page.chunk))
+            }
+            Answer::Found(info) => {
+                let annotations = &mut info.activity.as_mut()?.annotations;
+                // A client that knows no salts cannot decode annotations either.
+                if matches!(self, Self::Binary { salted: false, .. }) {
+                    *annotations = Annotations::default();
+                }
+                (!annotations.is_empty()).then(|| annotations.bytes())
             }
             _ => None,
         }

@@ -177,7 +177,16 @@ impl BatchCall {
                 }
                 drop(body);
                 check_each(&items, |item| access.may_perform(&item.name, &item.op))?;
-                for (item, terms) in items.iter().zip(&terms) {
+                for (index, (item, terms)) in items.iter().zip(&terms).enumerate() {
+                    if let Some(annotate) = &terms.annotate {
+                        access
+                            .may_annotate(&item.name, annotate)
+                            .map_err(|it| it.at_item(index))?;
+                    }
+                    if terms.saved_head().is_some_and(|saved| saved.annotations.snapshot.is_some())
+                    {
+                        access.may(Right::Trim, &item.name)?;
+                    }
                     if terms.saved_head().is_some_and(|saved| !saved.fences.is_empty()) {
                         access.may_fence_saved_producers(&item.name)?;
                     }

@@ -6,15 +6,15 @@
 use freshet_core::batch::Routes;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ForksPage, RestoredFork};
 use freshet_core::feed::{Assignment, CommitRequest, FeedRequest, GroupName, GroupStatus};
-use freshet_core::listing::ListPage;
 use serde_json::{Value, json};
 
 use super::schemas::Schemas;
 use crate::batch::json::{self, JsonFeedLine, JsonItem, JsonRead, JsonResult, JsonTailLine};
 use crate::streams::format::NumberedRecord;
+use crate::streams::view::JsonViewPage;
 
 const SETTINGS: &str = "Stream-TTL Stream-Expires-At Freshet-Retention Freshet-Keep-Last \
-    Stream-Closed";
+    Stream-Closed Freshet-Meta";
 const STATE: &str = "Stream-Next-Offset Freshet-First-Offset Freshet-Stream-Epoch \
     Freshet-Stream-Id \
     Stream-TTL Stream-Expires-At Freshet-Retention Freshet-Keep-Last Stream-Closed";
@@ -98,15 +98,19 @@ fn append() -> Operation {
     let claim = "Freshet-Claim Freshet-If-Epoch";
     let summary =
         "Append a record, or one for each element of a JSON array, or close or claim the stream";
-    Operation::new("append", summary, &[conditions, "Freshet-Create Freshet-Trim", SETTINGS, claim])
-        .takes(json!({"*/*": {}}), false)
-        .answers(
-            200,
-            "A producer's records, or a claim, are durable.",
-            &[RECEIPT, RECORDS, STATE, "Producer-Id"],
-        )
-        .answers(204, "Durable. To a producer: it was already.", &[RECEIPT, RECORDS])
-        .fails(&[404, 408, 409, 410, 412, 413, 415, 507])
+    Operation::new(
+        "append",
+        summary,
+        &[conditions, "Freshet-Create Freshet-Trim Freshet-Snapshot", SETTINGS, claim],
+    )
+    .takes(json!({"*/*": {}}), false)
+    .answers(
+        200,
+        "A producer's records, or a claim, are durable.",
+        &[RECEIPT, RECORDS, STATE, "Producer-Id"],
+    )
+    .answers(204, "Durable. To a producer: it was already.", &[RECEIPT, RECORDS])
+    .fails(&[404, 408, 409, 410, 412, 413, 415, 507])
 }
 
 fn read(schemas: &mut Schemas) -> Operation {
@@ -120,21 +124,29 @@ fn read(schemas: &mut Schemas) -> Operation {
         .with(json!({json::MEDIA_TYPE: {"schema": either}, "text/event-stream": {}, "*/*": {}}))
         .answers(204, "A long-poll found no record.", &[PLACE])
         .answers(304, "Nothing has changed.", &[PLACE, PAGE, "ETag"])
-        .fails(&[404, 410])
+        .fails(&[404, 409, 410])
 }
 
 fn inspect() -> Operation {
     Operation::new("inspect", "Get a stream's state", &[])
-        .answers(200, "The state.", &[STATE, "Freshet-Bytes Freshet-Changed-At"])
+        .answers(
+            200,
+            "The state.",
+            &[STATE, "Freshet-Bytes Freshet-Changed-At Freshet-Meta Freshet-Snapshot-Offset"],
+        )
         .fails(&[404, 410])
 }
 
 fn configure() -> Operation {
-    let settings = "newTtl newExpiresAt newRetention newKeepLast";
+    let settings = "newTtl newExpiresAt newRetention newKeepLast Freshet-Meta";
     let conditions = "Freshet-Stream-Id Freshet-Last-Deletion";
-    Operation::new("configure", "Change a stream's expiry or retention", &[settings, conditions])
-        .answers(204, "The new state.", &[STATE])
-        .fails(&[404, 409, 410, 412, 428])
+    Operation::new(
+        "configure",
+        "Change a stream's expiry, retention or metadata",
+        &[settings, conditions],
+    )
+    .answers(204, "The new state.", &[STATE])
+    .fails(&[404, 409, 410, 412, 428])
 }
 
 fn delete() -> Operation {
@@ -144,9 +156,14 @@ fn delete() -> Operation {
 }
 
 fn list(schemas: &mut Schemas) -> Operation {
-    Operation::new("list", "List streams by prefix", &["prefix after limit Accept-Encoding"])
-        .answers(200, "A page. Only a null `next_after` is the end.", &[])
-        .with(json!({json::MEDIA_TYPE: schemas.response::<ListPage>()}))
+    Operation::new(
+        "list",
+        "List streams by prefix",
+        &["prefix after limit include depth order changedSince Accept-Encoding"],
+    )
+    .answers(200, "A page. Only a null `next_after` is the end.", &[])
+    .with(json!({json::MEDIA_TYPE: schemas.response::<JsonViewPage>()}))
+    .fails(&[409])
 }
 
 fn forks(schemas: &mut Schemas) -> Operation {

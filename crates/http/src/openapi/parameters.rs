@@ -19,7 +19,11 @@ use ValueKind::*;
 type Definition = (&'static str, ValueKind, &'static str);
 
 const QUERY: &[Definition] = &[
-    ("offset", Text, "Where to start: an offset, `-1` for the oldest record, or `now`."),
+    (
+        "offset",
+        Text,
+        "Where to start: an offset, `-1` for the oldest record, `now`, or `snapshot`.",
+    ),
     ("last", Number, "Start this many records before the end. In place of `offset`."),
     ("since", Time, "Start at the first record stored then or later. In place of `offset`."),
     ("live", OneOf(&["long-poll", "sse"]), "Wait for records. Needs a start."),
@@ -36,6 +40,17 @@ const QUERY: &[Definition] = &[
     ("keys", Flag, "Give each record a key that outlasts a restore."),
     ("stream", Text, "The name of one stream."),
     ("prefix", Text, "What the names begin with. A token must cover all such names."),
+    (
+        "include",
+        OneOf(&["meta", "last", "meta,last", "last,meta"]),
+        "Give each stream's metadata, or its last record.",
+    ),
+    ("depth", OneOf(&["1"]), "Only the names that have no `/` after the prefix."),
+    (
+        "order",
+        OneOf(&["name", "changed"]),
+        "With `changed`: one page, with the streams that changed last, newest first.",
+    ),
     ("planned", Text, "The `planned` of the page that had the streams of the body."),
     ("after", Text, "The `next_after` of the page before."),
     ("limit", Limit, "The most records in a read, or streams in a page, which has at most 1,000."),
@@ -60,6 +75,8 @@ const REQUEST_HEADERS: &[Definition] = &[
     ("Freshet-Stream-Id", Text, "Change only the stream with this ID."),
     ("Freshet-Keep-Last", Number, "The retention spares this many of the newest records."),
     ("Freshet-Trim", Flag, "If the append is stored, trim all records before it."),
+    ("Freshet-Meta", Text, "A JSON object of keys to set in the metadata. Null removes a key."),
+    ("Freshet-Snapshot", Flag, "Mark the first record as the stream's latest snapshot."),
     ("Freshet-Claim", Flag, "Append nothing, but get an epoch that fences all earlier holders."),
     (
         "Freshet-If-Epoch",
@@ -111,7 +128,9 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Freshet-First-Offset", Offset, "The oldest record that is kept."),
     ("Freshet-Last-Deletion", Text, "The name has had no later deletion than this."),
     ("Freshet-Bytes", Number, "The size of all records that were appended, even if trimmed."),
-    ("Freshet-Changed-At", Time, "When a client last wrote or trimmed the stream."),
+    ("Freshet-Changed-At", Time, "When a client last wrote, trimmed or changed the metadata."),
+    ("Freshet-Meta", Text, "The metadata, as a JSON object, if there is any."),
+    ("Freshet-Snapshot-Offset", Offset, "Where the latest snapshot begins, if there has been one."),
     ("Freshet-Retention", Number, "The stream's retention in seconds."),
     ("Freshet-Keep-Last", Number, "How many of the newest records the retention spares."),
     ("Freshet-More", Flag, "Whether the page's range goes on, in the direction of reading."),
@@ -161,7 +180,9 @@ pub fn parameters() -> Value {
         .into_iter()
         .flat_map(|(place, words)| words.iter().map(move |it| (it.0, parameter(place, it))));
     let new_settings = NEW_SETTINGS.iter().map(|(key, it)| (*key, parameter("header", it)));
-    Value::from_iter(by_name.chain(new_settings))
+    let since =
+        parameter("query", &("since", Time, "Only the streams that changed then or later."));
+    Value::from_iter(by_name.chain(new_settings).chain([("changedSince", since)]))
 }
 
 pub fn response_headers() -> Value {

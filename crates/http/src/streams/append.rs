@@ -1,7 +1,7 @@
 //! `POST /v1/stream/{name}`: appends records to a stream, or closes it.
 
 use freshet_core::StreamName;
-use freshet_core::batch::Invalid;
+use freshet_core::batch::{Invalid, check_annotate};
 use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Terms};
 use freshet_door::framing::Name;
 use freshet_node::Node;
@@ -59,7 +59,11 @@ impl AppendRequest {
             trim: fields.trims()?,
         };
         access.may_append_with(name, &append)?;
-        let terms = Terms { last_deletion: fields.last_deletion()?, ..Terms::requiring(if_next) };
+        let terms = Terms {
+            last_deletion: fields.last_deletion()?,
+            annotate: fields.annotate(name, access)?,
+            ..Terms::requiring(if_next)
+        };
         Ok(Self { append, has_content_type, terms })
     }
 
@@ -77,6 +81,7 @@ impl AppendRequest {
             .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
         let mut op = Op::Append(append);
+        check_annotate(&op, terms.annotate.as_deref())?;
         if is_unsafe_when_late(&op, &terms) {
             refuse_if_held(node, context)?;
         }

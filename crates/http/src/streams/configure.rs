@@ -1,4 +1,4 @@
-//! `PATCH /v1/stream/{name}`: changes a stream's expiry or retention.
+//! `PATCH /v1/stream/{name}`: changes a stream's expiry, retention or metadata.
 
 use freshet_core::batch::check_op;
 use freshet_core::stream::{Configure, Expiry, Op, Retention};
@@ -10,7 +10,7 @@ use crate::notation;
 /// The value of a header that removes its setting.
 const NONE: &[u8] = b"none";
 
-pub fn parse(fields: &WriteHeaders) -> Result<Op, ApiError> {
+pub fn parse(fields: &WriteHeaders, has_meta: bool) -> Result<Op, ApiError> {
     let expiry = match (fields.ttl, fields.expires_at) {
         (None, None) => None,
         (Some(NONE) | None, Some(NONE) | None) => Some(Expiry::Never),
@@ -31,7 +31,8 @@ pub fn parse(fields: &WriteHeaders) -> Result<Op, ApiError> {
         retention: retention.transpose()?,
         keep_last: keep_last.transpose()?,
     };
-    let op = notation::configure(change, fields.ttl.is_some(), fields.expires_at.is_some());
+    let op =
+        notation::configure(change, fields.ttl.is_some(), fields.expires_at.is_some(), has_meta);
     check_op(&op)?;
     Ok(op)
 }

@@ -1,8 +1,8 @@
 //! `PUT /v1/stream/{name}`: creates a stream, or forks another.
 
+use freshet_core::StreamName;
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Create, Op, Refusal, Settings};
-use freshet_core::{LogicalTime, StreamName};
+use freshet_core::stream::{Answer, Create, Op, Refusal, Settings, Terms};
 use freshet_door::framing::{Head, Name};
 use freshet_node::Node;
 use http::StatusCode;
@@ -21,7 +21,7 @@ use crate::response::ResponseBuilder;
 pub struct CreateRequest {
     settings: Settings,
     closed: bool,
-    last_deletion: Option<LogicalTime>,
+    terms: Terms,
     location: Vec<u8>,
     fork: Option<Box<Fork>>,
 }
@@ -44,7 +44,10 @@ impl CreateRequest {
         Ok(Self {
             settings,
             closed: fields.closes(),
-            last_deletion: fields.last_deletion()?,
+            terms: Terms {
+                annotate: fields.annotate(name, access)?,
+                ..fields.last_deletion()?.into()
+            },
             location: location(head, is_encrypted),
             fork: fork::parse(&fields, access)?,
         })
@@ -58,11 +61,11 @@ impl CreateRequest {
         node: &Node,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let Self { settings, closed, last_deletion, location, fork } = self;
+        let Self { settings, closed, terms, location, fork } = self;
         let is_fork = fork.is_some();
         let streams = node.streams(context.requester());
         let body = receive(upload, access, context).await?;
-        if last_deletion.is_none() {
+        if terms.last_deletion.is_none() {
             refuse_if_held(node, context)?;
         }
         let (outcome, tag) = match fork {
@@ -73,7 +76,7 @@ impl CreateRequest {
                     records::split(&body, &settings.content_type, node.config().max_record_bytes)?;
                 drop(body);
                 let create = Op::Create(Create { settings, bodies, closed });
-                streams.call_conditional(name, create, last_deletion.into()).tagged().await
+                streams.call_conditional(name, create, terms).tagged().await
             }
         };
         match outcome {

@@ -24,9 +24,18 @@ pub fn describe(status: StatusCode, info: &Info) -> ResponseBuilder {
         None => response,
     };
     let response = match &info.activity {
-        Some(activity) => response
-            .number(Name::FreshetBytes, activity.bytes)
-            .text(Name::FreshetChangedAt, notation::write_time(activity.changed)),
+        Some(activity) => {
+            let mut response = response
+                .number(Name::FreshetBytes, activity.bytes)
+                .text(Name::FreshetChangedAt, notation::write_time(activity.changed));
+            if let Some(meta) = activity.annotations.meta.as_ref().filter(|it| !it.is_empty()) {
+                response = response.text(Name::FreshetMeta, meta.to_ascii());
+            }
+            if let Some(snapshot) = activity.annotations.snapshot {
+                response = response.offset(Name::FreshetSnapshotOffset, info.offset(snapshot));
+            }
+            response
+        }
         None => response,
     };
     match info.settings.expiry {

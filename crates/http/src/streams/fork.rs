@@ -36,6 +36,7 @@ pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>
         expiry: Some(fields.expiry()?).filter(|expiry| *expiry != Expiry::Never),
         retention: fields.retention()?,
         closed: fields.closes(),
+        meta: fields.meta()?,
         last_deletion: fields.last_deletion()?,
         ..Fork::of(source)
     })))

@@ -19,6 +19,7 @@ mod query;
 mod read;
 mod sse;
 mod text;
+pub mod view;
 mod write;
 
 use std::sync::Arc;
@@ -86,7 +87,9 @@ impl StreamRequest {
             }
             Method::PATCH => {
                 let fields = WriteHeaders::of(head)?;
-                StreamOperation::bare(configure::parse(&fields)?, fields.last_deletion()?.into())
+                let annotate = fields.annotate(&name, access)?;
+                let op = configure::parse(&fields, annotate.is_some())?;
+                StreamOperation::bare(op, Terms { annotate, ..fields.last_deletion()?.into() })
             }
             Method::GET => StreamOperation::Read(read::ReadRequest::parse(head)?),
             Method::PUT => StreamOperation::Create(create::CreateRequest::parse(
@@ -162,6 +165,7 @@ fn right_needed_for(head: &Head) -> Right {
         Method::POST => Right::Append,
         Method::PUT if head.contains(Name::StreamForkedFrom) => Right::Fork,
         Method::PUT => Right::Append,
+        Method::PATCH if head.contains(Name::FreshetMeta) => Right::Append,
         Method::PATCH => Right::Trim,
         Method::DELETE if head.query().is_some() => Right::Trim,
         Method::DELETE => Right::Delete,

@@ -137,9 +137,10 @@ fn start_and_offset(key: &str, value: &str) -> Result<(Start, Option<MarkedOffse
         ("last", count) => (Start::Last(notation::number(key, count)?), None),
         ("since", time) => (Start::Time(notation::time(key, time)?), None),
         (_, b"-1") => (Start::Oldest, None),
+        (_, b"snapshot") => (Start::Snapshot, None),
         (_, b"now") => (NOW, None),
         (_, offset) => {
-            let offset = notation::offset("`offset`, unless it is -1 or now", offset)?;
+            let offset = notation::offset("`offset`, unless it is -1, now or snapshot", offset)?;
             (offset.boundary.into(), Some(offset))
         }
     })

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
-use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
-use freshet_core::{Bodies, LogicalTime, Offset};
+use freshet_core::stream::{
+    Annotate, BadMeta, ContentType, Expiry, Meta, ProducerId, Retention, SnapshotMark, Stamp,
+};
+use freshet_core::{Bodies, LogicalTime, Offset, StreamName};
 use freshet_door::framing::{Head, Name};
 
 use crate::auth::Access;
@@ -30,6 +32,8 @@ pub struct WriteHeaders<'a> {
     pub if_epoch: Option<&'a [u8]>,
     last_deletion: Option<&'a [u8]>,
     trim: Option<&'a [u8]>,
+    meta: Option<&'a [u8]>,
+    snapshot: Option<&'a [u8]>,
     create: Option<&'a [u8]>,
     if_next: Option<&'a [u8]>,
     /// `Stream-Forked-From`, `Stream-Fork-Offset` and `Stream-Fork-Sub-Offset`.
@@ -61,6 +65,8 @@ impl<'a> WriteHeaders<'a> {
                 Name::FreshetClaim => &mut fields.claim,
                 Name::FreshetIfEpoch => &mut fields.if_epoch,
                 Name::FreshetTrim => &mut fields.trim,
+                Name::FreshetMeta => &mut fields.meta,
+                Name::FreshetSnapshot => &mut fields.snapshot,
                 _ => continue,
             };
             if field.replace(value).is_some() {
@@ -88,6 +94,28 @@ impl<'a> WriteHeaders<'a> {
 
     pub fn trims(&self) -> Result<bool, ApiError> {
         Ok(flag("Freshet-Trim", self.trim)? == Some(true))
+    }
+
+    pub fn meta(&self) -> Result<Option<Meta>, ApiError> {
+        let parse = |text| str::from_utf8(text).or(Err(BadMeta::NotAnObject))?.parse();
+        let refuse = |bad| ApiError::bad_request(format_args!("Freshet-Meta: {bad}"));
+        self.meta.map(parse).transpose().map_err(refuse)
+    }
+
+    /// What the request asks of its stream's annotations, if its token may.
+    pub fn annotate(
+        &self,
+        name: &StreamName,
+        access: &Access,
+    ) -> Result<Option<Box<Annotate>>, ApiError> {
+        if self.meta.is_none() && self.snapshot.is_none() {
+            return Ok(None);
+        }
+        let is_snapshot = flag("Freshet-Snapshot", self.snapshot)? == Some(true);
+        let snapshot = is_snapshot.then_some(SnapshotMark::FirstRecord);
+        let annotate = Annotate { meta: self.meta()?, snapshot };
+        access.may_annotate(name, &annotate)?;
+        Ok(annotate.into_term())
     }
 
     pub fn last_deletion(&self) -> Result<Option<LogicalTime>, ApiError> {

@@ -1,5 +1,6 @@
 //! Tests of whole nodes on a paused clock, one situation at a time: what clients see over HTTP.
 
+mod annotations;
 mod claims_and_settings;
 mod copies;
 mod costly_calls;

@@ -58,6 +58,7 @@ struct CallTraits {
     /// What its change costs its tenant in the WAL.
     cost: usize,
     is_inspect: bool,
+    configures: bool,
     is_subscribe: bool,
     wants_no_forks: bool,
     /// The step itself, if the call reads a fork's source.
@@ -72,6 +73,10 @@ impl CallTraits {
             bytes: kind.bytes(),
             cost: kind.record_bytes() + if is_create { CREATE_COST } else { 0 },
             is_inspect: matches!(kind, CallKind::Do(Op::Inspect)),
+            configures: matches!(
+                kind,
+                CallKind::Do(Op::Configure(_) | Op::ConfigureOnly(..) | Op::Annotate { .. })
+            ),
             is_subscribe: matches!(kind, CallKind::Subscribe(..)),
             wants_no_forks: matches!(kind, CallKind::Do(Op::DeleteUnlessForked | Op::Replace(_))),
             read_source: match kind {
@@ -129,7 +134,12 @@ impl Sequencer {
             context.fenced = self.context.map_watcher.peek(time_of);
         }
 
-        let decision = self.apply_rules(stream, kind, &context);
+        let (mut decision, mut annotation) = (self.apply_rules(stream, kind, &context), None);
+        let wanted = pending.call.terms.annotate.as_deref();
+        if wanted.is_some() || context.offsets.is_some() {
+            (decision, annotation) =
+                stream::annotate(&stream.head, decision, traits.configures, wanted, &context);
+        }
         pending.responder.tag =
             StreamTag::in_era(decision.stream(&stream.head, context.call), context.era());
         pending.responder.salts = stream.head.salts.clone();
@@ -137,7 +147,7 @@ impl Sequencer {
             pending.responder.send_overloaded(Shortage::Memory, &self.context.host);
             return None;
         }
-        let (entry_bytes, answer) = match decision {
+        let (mut entry_bytes, answer) = match decision {
             Decision::Log(_, Change::Write(_), _)
             | Decision::LogBoth(..)
             | Decision::Replace(..)
@@ -170,6 +180,9 @@ impl Sequencer {
                 return None;
             }
         };
+        if let Some((id, change)) = annotation {
+            entry_bytes += self.add_to_wal(stream, batch, id, change);
+        }
         batch.charge(pending.tenant(), &stream.name, entry_bytes, traits.cost);
         pending.responder.salts = stream.head.salts.clone();
         batch.add_answer(pending.responder, Ok(answer));

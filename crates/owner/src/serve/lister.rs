@@ -7,8 +7,9 @@
 use std::sync::Arc;
 
 use freshet_admission::{FairQueue, Flow, MemoryPermit, MemoryPool};
-use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
+use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::{Refusal, Shortage};
+use freshet_core::view::{MAX_ORDERED, View};
 use freshet_core::{BatchNo, HashRange, NameHash};
 use freshet_host::ThreadPool;
 use freshet_membership::context::NodeContext;
@@ -20,6 +21,7 @@ use freshet_peer::wire::{ListRequest, ListResponse, PeerResponse};
 use freshet_storage::lsm::{ListPlan, ListQuery, ListScan};
 use futures::future::try_join_all;
 
+use super::list_page::PageBuilder;
 use super::read_barrier::ReadBarrier;
 use crate::shards::{OwnedShard, OwnedShards, ShardSet};
 use crate::wal::WalBuffer;
@@ -38,8 +40,6 @@ const NARROW_BLOCKS: usize = 32;
 const RESPONSE_BYTES_PER_BLOCK: usize = 4 << 10;
 /// The number of shards that one listing scans at once.
 const PARALLEL_SHARDS: usize = 64;
-/// An owner returns twice its expected share of a page, plus this many streams in case it has more.
-const SPARE_STREAMS: usize = 16;
 
 pub struct Lister {
     context: Arc<NodeContext>,
@@ -75,7 +75,7 @@ impl Lister {
     }
 
     /// Starts a listing, whose response is sent to `caller`.
-    pub fn submit(self: &Arc<Self>, request: ListRequest, caller: &Caller) {
+    pub fn submit(self: &Arc<Self>, request: ListRequest, view: Option<View>, caller: &Caller) {
         let serial = request.serial;
         let memory = self.waiting_memory.try_take(request.tenant, RESPONSE_BYTES_PER_BLOCK, NORMAL);
         let Some(memory) = memory.filter(|memory| caller.has_room_for(memory)) else {
@@ -90,7 +90,7 @@ impl Lister {
                 let mut waits = CallWaits::starting(host.now());
                 waits.current = CallWait::Store;
                 let result =
-                    host.spawn(ThreadPool::Compute, this.clone().list(request, memory)).await;
+                    host.spawn(ThreadPool::Compute, this.clone().list(request, view, memory)).await;
                 waits.begin(CallWait::Check, host.now());
                 this.barrier.wait().await?;
                 waits.count_until(host.now());
@@ -98,7 +98,7 @@ impl Lister {
             };
             match host.timeout(LIST_TIMEOUT, listing).await.unwrap_or(Err(Refusal::Unavailable)) {
                 Ok((response, memory)) => {
-                    caller.send_bulk(PeerResponse::List(serial, Ok(response)), memory)
+                    caller.send_bulk(PeerResponse::list(serial, response), memory)
                 }
                 Err(refusal) => caller.send(PeerResponse::List(serial, Err(refusal))),
             }
@@ -107,12 +107,36 @@ impl Lister {
 
     async fn list(
         self: Arc<Self>,
-        request: ListRequest,
+        mut request: ListRequest,
+        view: Option<View>,
         mut memory: MemoryPermit,
     ) -> Result<(ListResponse, MemoryPermit), Refusal> {
-        let ListRequest { tenant, ref names, with_soft_deleted, .. } = request;
-        let planning = self.planning.acquire(tenant.into(), 1).await;
         let limit = request.limit.clamp(1, MAX_LIMIT);
+        let is_ordered = view.is_some_and(|view| view.is_ordered);
+        let mut part = PageBuilder::new(&request, view);
+        loop {
+            let scan = self
+                .scan(&request, if is_ordered { MAX_ORDERED } else { limit }, &mut memory)
+                .await?;
+            match part.add(scan, self.context.host.wall()) {
+                Some(last) => request.names.after = Some(last),
+                None => break,
+            }
+        }
+        let (response, bytes) = part.finish();
+        self.grow(&mut memory, bytes)?;
+        Ok((response, memory))
+    }
+
+    /// The heads of the request's first names: enough for this owner's part of a page of `limit`.
+    async fn scan(
+        &self,
+        request: &ListRequest,
+        limit: usize,
+        memory: &mut MemoryPermit,
+    ) -> Result<ListScan, Refusal> {
+        let ListRequest { tenant, ref names, with_soft_deleted, .. } = *request;
+        let planning = self.planning.acquire(tenant.into(), 1).await;
         // The WAL is read before the manifests, so that no batch is missed: a batch leaves the WAL
         // only after it has joined the runs.
         let batches = self.wal.durable_batches(BatchNo(0)).await;
@@ -132,7 +156,7 @@ impl Lister {
         });
         let plans = Vec::from_iter(plans.filter(|(plan, ..)| plan.blocks > 0));
         let blocks: usize = plans.iter().map(|(plan, ..)| plan.blocks).sum();
-        self.grow(&mut memory, blocks * RESPONSE_BYTES_PER_BLOCK)?;
+        self.grow(memory, blocks * RESPONSE_BYTES_PER_BLOCK)?;
 
         let share = parts.iter().map(|(hashes, _)| hashes.share()).sum();
         let is_requested = |hash: NameHash| {
@@ -143,7 +167,7 @@ impl Lister {
         let entries = entries.filter(|it| is_requested(self.context.hash(&it.name)));
         let from_wal = ListScan::of_entries(entries, names, limit, share);
         drop((batches, planning));
-        self.grow(&mut memory, from_wal.heads.len() * ListRequest::BYTES_PER_STREAM)?;
+        self.grow(memory, from_wal.heads.len() * ListRequest::BYTES_PER_STREAM)?;
 
         let flow = Flow { class: (blocks > NARROW_BLOCKS).into(), ..tenant.into() };
         let turns =
@@ -155,10 +179,7 @@ impl Lister {
             try_join_all(scans).await?.into_iter().for_each(|from_runs| scan.absorb(from_runs));
         }
         scan.absorb(from_wal);
-        let max_streams = (2.0 * limit as f64 * share) as usize + SPARE_STREAMS;
-        let response = self.response(scan, max_streams.min(limit), with_soft_deleted);
-        self.grow(&mut memory, response.page.streams.len() * ListRequest::BYTES_PER_STREAM)?;
-        Ok((response, memory))
+        Ok(scan)
     }
 
     /// The part of `reading` that a listing of so many blocks takes. A cached block takes only CPU, so however large
@@ -195,30 +216,6 @@ impl Lister {
                 Err(refusal.unwrap_or(Refusal::Unavailable))
             }
         }
-    }
-
-    fn response(
-        &self,
-        ListScan { heads, through }: ListScan,
-        limit: usize,
-        with_soft_deleted: bool,
-    ) -> ListResponse {
-        let now = self.context.host.wall();
-        let mut expired = Vec::new();
-        let mut streams = Vec::new();
-        for (name, head) in heads {
-            let is_wanted = with_soft_deleted || !head.is_soft_deleted();
-            let info = head.stored_info(Default::default()).filter(|_| is_wanted);
-            let Some(info) = info else { continue };
-            if streams.len() < limit && head.next_deadline().is_some_and(|deadline| deadline <= now)
-            {
-                expired.push(name.clone());
-            }
-            streams.push(ListedStream::new(name, info, head.activity()));
-        }
-        let mut page = ListPage::default();
-        page.absorb(ListPage { streams, next_after: through }, limit);
-        ListResponse { page, expired, waits: CallWaits::default() }
     }
 }
 

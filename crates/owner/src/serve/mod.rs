@@ -13,6 +13,7 @@ mod feed;
 mod fork_ref_memory;
 mod fork_refs;
 mod last_records;
+mod list_page;
 mod lister;
 mod pending_call;
 mod presence;

@@ -109,6 +109,7 @@ impl ResidentStream {
             + fork_links
             + self.head.ancestry().map_or(0, StreamAncestry::bytes)
             + fork_refs
+            + self.head.annotations.as_ref().map_or(0, |it| it.bytes())
             + self.name.as_str().len()
             + 160 * self.head.producers.count().saturating_sub(1)
             + self.producers.as_ref().map_or(0, |cache| cache.bytes())
@@ -262,6 +263,7 @@ impl ResidentStream {
             | Change::NarrowRef { .. }
             | Change::ExtendLineage(_)
             | Change::Copy(_)
+            | Change::Annotate { .. }
             | Change::DropRef { .. } => {}
         }
     }

@@ -204,6 +204,7 @@ impl StreamCopy {
             ancestors,
             end: head.next,
             closed: head.closed,
+            annotations: head.activity().annotations,
             has_more_fences: fences.is_none(),
             fences: fences.unwrap_or_default(),
         });
@@ -281,7 +282,12 @@ impl StreamCopy {
                 None => OffsetTerm::CopyOf(self.originals(era)),
             })
         });
-        Ok(ConditionalItem { item: Item { name: self.name.clone(), op }, last_deletion, offsets })
+        Ok(ConditionalItem {
+            item: Item { name: self.name.clone(), op },
+            last_deletion,
+            offsets,
+            annotate: None,
+        })
     }
 
     /// Takes in the answer to the last item. Returns the stream's outcome, unless items remain.

@@ -34,8 +34,12 @@ async fn finish<Error: From<SpoolError>>(
 ) -> Result<Option<(StreamName, StreamOutcome)>, Error> {
     let Some(SpooledOp { name, .. }) = copy.read(0).await? else { return Ok(None) };
     let call = async |op, last_deletion| {
-        let item =
-            ConditionalItem { item: Item { name: name.clone(), op }, last_deletion, offsets: None };
+        let item = ConditionalItem {
+            item: Item { name: name.clone(), op },
+            last_deletion,
+            offsets: None,
+            annotate: None,
+        };
         Ok::<_, Error>(send(vec![item]).await?.remove(0))
     };
     let failed = |why| Ok(Some((name.clone(), StreamOutcome::Failed(why))));

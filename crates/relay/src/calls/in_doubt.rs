@@ -200,6 +200,7 @@ impl WalSuffix {
                 | Change::Skip { .. }
                 | Change::Claim { .. }
                 | Change::Configure(_)
+                | Change::Annotate { .. }
                 | Change::Delete { .. }
                 | Change::SoftDelete { .. } => {
                     self.removals.insert(name, batch);

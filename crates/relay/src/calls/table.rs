@@ -130,9 +130,14 @@ impl CallTable {
             if call.needs_v3() && self.context.map().version() < ClusterVersion::V3 {
                 // Its client may have heard of the version from a node whose map is newer.
                 self.context.map_watcher.refresh_soon();
+                let refusal = if call.uses_annotations() {
+                    Refusal::NotFinalised
+                } else {
+                    Refusal::Unavailable
+                };
                 let outcome = OutcomeSender::new(&board, place);
                 let call = RelayedCall::new(hash, call, &origin, outcome, self.memory());
-                call.complete(&self.context, Err(Refusal::Unavailable));
+                call.complete(&self.context, Err(refusal));
                 continue;
             }
             let part = shard.owner.map(|owner| {

@@ -132,6 +132,9 @@ impl ForkCreator {
         }
         settings.expiry = fork.expiry.unwrap_or(settings.expiry);
         settings.retention = fork.retention.or(settings.retention);
+        let annotations = source.activity.clone().unwrap_or_default().annotations;
+        // Metadata that is too large must be refused before the source has a reference.
+        annotations.for_fork(source.next, fork.meta.as_ref())?;
         let (point, partial_record) = self.find_fork_point(requester, fork, &source).await?;
 
         let id = self.calls.next_id();
@@ -159,6 +162,7 @@ impl ForkCreator {
                 .map_err(|it| if it == Refusal::Unknown { Refusal::Unavailable } else { it })?;
         }
 
+        let annotate = annotations.for_fork(fork_ref.records.end, fork.meta.as_ref())?.into_term();
         let mut lineage = Lineage {
             source: fork.source.clone(),
             stream: source.id,
@@ -173,7 +177,8 @@ impl ForkCreator {
         let create = Create { settings, bodies, closed: fork.closed };
         let step = ForkStep::Create { id, lineage, originals, create, at, seen };
         let patient = Requester { patience: Patience::Waits, ..requester };
-        match self.calls.submit(patient, name.clone(), step.into()).await {
+        let terms = Terms { annotate, ..Terms::default() };
+        match self.calls.submit_conditional(patient, name.clone(), step.into(), terms).await {
             Ok(created) => {
                 guard.disarm();
                 Ok(Some(created))

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_core::cluster::ClusterVersion;
+use freshet_core::view::View;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch, StreamName};
 use freshet_host::Instant;
 use freshet_membership::timing::relay::{CHANGE_LEASE, HOLD_CALLS_AFTER_TICKS};
@@ -254,10 +255,13 @@ impl PeerLink {
         }
     }
 
-    pub fn send_list(&self, request: ListRequest) {
+    pub fn send_list(&self, request: ListRequest, view: Option<View>) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.submit_list(request, caller),
-            LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::List(request)),
+            LinkTransport::Local(owner, caller) => owner.submit_list(request, view, caller),
+            LinkTransport::Remote(remote) => remote.send_request(&match view {
+                Some(view) => PeerRequest::View(request, view),
+                None => PeerRequest::List(request),
+            }),
         }
     }
 

@@ -144,6 +144,11 @@ async fn claims_trimming_appends_and_changes_of_settings_each_need_their_rights(
         ("trim", patch.into(), &[("stream-ttl", "none")]),
         ("trim delete", item("configure", json!({"ttl": 600})), &[]),
         ("trim delete", patch.into(), &[("stream-ttl", "600")]),
+        ("append trim", item("append", json!({"records": [1], "snapshot": true})), &[]),
+        ("append trim", format!("{post} 1"), &[("freshet-snapshot", "true")]),
+        ("append", item("configure", json!({"meta": {"a": 1}})), &[]),
+        ("append", patch.into(), &[("freshet-meta", "{}")]),
+        ("append trim", patch.into(), &[("freshet-meta", "{}"), ("stream-ttl", "none")]),
         ("append", item("look_up", json!({"create": true})), &[]),
     ];
     for rights in ["append", "trim", "delete", "append trim", "append trim delete fork", "write"] {
@@ -154,6 +159,24 @@ async fn claims_trimming_appends_and_changes_of_settings_each_need_their_rights(
             let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
             let is_allowed = rights == "write" || needed.split(' ').all(|it| rights.contains(it));
             assert_eq!(status_of(request).await != 403, is_allowed, "{line} {headers:?}: {rights}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn metadata_needs_the_right_to_read_too() {
+    let node = Node::start(AUTH).await;
+    let (blind, seeing) = (node.vault.token("--write s"), node.vault.token("--write s --read s"));
+    let append = json!([{"append": {"stream": "s", "records": [1], "meta": {"a": 1}}}]);
+    let batch = format!("POST /v1/batch {append}");
+    for line in ["PUT /v1/stream/s 1", "POST /v1/stream/s 1", "PATCH /v1/stream/s", &batch] {
+        for (token, is_allowed) in [(&blind, false), (&seeing, true)] {
+            let mut request = node.ask(line).bearer_auth(token);
+            if line != batch {
+                request = request.header("freshet-meta", r#"{"a":1}"#);
+            }
+            let status = status_of(request).await;
+            assert!(if is_allowed { status < 300 } else { status == 403 }, "{line}: {status}");
         }
     }
 }

@@ -17,6 +17,7 @@ impl Timestamps {
             Start::At(seq)
             | Start::PeekAt(seq)
             | Start::Offset(freshet_core::Offset { seq, .. }) => *start == seq,
+            Start::Snapshot => unreachable!("no client reads from a snapshot"),
             Start::Oldest => *start == info.first,
             Start::Last(count) => *start == Seq(info.next.0.saturating_sub(count)).max(info.first),
             Start::Time(since) => {
@@ -37,6 +38,7 @@ impl Timestamps {
             Start::At(seq)
             | Start::PeekAt(seq)
             | Start::Offset(freshet_core::Offset { seq, .. }) => (seq, Timestamp(0)),
+            Start::Snapshot => unreachable!("no client reads from a snapshot"),
             Start::Oldest => (info.first, Timestamp(0)),
             Start::Last(count) => (Seq(last.0.saturating_sub(count)).max(info.first), Timestamp(0)),
             Start::Time(since) => (info.first, since),

@@ -35,7 +35,7 @@ pub fn start_of(from: Start) -> Option<u64> {
     match from {
         Start::At(seq) | Start::PeekAt(seq) => Some(seq.0),
         Start::Offset(offset) => Some(offset.seq.0),
-        Start::Oldest | Start::Last(_) | Start::Time(_) => None,
+        Start::Oldest | Start::Snapshot | Start::Last(_) | Start::Time(_) => None,
     }
 }
 
@@ -210,6 +210,7 @@ impl Transcript {
             Op::Import(_)
             | Op::Skip(_)
             | Op::FenceProducers(_)
+            | Op::Annotate { .. }
             | Op::DeleteUnlessForked
             | Op::Replace(_)
             | Op::ConfigureOnly(..) => {
@@ -287,6 +288,8 @@ impl Transcript {
                 refusal @ (Refusal::TimeStepped
                 | Refusal::OtherStream
                 | Refusal::Unpinned { .. }
+                | Refusal::MetaTooLarge
+                | Refusal::NotFinalised
                 | Refusal::NoRetention),
             ) => panic!("no call gives a reason for {refusal:?}"),
             Err(Refusal::Gone) => Reply::Gone,

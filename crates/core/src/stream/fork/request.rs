@@ -1,7 +1,7 @@
 //! A client's request for a fork.
 
 use super::Lineage;
-use crate::stream::{ContentType, Expiry, Info, Retention, Settings};
+use crate::stream::{ContentType, Expiry, Info, Meta, Retention, Settings};
 use crate::{Bodies, LogicalTime, Offset, Seq, StreamName, StreamTag};
 
 /// A request to create a fork. Settings that it leaves out are inherited from the source.
@@ -21,6 +21,8 @@ pub struct Fork {
     /// The fork's first records of its own.
     pub bodies: Bodies,
     pub closed: bool,
+    /// A patch to the metadata that the fork takes over from its source.
+    pub meta: Option<Meta>,
     /// The settings that the source must have, if the right to inherit them has been checked.
     pub source_settings: Option<Settings>,
     /// A condition: create the fork only if its name has had no later deletion than this.
@@ -46,6 +48,7 @@ impl Fork {
             retention: None,
             bodies: Bodies::default(),
             closed: false,
+            meta: None,
             source_settings: None,
             last_deletion: None,
         }

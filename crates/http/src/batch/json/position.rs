@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use freshet_core::stream::Start;
 use freshet_core::{MarkedOffset, Offset, Seq};
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -27,6 +28,42 @@ impl<'de> Deserialize<'de> for JsonPosition {
 impl<'de> Deserialize<'de> for JsonPosition<MarkedOffset> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_any(PositionVisitor).map(Self)
+    }
+}
+
+/// Where a read begins: a position, or `snapshot` for the latest snapshot.
+#[derive(Clone, Copy, JsonSchema)]
+#[schemars(with = "JsonPosition", inline)]
+pub struct JsonStart(pub Start);
+
+impl<'de> Deserialize<'de> for JsonStart {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(StartVisitor).map(Self)
+    }
+}
+
+struct StartVisitor;
+
+impl de::Visitor<'_> for StartVisitor {
+    type Value = Start;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an offset, a record's number, or \"snapshot\"")
+    }
+
+    fn visit_u64<E: de::Error>(self, number: u64) -> Result<Start, E> {
+        Ok(Start::At(Seq(number)))
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Start, E> {
+        match text {
+            "snapshot" => Ok(Start::Snapshot),
+            _ => PositionVisitor
+                .visit_str::<E>(text)?
+                .between_records()
+                .map(Start::from)
+                .map_err(E::custom),
+        }
     }
 }
 

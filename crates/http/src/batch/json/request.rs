@@ -4,14 +4,14 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::batch::{Bounded, ConditionalItem, Follow, Item};
 use freshet_core::stream::{
-    Append, Configure, ContentType, Create, Expiry, OffsetTerm, Op, Paging, ProducerId, Read,
-    Retention, Settings, Stamp, Start,
+    Annotate, Append, Configure, ContentType, Create, Expiry, Meta, OffsetTerm, Op, Paging,
+    ProducerId, Read, Retention, Settings, SnapshotMark, Stamp, Start,
 };
 use freshet_core::{Bodies, MarkedOffset, StreamName};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 
-use super::position::JsonPosition;
+use super::position::{JsonPosition, JsonStart};
 use crate::error::ApiError;
 use crate::json_text::JsonText;
 use crate::{notation, records};
@@ -84,13 +84,18 @@ pub struct JsonWrite<'a> {
     retention: Option<u64>,
     /// The number of newest records that the retention spares.
     keep_last: Option<u64>,
-    /// Create the stream if it does not exist. This, `trim`, `producer`, `stream_seq` and `if_next` are for
+    /// Create the stream if it does not exist. This, `trim`, `snapshot`, `producer`, `stream_seq` and `if_next` are for
     /// appends only.
     #[serde(default)]
     create: bool,
     /// If the append is stored, trim all records before it, in the same commit.
     #[serde(default)]
     trim: bool,
+    /// Mark the first record as the stream's latest snapshot.
+    #[serde(default)]
+    snapshot: bool,
+    /// Keys to set in the stream's metadata. Null removes a key.
+    meta: Option<Meta>,
     producer: Option<JsonProducer>,
     /// Must sort after the last `stream_seq` that the stream accepted.
     stream_seq: Option<String>,
@@ -116,7 +121,7 @@ struct JsonProducer {
 #[schemars(rename = "Reading")]
 pub struct JsonRead {
     stream: StreamName,
-    from: Option<JsonPosition>,
+    from: Option<JsonStart>,
     last: Option<u64>,
     since: Option<String>,
 }
@@ -127,7 +132,7 @@ pub struct JsonRead {
 #[schemars(rename = "PagedReading")]
 pub struct JsonPagedRead {
     stream: StreamName,
-    from: Option<JsonPosition>,
+    from: Option<JsonStart>,
     last: Option<u64>,
     since: Option<String>,
     /// End before this record.
@@ -154,6 +159,8 @@ pub struct JsonConfigure {
     retention: Option<Option<u64>>,
     #[serde(default, deserialize_with = "present")]
     keep_last: Option<Option<u64>>,
+    /// Keys to set in the stream's metadata. Null removes a key.
+    meta: Option<Meta>,
     /// The stream's ID. A change that shortens needs this or `last_deletion`.
     id: Option<String>,
     last_deletion: Option<String>,
@@ -203,6 +210,16 @@ impl JsonItem<'_> {
             _ => None,
         };
         let offsets = OffsetTerm::requiring(position.map(|it| it.0.boundary));
+        let annotate = match &self {
+            Self::Create(write) | Self::Append(write) => {
+                let snapshot = write.snapshot.then_some(SnapshotMark::FirstRecord);
+                Annotate { meta: write.meta.clone(), snapshot }.into_term()
+            }
+            Self::Configure(change) => {
+                Annotate { meta: change.meta.clone(), snapshot: None }.into_term()
+            }
+            _ => None,
+        };
         let (op, name) = match self {
             Self::Create(write) => (Op::Create(write.create()?), write.stream),
             Self::Append(write) => (Op::Append(write.append()?), write.stream),
@@ -220,7 +237,7 @@ impl JsonItem<'_> {
             }
             Self::Delete { stream, .. } => (Op::Delete, stream),
         };
-        Ok(ConditionalItem { item: Item { name, op }, last_deletion, offsets })
+        Ok(ConditionalItem { item: Item { name, op }, last_deletion, offsets, annotate })
     }
 }
 
@@ -347,7 +364,12 @@ impl JsonConfigure {
             retention: retention.transpose()?.map(|it| it.map(Retention::seconds)),
             keep_last: keep_last.transpose()?,
         };
-        Ok(notation::configure(change, self.ttl.is_some(), self.expires_at.is_some()))
+        Ok(notation::configure(
+            change,
+            self.ttl.is_some(),
+            self.expires_at.is_some(),
+            self.meta.is_some(),
+        ))
     }
 }
 
@@ -361,13 +383,13 @@ fn expiry(ttl: Option<u64>, expires_at: Option<&String>) -> Result<Expiry, ApiEr
 }
 
 fn start(
-    from: Option<JsonPosition>,
+    from: Option<JsonStart>,
     last: Option<u64>,
     since: Option<&String>,
 ) -> Result<Start, ApiError> {
     match (from, last, since) {
         (None, None, None) => Ok(Start::Oldest),
-        (Some(JsonPosition(offset)), None, None) => Ok(offset.into()),
+        (Some(JsonStart(start)), None, None) => Ok(start),
         (None, Some(count), None) => Ok(Start::Last(count)),
         (None, None, Some(time)) => notation::time("since", time.as_bytes()).map(Start::Time),
         _ => Err(ApiError::bad_request("give only one of from, last and since")),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::stream::{
-    Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, ProducerId, Refusal,
+    Ack, Answer, Chunk, ContentType, Expiry, Info, Meta, Outcome, ProducerId, Refusal,
 };
 use freshet_core::{Headers, Seq, Span, StreamEpoch, StreamName, Timestamp};
 use schemars::JsonSchema;
@@ -71,9 +71,15 @@ pub struct JsonStreamState<'a> {
     /// Only for `inspect`: the size of all records that have been appended, even if they are trimmed.
     #[serde(skip_serializing_if = "Option::is_none")]
     bytes: Option<u64>,
-    /// Only for `inspect`: the time of a client's latest write or trim.
+    /// Only for `inspect`: the time of a client's latest write, trim or change of the metadata.
     #[serde(skip_serializing_if = "Option::is_none")]
     changed_ms: Option<Timestamp>,
+    /// Only for `inspect`, and only if the stream has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    meta: Option<&'a Meta>,
+    /// Only for `inspect`: the number of the latest snapshot, if there has been one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    snapshot: Option<Seq>,
     stream_epoch: StreamEpoch,
 }
 
@@ -125,7 +131,7 @@ pub struct JsonPage<'a> {
 
 /// Some consecutive records of a stream.
 #[derive(Serialize, JsonSchema)]
-pub(super) struct JsonRecordList<'a> {
+pub struct JsonRecordList<'a> {
     #[serde(flatten)]
     bodies: JsonRecords<'a>,
     timestamps_ms: Vec<Timestamp>,
@@ -144,7 +150,7 @@ enum JsonRecords<'a> {
 }
 
 impl<'a> JsonRecordList<'a> {
-    pub(super) fn of(spans: &'a [Span], is_json: bool) -> Self {
+    pub fn of(spans: &'a [Span], is_json: bool) -> Self {
         let records = || spans.iter().flat_map(|span| span.bodies.records());
         let values = || records().map(|record| serde_json::from_slice(record.body).ok()).collect();
         let bodies = match is_json.then(values).flatten() {
@@ -227,6 +233,7 @@ fn state(info: &Info) -> JsonStreamState<'_> {
         Expiry::Idle { seconds } => (Some(seconds), None),
         Expiry::At(time) => (None, Some(notation::write_time(time))),
     };
+    let annotations = info.activity.as_ref().map(|activity| &activity.annotations);
     JsonStreamState {
         id: info.id.to_string(),
         content_type: &info.settings.content_type,
@@ -240,6 +247,8 @@ fn state(info: &Info) -> JsonStreamState<'_> {
         closed: info.closed,
         bytes: info.activity.as_ref().map(|activity| activity.bytes),
         changed_ms: info.activity.as_ref().map(|activity| activity.changed),
+        meta: annotations.and_then(|it| it.meta.as_ref()).filter(|meta| !meta.is_empty()),
+        snapshot: annotations.and_then(|it| it.snapshot),
         stream_epoch: info.epoch,
     }
 }
@@ -284,6 +293,8 @@ pub(super) fn error(refusal: &Refusal) -> Value {
         Refusal::TimeStepped => json!({"code": "time_stepped"}),
         Refusal::Unpinned { id } => json!({"code": "unpinned", "id": id.to_string()}),
         Refusal::NoRetention => json!({"code": "no_retention"}),
+        Refusal::MetaTooLarge => json!({"code": "meta_too_large"}),
+        Refusal::NotFinalised => json!({"code": "not_finalised"}),
         Refusal::Exists => json!({"code": "exists"}),
         Refusal::Closed { next } => json!({"code": "closed", "next": next}),
         Refusal::WrongContentType { expected } => {

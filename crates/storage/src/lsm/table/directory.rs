@@ -351,7 +351,7 @@ impl Pool {
 mod tests {
     use bytes::Bytes;
     use freshet_core::stream::fork::ForkLinks;
-    use freshet_core::stream::{Origin, TailState};
+    use freshet_core::stream::{Annotations, Origin, TailState};
     use freshet_core::{BatchNo, LogicalTime, Salt, SaltRange};
 
     use super::*;
@@ -394,6 +394,10 @@ mod tests {
             tailed: if has(9) { TailState::Now } else { TailState::No },
             producers,
             cohorts,
+            annotations: (number % 3 == 0).then(|| {
+                let meta = has(1).then(|| format!(r#"{{"n":{number}}}"#).parse().unwrap());
+                Box::new(Annotations { meta, snapshot: has(2).then_some(Seq(number)) })
+            }),
         };
         let extent = |at: u64| Extent {
             records: Seq(at * 9)..Seq(at * 9 + 4),
@@ -438,8 +442,8 @@ mod tests {
     fn a_released_block_has_the_same_rows() {
         let (mut rows, mut block) = (Vec::from_iter((0..1024).map(row)), Vec::new());
         for (key, head, extents) in &mut rows {
-            // No release that wrote such blocks had salts.
-            head.salts = Default::default();
+            // No release that wrote such blocks had salts or annotations.
+            (head.salts, head.annotations) = Default::default();
             let [mut state, mut listed] = [Vec::new(), Vec::new()];
             codec::encode(head, &mut state);
             codec::encode(extents, &mut listed);

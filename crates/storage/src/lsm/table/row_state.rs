@@ -17,6 +17,7 @@ const OVERFLOWED: u64 = 4;
 const HAS_ORIGIN: u64 = 8;
 const HAS_RARE_FIELDS: u64 = 16;
 const HAS_SALTS: u64 = 64;
+const HAS_ANNOTATIONS: u64 = 128;
 
 /// It has no numbers if there is no state.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,6 +49,7 @@ impl<'a> RowState<'a> {
             fork_links,
             tailed,
             salts,
+            annotations,
         } = head;
         let (first_producer, other_producers) = producers.parts();
         let has_origin = !matches!(origin, Origin::Earlier);
@@ -63,6 +65,7 @@ impl<'a> RowState<'a> {
             (has_origin, HAS_ORIGIN),
             (has_rare_fields, HAS_RARE_FIELDS),
             (!salts.is_empty(), HAS_SALTS),
+            (annotations.is_some(), HAS_ANNOTATIONS),
         ];
         put_with(out, |out| {
             put_number(flags.iter().map(|&(is_set, flag)| u64::from(is_set) * flag).sum(), out);
@@ -90,6 +93,9 @@ impl<'a> RowState<'a> {
             salts.ranges().for_each(|range| codec::encode(&range.salt, out));
             if has_origin {
                 codec::encode(origin, out);
+            }
+            if let Some(annotations) = annotations {
+                codec::encode(annotations, out);
             }
             if has_rare_fields {
                 codec::encode(&(writer_seq, other_producers, cohorts, fork_links, tailed), out);
@@ -140,6 +146,7 @@ impl<'a> RowState<'a> {
             first_producer = Some((ProducerId::intern(id), codec::decode(numbers.0)?));
         }
         let origin = if flags & HAS_ORIGIN == 0 { Origin::Earlier } else { rest.value()? };
+        let annotations = if flags & HAS_ANNOTATIONS == 0 { None } else { Some(rest.value()?) };
         let (writer_seq, other_producers, cohorts, fork_links, tailed) =
             if flags & HAS_RARE_FIELDS == 0 { Default::default() } else { codec::decode(rest.0)? };
         Ok(StreamHead {
@@ -159,6 +166,7 @@ impl<'a> RowState<'a> {
             fork_links,
             tailed,
             salts,
+            annotations,
         })
     }
 

@@ -1,0 +1,95 @@
+//! Turns the heads that the [lister](super::lister) finds into an owner's part of a page, of a listing or of a view.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
+use freshet_core::view::{MAX_ORDERED, StreamDetails, View, keep_newest};
+use freshet_core::{HashRange, StreamName, Timestamp};
+use freshet_peer::waits::CallWaits;
+use freshet_peer::wire::{ListRequest, ListResponse, ViewDetails};
+use freshet_storage::lsm::ListScan;
+
+/// An owner returns twice its expected share of a page, plus this many streams in case it has more.
+const SPARE_STREAMS: usize = 16;
+
+pub(super) struct PageBuilder {
+    prefix: String,
+    with_soft_deleted: bool,
+    view: Option<View>,
+    limit: usize,
+    page: ListPage,
+    /// The streams that seem to have expired, or whose oldest records do.
+    expired: BTreeSet<StreamName>,
+    details: BTreeMap<StreamName, StreamDetails>,
+    /// The streams so far, also those that the view does not show.
+    count: usize,
+}
+
+impl PageBuilder {
+    pub fn new(request: &ListRequest, view: Option<View>) -> Self {
+        let whole = request.limit.clamp(1, MAX_LIMIT);
+        let share: f64 = request.hashes.iter().copied().map(HashRange::share).sum();
+        let limit = match view {
+            // This owner may have all of the newest streams, and there is no next page for the rest.
+            Some(View { is_ordered: true, .. }) => whole,
+            _ => whole.min((2.0 * whole as f64 * share) as usize + SPARE_STREAMS),
+        };
+        Self {
+            prefix: request.names.prefix.clone(),
+            with_soft_deleted: request.with_soft_deleted,
+            view,
+            limit,
+            page: ListPage::default(),
+            expired: BTreeSet::new(),
+            details: BTreeMap::new(),
+            count: 0,
+        }
+    }
+
+    /// Adds a scan's streams. Returns the name after which to scan next, if the page needs more.
+    pub fn add(
+        &mut self,
+        ListScan { heads, through }: ListScan,
+        now: Timestamp,
+    ) -> Option<StreamName> {
+        let mut streams = Vec::new();
+        for (name, head) in heads {
+            let is_wanted = self.with_soft_deleted || !head.is_soft_deleted();
+            let Some(info) = head.stored_info(Default::default()).filter(|_| is_wanted) else {
+                continue;
+            };
+            self.count += 1;
+            let listed = ListedStream::new(name, info, head.activity());
+            if self.view.is_some_and(|view| !view.shows(&self.prefix, &listed)) {
+                continue;
+            }
+            if head.next_deadline().is_some_and(|deadline| deadline <= now) {
+                self.expired.insert(listed.name.clone());
+            }
+            if let Some(view) = self.view {
+                let meta = head.annotations.and_then(|it| it.meta).filter(|_| view.with_meta);
+                self.details.insert(listed.name.clone(), StreamDetails { id: head.id, meta });
+            }
+            streams.push(listed);
+        }
+        if !self.view.is_some_and(|view| view.is_ordered) {
+            self.page.absorb(ListPage { streams, next_after: through }, self.limit);
+            return None;
+        }
+        self.page.streams.extend(streams);
+        keep_newest(&mut self.page.streams, self.limit, |name| self.expired.contains(name));
+        through.filter(|_| self.count <= MAX_ORDERED)
+    }
+
+    /// The response, and about the memory that it takes.
+    pub fn finish(mut self) -> (ListResponse, usize) {
+        let names = || self.page.streams.iter().map(|stream| &stream.name);
+        let expired = names().filter_map(|name| self.expired.take(name)).collect();
+        let streams = Vec::from_iter(names().filter_map(|name| self.details.remove(name)));
+        let meta_bytes: usize =
+            streams.iter().flat_map(|it| &it.meta).map(|it| it.as_str().len()).sum();
+        let bytes = self.page.streams.len() * ListRequest::BYTES_PER_STREAM + meta_bytes;
+        let view = self.view.map(|_| ViewDetails { streams, count: self.count });
+        (ListResponse { page: self.page, expired, waits: CallWaits::default(), view }, bytes)
+    }
+}
