@@ -8,9 +8,9 @@ import { erase, type Erased, erasePrefix } from "./erasure.js";
 import { type FreshetError, hasCode } from "./error.js";
 import { Executor } from "./executor.js";
 import { type Change, feed, type FeedOptions } from "./feed.js";
-import type { Description, ListedStream, StreamInfo } from "./info.js";
+import type { StreamInfo } from "./info.js";
 import * as operations from "./operations.js";
-import type { AppendResult, AtomicAppendOptions, Operation } from "./operations.js";
+import type { AppendResult, AtomicAppendOptions, MetaChange, Operation } from "./operations.js";
 import { checkOptions, type NoOptions } from "./options.js";
 import { Producer } from "./producer.js";
 import { page, type PageRange, read, type ReadRange, type RecordPage } from "./read.js";
@@ -26,6 +26,7 @@ import {
 import { endsWorkWithItsRequest } from "./runtime.js";
 import { SharedTail } from "./shared-tail.js";
 import { type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
+import { latest, type LatestOptions, list, type ListOptions, type ViewedStream } from "./view.js";
 import {
   type BatchOptions,
   groupStatus,
@@ -39,8 +40,8 @@ import {
 /** The items of `Freshet.batch`. Each is like the method of its name, and `read` is like `page`. */
 export type BatchItem =
   | { append: { stream: string; records: readonly unknown[] } & AtomicAppendOptions }
-  | { create: { stream: string } & StreamSettings }
-  | { configure: { stream: string } & SettingsChange }
+  | { create: { stream: string } & StreamSettings & MetaChange }
+  | { configure: { stream: string } & SettingsChange & MetaChange }
   | { read: { stream: string } & PageRange }
   | { info: { stream: string } }
   | { close: { stream: string } }
@@ -78,13 +79,13 @@ export class Freshet {
   }
 
   /** Creates a stream. It is no error if the stream exists with the same settings. */
-  async create(stream: string, settings: StreamSettings = {}): Promise<StreamInfo> {
+  async create(stream: string, settings: StreamSettings & MetaChange = {}): Promise<StreamInfo> {
     checkOptions("create", settings);
     return this.#executor.one(operations.create(stream, settings));
   }
 
-  /** Changes a stream's expiry or retention. It needs the right to trim, and for an expiry also to delete. */
-  async configure(stream: string, change: SettingsChange): Promise<StreamInfo> {
+  /** Changes a stream's expiry, retention or metadata. A setting needs the right to trim, and an expiry also to delete. */
+  async configure(stream: string, change: SettingsChange & MetaChange): Promise<StreamInfo> {
     checkOptions("configure", change);
     return this.#executor.one(operations.configure(stream, change));
   }
@@ -117,20 +118,18 @@ export class Freshet {
   }
 
   /** Yields the streams whose names begin with `prefix`, in the order of their names. */
-  async *list(prefix = ""): AsyncGenerator<ListedStream> {
-    let after: string | null = "";
-    while (after !== null) {
-      const path: string = `/v1/streams?${new URLSearchParams({ prefix, after })}`;
-      const page = await this.#cluster.callWithRetries<{
-        streams: Description[];
-        next_after: string | null;
-      }>({ method: "GET", path });
-      for (const listed of page.streams) {
-        const { name, content_type: contentType, first, next, closed, bytes } = listed;
-        yield { name, contentType, first, next, closed, bytes, changedMs: listed.changed_ms };
-      }
-      after = page.next_after;
-    }
+  list<T = unknown>(prefix = "", options: ListOptions = {}): AsyncGenerator<ViewedStream<T>> {
+    checkOptions("list", options);
+    return list(this.#cluster, prefix, options);
+  }
+
+  /** The streams under `prefix` that have changed last, newest first. The prefix may have 20,000 streams. */
+  async latest<T = unknown>(
+    prefix: string,
+    options: LatestOptions = {},
+  ): Promise<ViewedStream<T>[]> {
+    checkOptions("latest", options);
+    return latest(this.#cluster, prefix, options);
   }
 
   /**

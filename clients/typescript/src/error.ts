@@ -10,6 +10,8 @@ export type ErrorCode =
   | "wrong_content_type"
   | "not_next"
   | "no_retention"
+  | "meta_too_large"
+  | "not_finalised"
   | "stale_producer"
   | "epoch_starts_late"
   | "producer_gap"

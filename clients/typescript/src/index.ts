@@ -7,8 +7,8 @@ export type { ProducerOptions } from "./dispatcher.js";
 export type { Erased } from "./erasure.js";
 export { type ErrorCode, FreshetError } from "./error.js";
 export type { Change, ChangeOptions, FeedOptions } from "./feed.js";
-export type { ListedStream, StreamInfo } from "./info.js";
-export type { AppendResult, AtomicAppendOptions } from "./operations.js";
+export type { ListedStream, Meta, StreamInfo } from "./info.js";
+export type { AppendResult, AtomicAppendOptions, MetaChange } from "./operations.js";
 export type { AppendOptions, Producer } from "./producer.js";
 export type { PageRange, ReadRange, RecordPage } from "./read.js";
 export type {
@@ -19,4 +19,5 @@ export type {
   StreamSettings,
 } from "./records.js";
 export type { ReadOptions, Start, TailOptions, TailSource } from "./tail.js";
+export type { LatestOptions, ListOptions, ViewedStream } from "./view.js";
 export type { BatchOptions, GroupOptions, GroupStatus, Work, WorkOptions } from "./worker.js";

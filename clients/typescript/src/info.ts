@@ -2,6 +2,9 @@
 
 import type { StreamSettings } from "./records.js";
 
+/** A stream's metadata: a JSON object of up to 1 KiB. In a change, the keys to set, and `null` for those to remove. */
+export type Meta = Record<string, unknown>;
+
 export interface ListedStream {
   name: string;
   contentType: string;
@@ -12,7 +15,7 @@ export interface ListedStream {
   closed: boolean;
   /** The size of all records that have been appended, even if they are trimmed. Not from `create`. */
   bytes?: number;
-  /** The time of a client's latest write or trim, in ms since 1970. Not from `create`. */
+  /** The time of a client's latest change, in ms since 1970. Not from `create`. */
   changedMs?: number;
 }
 
@@ -21,6 +24,10 @@ export interface StreamInfo extends ListedStream, Omit<StreamSettings, "contentT
   id: string;
   /** The stream's end, as a position to save. */
   nextOffset: string;
+  /** Only from `info`, and only if the stream has any. */
+  meta?: Meta;
+  /** Only from `info`: the number of the latest snapshot, if there has been one. */
+  snapshot?: number;
 }
 
 /** A stream as a node describes it. */
@@ -33,10 +40,12 @@ export interface Description extends Omit<ListedStream, "contentType" | "changed
   expires_at?: string;
   retention?: number;
   keep_last?: number;
+  meta?: Meta;
+  snapshot?: number;
 }
 
 export function toInfo(name: string, description: Description): StreamInfo {
-  const { id, first, next, closed, expires_at: expiresAt } = description;
+  const { id, first, next, closed, expires_at: expiresAt, meta, snapshot } = description;
   return {
     name,
     id,
@@ -51,5 +60,7 @@ export function toInfo(name: string, description: Description): StreamInfo {
     expiresAt: expiresAt === undefined ? undefined : new Date(expiresAt),
     retentionSeconds: description.retention,
     keepLast: description.keep_last,
+    ...(meta && { meta }),
+    ...(snapshot !== undefined && { snapshot }),
   };
 }

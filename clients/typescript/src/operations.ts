@@ -6,7 +6,8 @@
 import type { Item } from "./batch.js";
 import { laterDeletion, NO_DELETION } from "./cluster.js";
 import { FreshetError, hasCode } from "./error.js";
-import { type Description, type StreamInfo, toInfo } from "./info.js";
+import { type Description, type Meta, type StreamInfo, toInfo } from "./info.js";
+import { parseExactly, stringifyExactly } from "./json.js";
 import {
   appendFields,
   type EncodedRecord,
@@ -50,14 +51,21 @@ export interface Operation<Result = unknown, Reply = never> {
   tolerates?(error: FreshetError): boolean;
 }
 
+export interface MetaChange {
+  /** Keys to set in the stream's metadata, in the same commit. `null` removes a key. */
+  meta?: Meta;
+}
+
 /** The settings other than `contentType` are for the stream that the append creates. */
-export interface AtomicAppendOptions extends StreamSettings {
+export interface AtomicAppendOptions extends StreamSettings, MetaChange {
   /** Append only if the stream ends here. Otherwise it fails with `not_next`, which has the real `next`. */
   ifNext?: Position;
   /** Create the stream if it does not exist. */
   create?: boolean;
   /** Drop all earlier records, if and only if these are stored. It needs the right to trim. */
   trim?: boolean;
+  /** Mark the first record as the latest snapshot, for reads `from: "snapshot"`. It needs the right to trim. */
+  snapshot?: boolean;
   /** End the stream with these records. */
   close?: boolean;
   /** The headers of all the records, or a list with each one's. */
@@ -84,10 +92,11 @@ interface Claimed extends Description {
 
 export function create(
   stream: string,
-  settings: StreamSettings,
+  settings: StreamSettings & MetaChange,
 ): Operation<StreamInfo, Description> {
+  const meta = exactly(settings.meta);
   const encode = (last_deletion: string) =>
-    JSON.stringify({ create: { stream, ...encodeSettings(settings), last_deletion } });
+    stringifyExactly({ create: { stream, ...encodeSettings(settings), meta, last_deletion } })!;
   const correct = (refusal: FreshetError) => {
     const later = laterDeletion(refusal, undefined);
     return later && encode(later);
@@ -109,7 +118,7 @@ export function info(stream: string): Operation<StreamInfo, Description> {
 
 function destructive(kind: string, stream: string, fields?: object): Operation<void, unknown> {
   const item = ({ lastDeletion: last_deletion }: Opening): Item => {
-    const json = JSON.stringify({ [kind]: { stream, ...fields, last_deletion } });
+    const json = stringifyExactly({ [kind]: { stream, ...fields, last_deletion } })!;
     return { stream, effect: "destructive", json };
   };
   return { stream, looksUp: "stream", item, decode: () => {} };
@@ -125,10 +134,11 @@ export function remove(stream: string): Operation<void, unknown> {
 
 export function configure(
   stream: string,
-  change: SettingsChange,
+  change: SettingsChange & MetaChange,
 ): Operation<StreamInfo, Description> {
   const decode = (reply: Description) => toInfo(stream, reply);
-  return { ...destructive("configure", stream, encodeSettings(change)), decode };
+  const fields = { ...encodeSettings(change), meta: exactly(change.meta) };
+  return { ...destructive("configure", stream, fields), decode };
 }
 
 /** A claim names the epoch that it replaces, so that a late copy of it fences no later holder. */
@@ -162,7 +172,7 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
   #bytes = 0;
 
   constructor(stream: string, values: readonly unknown[], options: AtomicAppendOptions) {
-    const { ifNext, create = false, trim, close, headers } = options;
+    const { ifNext, create = false, trim, close, headers, meta, snapshot } = options;
     const hasOwnHeaders = Array.isArray(headers);
     if (!Array.isArray(values) || values.length === 0) throw invalid("give an array of records");
     if (hasOwnHeaders && headers.length !== values.length) {
@@ -175,8 +185,14 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
     this.looksUp = create ? "name" : "stream";
     this.#isJson = isJsonType(options.contentType);
     this.#ifNext = ifNext;
-    this.#isPlain = ifNext === undefined && !trim && !close;
-    const conditions = JSON.stringify({ if_next: ifNext, trim: trim || undefined, close });
+    this.#isPlain = ifNext === undefined && !trim && !close && !snapshot && meta === undefined;
+    const conditions = stringifyExactly({
+      if_next: ifNext,
+      trim: trim || undefined,
+      close,
+      meta: exactly(meta),
+      snapshot: snapshot || undefined,
+    })!;
     this.#fields =
       appendFields(options, create) + (this.#isPlain ? "" : `,${conditions.slice(1, -1)}`);
     this.records = Array.from(values, (value, place) =>
@@ -227,6 +243,14 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
   endsDoubt({ code, next = 0 }: FreshetError): boolean {
     return code === "closed" || (code === "not_next" && next > seqAt(this.#ifNext ?? Infinity));
   }
+}
+
+/** A copy of the patch. It throws for what JSON would turn into `null`, such as `NaN`, since that would remove a key. */
+function exactly(meta: Meta | undefined): Meta | undefined {
+  if (meta === undefined) return undefined;
+  const json = meta === null ? undefined : stringifyExactly(meta);
+  if (!json?.startsWith("{")) throw invalid("give the metadata as an object of JSON values");
+  return parseExactly(json) as Meta;
 }
 
 const invalid = (message: string) => new FreshetError({ code: "invalid", message });

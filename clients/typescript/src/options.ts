@@ -5,18 +5,21 @@ const SETTINGS = ["contentType", ...LIFE];
 const PRODUCER = [...SETTINGS, "create", "lingerMs", "maxInFlight", "slowCallMs", "bufferBytes"];
 const START = ["from", "last", "since"];
 const RANGE = [...START, "before", "until", "limit", "backwards"];
+const LIST = ["meta", "last", "depth", "since"];
 const CHANGES = ["from", "records", "keys", "onDeletionsForgotten", "signal"];
 const GROUP = [...CHANGES, "group", "worker", "leaseSeconds"];
 
 const KNOWN_OPTIONS = {
   Freshet: ["url", "direct", "token", "patienceMs", "fetch"],
-  create: SETTINGS,
+  create: [...SETTINGS, "meta"],
   fork: ["source", "before"],
-  configure: LIFE,
+  configure: [...LIFE, "meta"],
   producer: PRODUCER,
   claim: PRODUCER,
-  append: [...SETTINGS, "create", "ifNext", "trim", "close", "headers"],
+  append: [...SETTINGS, "create", "ifNext", "trim", "close", "headers", "meta", "snapshot"],
   "a producer's append": ["headers"],
+  list: LIST,
+  latest: [...LIST, "limit"],
   close: [],
   delete: [],
   erase: [],

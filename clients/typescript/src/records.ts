@@ -38,7 +38,7 @@ export interface StreamRecord<T = unknown> {
 
 /**
  * A `nextOffset`, for which another stream of the name answers `not_found`. Or a record's number,
- * in whichever stream has the name now.
+ * in whichever stream has the name now. A read or a tail can also begin at `"snapshot"`, the latest snapshot.
  */
 export type Position = string | number;
 
@@ -243,8 +243,7 @@ export function seqAt(position: Position): number {
 }
 
 export function decodeRecords<T>(stream: string, page: PageRecords): StreamRecord<T>[] {
-  const values = page.records ?? page.base64!.map(decodeBase64);
-  return values.map((value, place) => ({
+  return decodeValues(page).map((value, place) => ({
     stream,
     seq: page.first + place,
     nextOffset: offsetIn(page, page.first + place + 1),
@@ -252,6 +251,10 @@ export function decodeRecords<T>(stream: string, page: PageRecords): StreamRecor
     value: value as T,
     headers: page.headers?.[place] ?? NO_HEADERS,
   }));
+}
+
+export function decodeValues(page: PageRecords): unknown[] {
+  return page.records ?? page.base64!.map(decodeBase64);
 }
 
 function decodeBase64(text: string): Uint8Array {

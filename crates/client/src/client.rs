@@ -6,9 +6,11 @@ use freshet_core::erasure::{ErasedPage, RestoredFork};
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName, GroupStatus};
 use freshet_core::listing::{ListPage, ListedStream};
 use freshet_core::stream::{Answer, Chunk, Start};
+use freshet_core::view::View;
 use futures::stream::BoxStream;
 
 use crate::cluster::ClusterHandle;
+use crate::listing::ViewPage;
 use crate::producer::SharedDispatchers;
 use crate::{
     Config, Error, FeedWorker, Producer, ProducerConfig, Stream, batch, erasure, feed, listing,
@@ -111,6 +113,17 @@ impl Client {
         limit: usize,
     ) -> Result<ListPage, Error> {
         listing::page(&self.cluster, prefix, after, limit).await
+    }
+
+    /// Like [`Self::list`], with the streams that the `view` shows, and what it includes of each.
+    pub async fn view(
+        &self,
+        prefix: &str,
+        after: Option<StreamName>,
+        limit: usize,
+        view: View,
+    ) -> Result<ViewPage, Error> {
+        listing::fetch(&self.cluster, prefix, after, limit, view).await
     }
 
     /// [Erases](Stream::erase) one page of the streams whose names begin with `prefix`, which must not

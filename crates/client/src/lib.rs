@@ -67,6 +67,7 @@ pub use freshet_core::stream::{
     Create, Expiry, Info, Meta, OffsetTerm, Op, Page, Paging, ProducerId, Read, Refusal, Retention,
     Settings, SnapshotMark, Stamp, Start,
 };
+pub use freshet_core::view::View;
 pub use freshet_core::{
     BadHeaders, BadOffset, Bodies, Headers, MarkedOffset, Offset, OffsetMark, Record, Seq, Span,
     StreamId, StreamName, StreamTag, Timestamp,
@@ -80,6 +81,7 @@ pub use self::error::Error;
 pub use self::handshake::explain_tls;
 pub use self::in_hand::ChangeTicket;
 pub use self::last_refusal::LastRefusal;
+pub use self::listing::{ViewPage, ViewedStream};
 pub use self::producer::{Producer, ProducerConfig, Receipt};
 pub use self::stream::Stream;
 pub use self::worker::FeedWorker;

@@ -10,6 +10,32 @@ import { faults } from "./network.js";
 const { refuse, loseRequest, loseAnswer, loseAnswerWhile } = faults;
 
 export const cases = {
+  async "metadata goes with an append, and the latest streams come with theirs"({ connect, prefix }) {
+    const call = await connect();
+    for (const name of ["a", "b", "c", "c/tools"]) {
+      const meta = { title: `é ${name}`, unread: true };
+      await call("append", { stream: prefix + name, records: [0, name], create: true, meta });
+    }
+    const stream = `${prefix}a`;
+    await call("mergeMeta", { stream, meta: { unread: null } });
+    const tooLarge = call("append", { stream, records: [2], meta: { more: "x".repeat(1010) } });
+    await assert.rejects(tooLarge, { code: "meta_too_large" });
+    assert.deepEqual(await call("meta", { stream }), { title: "é a" });
+    assert.deepEqual(await call("latest", { prefix }), [
+      [stream, { title: "é a" }, "a"],
+      [`${prefix}c`, { title: "é c", unread: true }, "c"],
+    ]);
+  },
+
+  async "an append that is made together with others marks its own record as the snapshot"({ connect, stream }) {
+    const call = await connect();
+    await call("append", { stream, records: [0], create: true });
+    const appends = [[1], [2, 3], [4]].map((records) => call("append", { stream, records, snapshot: records[1] === 3 }));
+    const [, [first]] = await Promise.all(appends);
+    const { values } = await call("fromSnapshot", { stream });
+    assert.deepEqual([values.slice(0, 2), values.length], [[2, 3], 5 - first]);
+  },
+
   async "a producer's new stream takes one write, and a later record one call"({ connect, network, direct, stream }) {
     const call = await connect();
     const produce = (value) => call("produce", { stream, value, create: true, ttlSeconds: 3600 });

@@ -25,8 +25,8 @@ const commands = {
   appendAll: (client, { stream, values, create, contentType, ttlSeconds }) =>
     client.producer({ create, contentType, ttlSeconds }).appendAll(stream, values ?? givenLater(stream)),
   give: (_, { stream, values }) => waiting.get(stream)(values),
-  append: (client, { stream, records, ifNext, create, trim }) =>
-    client.append(stream, records, { ifNext, create, trim }).then(numbers),
+  append: (client, { stream, records, ifNext, create, trim, meta, snapshot }) =>
+    client.append(stream, records, { ifNext, create, trim, meta, snapshot }).then(numbers),
   async claim(client, { stream, holder }) {
     const claim = await client.claim(stream);
     holders.set(holder, claim);
@@ -48,6 +48,13 @@ const commands = {
     const onEnd = (_, error) => seen.push(error?.code ?? "closed");
     for await (const { value } of client.tail(streams, { onEnd })) seen.push(value);
     return seen;
+  },
+  mergeMeta: async (client, { stream, meta }) => void (await client.configure(stream, { meta })),
+  meta: async (client, { stream }) => (await client.info(stream)).meta,
+  fromSnapshot: (client, { stream }) => client.page(stream, { from: "snapshot" }).then(toPage),
+  async latest(client, { prefix }) {
+    const streams = await client.latest(prefix, { meta: true, last: true, depth: 1, limit: 2 });
+    return streams.map(({ name, meta, last }) => [name, meta, last]);
   },
   fork: (client, { stream, source }) => client.fork(stream, { source }),
   erase: async (client, { stream }) => (await client.erase(stream)).deleted,

@@ -93,6 +93,16 @@ async def perform(command, client, **fields):
             return [result.next_offset for result in await call(client.batch, items)]
         case "tail":
             return await tail(client, fields["streams"])
+        case "mergeMeta":
+            await call(client.configure, stream, **fields)
+        case "meta":
+            return (await call(client.info, stream)).meta
+        case "fromSnapshot":
+            page = await call(client.page, stream, from_offset="snapshot")
+            return {"values": [record.value for record in page.records], "more": page.more}
+        case "latest":
+            streams = await call(client.latest, fields["prefix"], meta=True, last=True, depth=1, limit=2)
+            return [[it.name, it.meta, it.last] for it in streams]
         case "fork":
             await call(client.fork, stream, **fields)
         case "erase":

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use freshet_client::{
     Ack, Answer, Append, Bodies, ClaimHolder, Client, Config, Configure, ContentType, Create,
-    Error, Expiry, Item, Op, Paging, ProducerConfig, Refusal, Seq, Start, StreamName,
+    Error, Expiry, Item, Meta, Op, Paging, ProducerConfig, Refusal, Seq, Start, StreamName, View,
+    ViewedStream,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -67,6 +68,8 @@ async fn produce(client: &Client, command: &Value) -> BoxFuture<'static, Outcome
 async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
     let stream = || client.stream(text(&command["stream"]));
     let number = |field: &str| command[field].as_u64();
+    let meta = || command.get("meta").map(|it| it.to_string().parse::<Meta>().unwrap());
+    let value = |bytes: &[u8]| serde_json::from_slice::<Value>(bytes).unwrap();
     Ok(match text(&command["command"]) {
         "append" => {
             let append = Append {
@@ -75,7 +78,9 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
                 trim: command["trim"] == true,
                 ..append(list(&command["records"]))
             };
-            numbers(stream()?.append_with(append).await?)
+            let stream = meta().into_iter().fold(stream()?, |it, patch| it.with_meta(patch));
+            let stream = if command["snapshot"] == true { stream.as_snapshot() } else { stream };
+            numbers(stream.append_with(append).await?)
         }
         "claim" => {
             let holder = stream()?.claim().await?;
@@ -97,7 +102,7 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
             };
             let from = number("from").map_or(Start::Oldest, |seq| Start::At(Seq(seq)));
             let page = stream()?.page(from, paging).await?;
-            let values = page.chunk.bodies().map(|it| serde_json::from_slice::<Value>(it).unwrap());
+            let values = page.chunk.bodies().map(value);
             json!({"values": Vec::from_iter(values), "more": page.more})
         }
         "configure" => {
@@ -118,6 +123,30 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
                 Ok(_) => json!("done"),
                 Err(error) => json!(code(&error)),
             }))
+        }
+        "mergeMeta" => json!(stream()?.merge_meta(meta().unwrap()).await?),
+        "meta" => value(stream()?.meta().await?.as_str().as_bytes()),
+        "fromSnapshot" => {
+            let chunk = stream()?.read(Start::Snapshot).await?;
+            json!({"values": Vec::from_iter(chunk.bodies().map(value)), "more": !chunk.is_up_to_date()})
+        }
+        "latest" => {
+            let view = View {
+                with_meta: true,
+                with_last: true,
+                is_shallow: true,
+                is_ordered: true,
+                ..View::default()
+            };
+            let page = client.view(text(&command["prefix"]), None, 2, view).await?;
+            let row = |it: ViewedStream| {
+                json!([
+                    it.listed.name,
+                    value(it.meta.unwrap().as_str().as_bytes()),
+                    value(&it.last.unwrap())
+                ])
+            };
+            page.streams.into_iter().map(row).collect()
         }
         "fork" => {
             stream()?.fork_from(&StreamName::new(text(&command["source"]))?, None).await?;
@@ -171,6 +200,7 @@ fn code(error: &Error) -> String {
         Error::Refused(Refusal::Overloaded(_)) => "overloaded",
         Error::Refused(Refusal::Unavailable) | Error::Unreachable(_) => "unavailable",
         Error::Rejected { status: 400 | 413, .. } => "invalid",
+        Error::Refused(Refusal::MetaTooLarge) => "meta_too_large",
         Error::Halted(_) => "halted",
         other => return format!("{other:?}"),
     };

@@ -10,8 +10,16 @@ from ._json import UnparsedJson
 from ._operations import Appended, AppendOptions
 from ._plain import Claim, Freshet, Producer
 from ._read import Page, PageRange, ReadRange
-from ._records import ListedStream, Record, SettingsChange, StreamInfo, StreamSettings
+from ._records import (
+    CreateOptions,
+    ListedStream,
+    Record,
+    SettingsChange,
+    StreamInfo,
+    StreamSettings,
+)
 from ._tail import Start
+from ._view import ListOptions, ViewedStream
 from ._work import AsyncWork, Work
 from ._worker import GroupStatus, WorkerStatus
 
@@ -27,10 +35,12 @@ __all__ = [
     "Change",
     "ChangeOptions",
     "Claim",
+    "CreateOptions",
     "Erased",
     "Freshet",
     "FreshetError",
     "GroupStatus",
+    "ListOptions",
     "ListedStream",
     "Page",
     "PageRange",
@@ -43,6 +53,7 @@ __all__ = [
     "StreamInfo",
     "StreamSettings",
     "UnparsedJson",
+    "ViewedStream",
     "Work",
     "WorkerStatus",
 ]

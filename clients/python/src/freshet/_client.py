@@ -7,11 +7,10 @@ from collections.abc import AsyncGenerator, AsyncIterable, Callable, Iterable, S
 from contextlib import AsyncExitStack, ExitStack, aclosing
 from functools import partial
 from typing import Any, Self, Unpack
-from urllib.parse import urlencode
 
 import httpx
 
-from . import _tail, _timing
+from . import _tail, _timing, _view
 from ._batch import last_deletion_of
 from ._batch_items import BatchItem, BatchResult, to_operation
 from ._cluster import LAST_DELETION_HEADER, Cluster, Request, Token
@@ -35,19 +34,19 @@ from ._process import ProcessLocal, current_process
 from ._read import Page, PageRange, ReadPage, ReadRange, read
 from ._records import (
     ANY_STREAM,
+    CreateOptions,
     Headers,
-    ListedStream,
     Record,
     SettingsChange,
     StreamInfo,
     StreamSettings,
     check_options,
-    decode_listed,
     offset_at,
     stream_path,
 )
 from ._stream_queue import Outcome, QueuedRecord, RecordSequence
 from ._tail import Delivery, OnEnd, Start, TailSources
+from ._view import ListOptions, ViewedStream
 from ._work import AsyncWork
 from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler, GroupStatus, GroupWorker, group_status
 
@@ -199,12 +198,12 @@ class AsyncFreshet:
         """
         return AsyncProducer(self._handles(options))
 
-    async def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
+    async def create(self, stream: str, **settings: Unpack[CreateOptions]) -> StreamInfo:
         """Creates a stream. It is no error if the stream exists with the same settings."""
         return await self._executors.get().one(Create(stream, settings))
 
     async def configure(self, stream: str, **change: Unpack[SettingsChange]) -> StreamInfo:
-        """Changes a stream's expiry or retention. It needs the right to trim, for an expiry to delete."""
+        """Changes a stream's expiry, retention or metadata. A setting needs the right to trim."""
         return await self._executors.get().one(Configure(stream, change))
 
     async def append(
@@ -284,9 +283,17 @@ class AsyncFreshet:
         """How far behind the workers of `group` are, which follow `prefix`."""
         return await group_status(self._cluster, prefix, group)
 
-    async def list(self, prefix: str = "") -> AsyncGenerator[ListedStream, None]:
+    async def latest(
+        self, prefix: str, *, limit: int = 1000, **options: Unpack[ListOptions]
+    ) -> Sequence[ViewedStream]:
+        """The streams under `prefix` that have changed last, newest first. It may have 20,000."""
+        return await _view.latest(self._cluster, prefix, limit, options)
+
+    async def list(
+        self, prefix: str = "", **options: Unpack[ListOptions]
+    ) -> AsyncGenerator[ViewedStream, None]:
         """Yields the streams whose names begin with `prefix`, in the order of their names."""
-        async for page in self._list_pages(prefix):
+        async for page in _view.pages(self._cluster, prefix, options):
             for stream in page:
                 yield stream
 
@@ -419,14 +426,6 @@ class AsyncFreshet:
         # The client may be closed before the event loop has closed the worker's generator.
         self._on_close.get().push_async_callback(worker.leave)
         return worker
-
-    async def _list_pages(self, prefix: str) -> AsyncGenerator[Iterable[ListedStream], None]:
-        after = ""
-        while after is not None:
-            path = f"/v1/streams?{urlencode({'prefix': prefix, 'after': after})}"
-            page = await self._cluster.call_with_retries(Request("GET", path))
-            yield map(decode_listed, page["streams"])
-            after = page["next_after"]
 
 
 async def _iterate(values: Iterable[Any]) -> AsyncGenerator[Any, None]:

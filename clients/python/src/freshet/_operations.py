@@ -14,15 +14,16 @@ from ._batch import Item
 from ._cluster import NO_DELETION
 from ._error import DeletedSince, FreshetError
 from ._records import (
+    CreateOptions,
     Headers,
     SettingsChange,
     StreamInfo,
-    StreamSettings,
     append_fields,
     check_name,
     check_options,
     decode_info,
     encode_change,
+    encode_meta,
     encode_record,
     encode_settings,
     is_json_type,
@@ -42,7 +43,7 @@ _MAX_BASE64_RECORDS = 10_000
 TakeStamp = Callable[[str], str]
 
 
-class AppendOptions(StreamSettings, total=False):
+class AppendOptions(CreateOptions, total=False):
     """The settings other than `content_type` are for the stream that the append creates."""
 
     if_next: int | str | None
@@ -52,6 +53,8 @@ class AppendOptions(StreamSettings, total=False):
     """Create the stream if it does not exist."""
     trim: bool
     """Drop all earlier records, if and only if these are stored. It needs the right to trim."""
+    snapshot: bool
+    """Mark the first record as the latest snapshot. It needs the right to trim."""
     close: bool
     """End the stream with these records."""
     headers: Headers | Sequence[Headers | None] | None
@@ -102,10 +105,10 @@ class Inspect(Operation[StreamInfo]):
 
 
 class Create(Inspect):
-    def __init__(self, stream: str, settings: StreamSettings) -> None:
+    def __init__(self, stream: str, settings: CreateOptions) -> None:
         super().__init__(stream)
         # The node rejects a misspelt setting, so that is passed on as it is.
-        self._fields = {**settings, **encode_settings(settings)}
+        self._fields = {**settings, **encode_settings(settings), **encode_meta(settings)}
 
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         def encode(last_deletion: str) -> str:
@@ -192,7 +195,10 @@ class AtomicAppend(Operation[Appended]):
         self.looks_up = "name" if options.get("create") else "stream"
         self._is_json = is_json_type(options)
         self._if_next = options.get("if_next")
-        conditions = "".join(f',"{flag}":true' for flag in ("trim", "close") if options.get(flag))
+        flags = ("trim", "close", "snapshot")
+        conditions = "".join(f',"{flag}":true' for flag in flags if options.get(flag))
+        if meta := encode_meta(options):
+            conditions += f",{json.dumps(meta)[1:-1]}"
         if self._if_next is not None:
             conditions += f',"if_next":{json.dumps(self._if_next)}'
         self._is_plain = not conditions

@@ -16,7 +16,7 @@ from typing import Any, Self, Unpack
 
 import httpx
 
-from . import _tail, _timing
+from . import _tail, _timing, _view
 from ._batch_items import BatchItem, BatchResult
 from ._client import AsyncFreshet
 from ._cluster import Token
@@ -30,9 +30,10 @@ from ._operations import Appended, AppendOptions
 from ._process import ProcessLocal
 from ._read import Page, PageRange, ReadRange, read
 from ._receipt import Receipt
-from ._records import Headers, ListedStream, Record, SettingsChange, StreamInfo, StreamSettings
+from ._records import CreateOptions, Headers, Record, SettingsChange, StreamInfo
 from ._stream_queue import QueuedRecord, RecordSequence
 from ._tail import OnEnd, Start, TailSources
+from ._view import ListOptions, ViewedStream
 from ._work import Work, until_client_is_closed
 from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler, GroupStatus
 
@@ -198,7 +199,7 @@ class Freshet:
     def producer(self, **options: Unpack[ProducerOptions]) -> Producer:
         return Producer(self._threads, self._client._handles(options))
 
-    def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
+    def create(self, stream: str, **settings: Unpack[CreateOptions]) -> StreamInfo:
         return self._thread.run(self._client.create(stream, **settings))
 
     def configure(self, stream: str, **change: Unpack[SettingsChange]) -> StreamInfo:
@@ -226,8 +227,15 @@ class Freshet:
     def group_status(self, prefix: str, *, group: str) -> GroupStatus:
         return self._thread.run(self._client.group_status(prefix, group=group))
 
-    def list(self, prefix: str = "") -> Generator[ListedStream, None, None]:
-        for page in self._thread.iterate(self._client._list_pages(prefix)):
+    def latest(
+        self, prefix: str, *, limit: int = 1000, **options: Unpack[ListOptions]
+    ) -> Sequence[ViewedStream]:
+        return self._thread.run(self._client.latest(prefix, limit=limit, **options))
+
+    def list(
+        self, prefix: str = "", **options: Unpack[ListOptions]
+    ) -> Generator[ViewedStream, None, None]:
+        for page in self._thread.iterate(_view.pages(self._client._cluster, prefix, options)):
             yield from page
 
     def read(self, stream: str, **wanted: Unpack[ReadRange]) -> Generator[Record, None, None]:

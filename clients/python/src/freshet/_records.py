@@ -3,7 +3,7 @@
 import json
 import re
 from base64 import b64decode, b64encode
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from itertools import chain, count
@@ -43,7 +43,16 @@ class StreamSettings(TypedDict, total=False):
     """The retention spares this many of the newest records, whatever their age."""
 
 
-class SettingsChange(TypedDict, total=False):
+class MetaChange(TypedDict, total=False):
+    meta: Mapping[str, Any]
+    """Keys to set in the stream's metadata, in the same commit. `None` removes a key."""
+
+
+class CreateOptions(StreamSettings, MetaChange, total=False):
+    pass
+
+
+class SettingsChange(MetaChange, total=False):
     """The settings to change. Those that are `None` are removed, and those that are absent stay."""
 
     ttl: int | None
@@ -80,7 +89,7 @@ class ListedStream:
     bytes: int | None
     """The size of all records that have been appended, even if trimmed. `None` from `create`."""
     changed_ms: int | None
-    """The time of a client's latest write or trim, in ms since 1970. `None` from `create`."""
+    """The time of a client's latest change, in ms since 1970. `None` from `create`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,6 +102,10 @@ class StreamInfo(ListedStream):
     next_offset: str
     """The stream's end, as a position to save."""
     keep_last: int | None = None
+    meta: dict[str, Any] | None = None
+    """Only from `info`, and only if the stream has any."""
+    snapshot: int | None = None
+    """Only from `info`: the number of the latest snapshot, if there has been one."""
 
 
 def check_options(taker: str, given: Mapping[str, object], known: Collection[str]) -> None:
@@ -128,9 +141,19 @@ def encode_settings(settings: StreamSettings) -> dict[str, Any]:
 
 def encode_change(change: SettingsChange) -> dict[str, Any]:
     check_options("configure", change, SettingsChange.__optional_keys__)
-    return {
+    fields = {
         name: encode_time(it) if isinstance(it, datetime) else it for name, it in change.items()
     }
+    return fields | encode_meta(change)
+
+
+def encode_meta(change: MetaChange) -> dict[str, Any]:
+    """The field for a change's metadata, if it has any. Raises for what is no object of JSON values."""
+    if (meta := change.get("meta")) is None:
+        return {}
+    if not isinstance(meta, Mapping):
+        raise FreshetError("invalid", "give the metadata as a dict of JSON values")
+    return {"meta": json.loads(_to_json(dict(meta)))}
 
 
 def is_json_type(settings: StreamSettings) -> bool:
@@ -203,8 +226,13 @@ def seq_at(position: int | str) -> int:
     return int(position.partition("_")[0]) if isinstance(position, str) else position
 
 
+def decode_values(page: dict[str, Any]) -> Iterable[Any]:
+    values: Iterable[Any] = page["records"] if "records" in page else map(b64decode, page["base64"])
+    return values
+
+
 def decode_records(stream: str, page: dict[str, Any]) -> list[Record]:
-    values = page["records"] if "records" in page else map(b64decode, page["base64"])
+    values = decode_values(page)
     headers = page.get("headers") or [{} for _ in page["timestamps_ms"]]
     next_offsets = (offset_in(page, seq) for seq in count(page["first"] + 1))
     columns = zip(count(page["first"]), page["timestamps_ms"], values, headers, next_offsets)
@@ -239,4 +267,6 @@ def decode_info(name: str, fields: dict[str, Any]) -> StreamInfo:
         retention=fields.get("retention"),
         next_offset=fields["next_offset"],
         keep_last=fields.get("keep_last"),
+        meta=fields.get("meta"),
+        snapshot=fields.get("snapshot"),
     )

@@ -22,7 +22,7 @@ class Start(TypedDict, total=False):
     """Where to begin: at most one of these. By default, at the oldest record."""
 
     from_offset: str
-    """At a saved `next_offset`. Another stream of the name answers `not_found`."""
+    """At a saved `next_offset`, which another stream of the name refuses, or at `"snapshot"`."""
     from_seq: int
     """At the record with this number, in whichever stream has the name now."""
     last: int

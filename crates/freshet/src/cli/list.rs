@@ -1,12 +1,14 @@
 //! `freshet ls`: the streams whose names have some beginning.
 
 use clap::Args;
-use freshet_client::{ListedStream, StreamName};
-use serde_json::json;
+use freshet_client::{ListedStream, Meta, StreamName, Timestamp, View, ViewedStream};
+use serde::Serialize;
+use serde_json::{Value, json};
 
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
 use super::output::{OutputFormat, time};
+use super::read::since;
 
 #[derive(Args)]
 pub struct ListFlags {
@@ -22,28 +24,58 @@ pub struct ListFlags {
     /// Show each one's count of records, its bytes, its last change, its state and its type too
     #[arg(short, long)]
     long: bool,
+    /// Only the streams that changed at a time or later, such as 2030-01-31T12:00:00Z, or 15m for that long ago
+    #[arg(long, value_name = "WHEN", value_parser = since)]
+    since: Option<Timestamp>,
+    /// With 1, only the names that have no / after the prefix
+    #[arg(long, value_parser = ["1"])]
+    depth: Option<String>,
+    /// With `changed`, the streams that changed last, newest first, and at most 1,000
+    #[arg(long, value_parser = ["name", "changed"], default_value = "name")]
+    order: String,
+    /// Show each one's metadata, its last record, or both
+    #[arg(long, value_parser = ["meta", "last"], value_delimiter = ',')]
+    include: Vec<String>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
     connection: ConnectionFlags,
 }
 
+#[derive(Serialize)]
+struct DescribedStream {
+    #[serde(flatten)]
+    described: Value,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    meta: Option<Meta>,
+    /// The last record as text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last: Option<String>,
+}
+
 pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
     let client = flags.connection.open().await?;
+    let view = View {
+        with_meta: flags.include.iter().any(|it| it == "meta"),
+        with_last: flags.include.iter().any(|it| it == "last"),
+        is_shallow: flags.depth.is_some(),
+        is_ordered: flags.order == "changed",
+        since: flags.since.unwrap_or_default(),
+    };
     let mut after = flags.after;
     let mut wanted = flags.limit.unwrap_or(usize::MAX);
     let mut found_any = false;
     while wanted > 0 {
-        let page = client.list(&flags.prefix, after, wanted).await;
+        let page = client.view(&flags.prefix, after, wanted, view).await;
         let page = page.map_err(CommandFailure::from)?;
         found_any |= !page.streams.is_empty();
         wanted = wanted.saturating_sub(page.streams.len());
-        for listed in page.streams {
+        for ViewedStream { listed, meta, last } in page.streams {
             let ListedStream { name, content_type, first, next, closed, bytes, changed_ms } =
                 listed;
             let records = next - first;
             let state = if closed { "closed" } else { "open" };
-            let text = match flags.long {
+            let mut text = match flags.long {
                 true => format!(
                     "{records:>10}  {bytes:>13}  {}  {state:6}  {:24}  {name}",
                     time(changed_ms),
@@ -60,7 +92,12 @@ pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
                 "bytes": bytes,
                 "changed_ms": changed_ms,
             });
-            flags.format.print(described, text)?;
+            let last = last.map(|record| String::from_utf8_lossy(&record).into_owned());
+            text.extend(meta.iter().map(|meta| format!("  {meta}")));
+            text.extend(last.iter().map(|record| format!("  {record:?}")));
+            flags
+                .format
+                .print(serde_json::to_string(&DescribedStream { described, meta, last })?, text)?;
         }
         after = page.next_after;
         if after.is_none() {

@@ -11,7 +11,6 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
-use serde_json::Value;
 
 use crate::timing;
 
@@ -24,7 +23,7 @@ pub struct OutputFormat {
 
 impl OutputFormat {
     /// Unlike `println!`, this does not panic when the pipe is closed.
-    pub fn print(self, json: Value, text: impl Display) -> anyhow::Result<()> {
+    pub fn print(self, json: impl Display, text: impl Display) -> anyhow::Result<()> {
         Ok(if self.json { writeln!(stdout(), "{json}") } else { writeln!(stdout(), "{text}") }?)
     }
 }
