@@ -173,6 +173,13 @@ impl Node {
         self.streams(Tenant::DEFAULT).list(prefix, after, limit).await
     }
 
+    /// The node that owns the stream's shard, as far as this node knows.
+    pub fn owner_of(&self, name: &StreamName) -> Option<NodeEpoch> {
+        let context = &self.supervisor.context;
+        let hash = context.hash(name);
+        context.map_watcher.peek(|map| map.shard_of(hash).owner())
+    }
+
     pub fn map(&self) -> Arc<ClusterMap> {
         self.supervisor.context.map()
     }

@@ -41,7 +41,10 @@ use freshet_peer::KeyedUpdates;
 use freshet_peer::wire::{CallAnswer, PeerResponse, Update};
 use futures::future::BoxFuture;
 
-pub use self::calls::{BatchedCall, CallFuture, OrderedCalls, OutcomesFuture};
+pub use self::calls::{
+    AnswerInbox, Answered, BatchedCall, CallFuture, OrderedCalls, OutcomesFuture, SubmittedCalls,
+    UnsentCall,
+};
 use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;
 pub use self::feed::{Feed, FeedPage, PageRest};

@@ -1,5 +1,6 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::erasure::{
@@ -18,6 +19,7 @@ use freshet_peer::admission::Requester;
 use freshet_peer::wire::CallKind;
 use futures::future::try_join_all;
 
+use crate::calls::{AnswerInbox, SubmittedCalls, UnsentCall};
 use crate::{CallFuture, Erasure, FanOut, Feed, OrderedCalls, Relay, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
@@ -39,6 +41,15 @@ impl<'a> Streams<'a> {
     /// Like [`Self::call`], but refused unless the stream meets the `terms`.
     pub fn call_conditional(self, name: StreamName, op: Op, terms: Terms) -> CallFuture {
         self.relay.calls.submit_conditional(self.requester, name, CallKind::Do(op), terms)
+    }
+
+    /// Empties `calls`, and starts them in their order. The answer to each goes to `inbox`, with the call's ticket.
+    pub fn call_into(
+        self,
+        calls: &mut Vec<(u64, UnsentCall)>,
+        inbox: &Arc<AnswerInbox>,
+    ) -> SubmittedCalls {
+        self.relay.calls.submit_to_inbox(self.requester, calls, inbox)
     }
 
     /// Notes that a request has been refused, and its client told to try again after `retry_after`. The TTLs of its

@@ -63,6 +63,12 @@ struct EarlierSteps {
     waits: CallWaits,
 }
 
+impl From<TimedStep> for Timeline {
+    fn from(step: TimedStep) -> Self {
+        Self { last: Some(step), earlier: None }
+    }
+}
+
 impl EarlierSteps {
     fn add(&mut self, TimedStep { submitted, end }: &TimedStep) {
         self.first_submitted.get_or_insert(*submitted);

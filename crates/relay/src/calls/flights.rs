@@ -147,8 +147,8 @@ impl CallFlight {
             && let Some((key, outcome, tag, waits)) = answers.next()
         {
             answered.iter_mut().for_each(|answered| answered.note(key));
-            board.fill(self.place_of(key.serial), (outcome, tag));
             board.step.end = StepEnd { at: now, waits, owner, stream: Some(key.hash) };
+            board.fill(self.place_of(key.serial), (outcome, tag));
         }
         board.take_due_waker()
     }

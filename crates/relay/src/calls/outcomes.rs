@@ -1,6 +1,7 @@
 //! The outcomes of calls that were submitted together, on their way to whoever submitted them.
 //!
-//! The calls share one [`OutcomeBoard`], and the submitter is woken once, when the board is full.
+//! The calls share one [`OutcomeBoard`], and the submitter is woken once, when the board is full. A board
+//! for an [inbox](super::inbox) keeps no outcomes, and passes each on as it comes.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -13,6 +14,7 @@ use freshet_host::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
+use super::inbox::{AnswerInbox, Answered};
 use crate::timeline::{StepEnd, TimedStep};
 
 /// An outcome, and the tag that makes offsets of its numbers. A refusal does not name its stream.
@@ -28,21 +30,40 @@ pub(super) struct BoardState {
     unseen_reads: SmallVec<[usize; 2]>,
     submitter: Option<Waker>,
     is_abandoned: bool,
+    /// The inbox that takes the place of `places`, and the ticket of each call that has not been cancelled.
+    inbox: Option<(Arc<AnswerInbox>, Vec<Option<u64>>)>,
     /// Its end is that of the latest call to have got its outcome.
     pub step: TimedStep,
 }
 
 impl OutcomeBoard {
     pub fn new(calls: usize, now: Instant) -> (Arc<Self>, OutcomesFuture) {
-        let board = Arc::new(Self(Mutex::new(BoardState {
-            places: std::iter::repeat_with(|| None).take(calls).collect(),
-            empty_places: calls,
+        let board = Self::with(calls, None, now);
+        (board.clone(), OutcomesFuture(board))
+    }
+
+    pub fn for_inbox(
+        inbox: &Arc<AnswerInbox>,
+        tickets: Vec<Option<u64>>,
+        now: Instant,
+    ) -> Arc<Self> {
+        Self::with(0, Some((inbox.clone(), tickets)), now)
+    }
+
+    fn with(
+        places: usize,
+        inbox: Option<(Arc<AnswerInbox>, Vec<Option<u64>>)>,
+        now: Instant,
+    ) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(BoardState {
+            places: std::iter::repeat_with(|| None).take(places).collect(),
+            empty_places: places,
             unseen_reads: SmallVec::new(),
             submitter: None,
             is_abandoned: false,
+            inbox,
             step: TimedStep { submitted: now, end: StepEnd { at: now, ..StepEnd::default() } },
-        })));
-        (board.clone(), OutcomesFuture(board))
+        })))
     }
 
     pub fn lock(&self) -> MutexGuard<'_, BoardState> {
@@ -61,7 +82,15 @@ impl OutcomeBoard {
 }
 
 impl BoardState {
+    /// The end of [`Self::step`] must be this call's by now.
     pub fn fill(&mut self, place: usize, outcome: TaggedOutcome) {
+        if let Some((inbox, tickets)) = &mut self.inbox {
+            let Some(ticket) = tickets[place].take() else { return };
+            let ((outcome, tag), timeline) = (outcome, self.step.into());
+            let submitter = inbox.put(Answered { ticket, outcome, tag, timeline });
+            self.submitter = submitter.or(self.submitter.take());
+            return;
+        }
         if self.is_abandoned {
             return;
         }
@@ -71,6 +100,15 @@ impl BoardState {
         let earlier = self.places[place].replace(outcome);
         assert!(earlier.is_none(), "a call must have only one outcome");
         self.empty_places -= 1;
+    }
+
+    /// Gives up one call of a board for an inbox.
+    pub fn cancel(&mut self, place: usize) {
+        self.inbox.iter_mut().for_each(|(_, tickets)| tickets[place] = None);
+    }
+
+    fn is_awaited(&self, place: usize) -> bool {
+        self.inbox.as_ref().map_or(!self.is_abandoned, |(_, tickets)| tickets[place].is_some())
     }
 
     /// The submitter's waker, if it has anything to do.
@@ -105,7 +143,7 @@ impl OutcomeSender {
 
     /// Whether the submitter has stopped waiting.
     pub fn is_closed(&self) -> bool {
-        self.board.as_ref().is_none_or(|board| board.lock().is_abandoned)
+        self.board.as_ref().is_none_or(|board| !board.lock().is_awaited(self.place))
     }
 }
 

@@ -249,7 +249,9 @@ impl PacedOwner {
         // New calls join a flow while its resource is short, so under a steady load it never stays empty.
         self.flows.retain(|_, flow| !flow.calls.is_empty() || now < flow.paced_until);
         self.catch_ups.retain(|&tenant, catch_up| {
-            let is_busy = was_slow || !scheduler.delay(tenant, Patience::Waits).is_zero();
+            let is_busy = was_slow
+                || !scheduler.delay(tenant, Patience::Waits).is_zero()
+                || !scheduler.saturated_for().is_zero();
             let pace = if is_busy { CatchUpPace::BUSY } else { CatchUpPace::IDLE };
             catch_up.advance(now, pace, released);
             !catch_up.calls.is_empty()

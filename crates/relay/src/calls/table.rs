@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 use super::flights::{Arrivals, CallFlight, LinkFlights, Submission, is_tail};
 use super::group::OrderGroup;
 use super::hold_signal::HoldSignal;
+use super::inbox::{AnswerInbox, SubmittedCalls, UnsentCall};
 use super::outcomes::{CallFuture, OutcomeBoard, OutcomeSender, OutcomesFuture};
 use super::pacer::CallPacer;
 use super::pending::{CallOrigin, RelayedCall, deadline_at_owner};
@@ -94,26 +95,55 @@ impl CallTable {
         kind: CallKind,
         terms: Terms,
     ) -> CallFuture {
-        let call = NewCall { name, kind, terms, is_in_group: false };
+        self.submit_unsent(requester, UnsentCall::of_kind(name, kind, terms))
+    }
+
+    pub fn submit_unsent(&self, requester: Requester, UnsentCall(call): UnsentCall) -> CallFuture {
         self.submit_all(requester, None, [call].into_iter()).into_single()
     }
 
-    /// Starts calls in their order. Each owner's part goes in one flight, but for the calls that have to wait.
+    /// Starts calls whose answers go to `inbox`, each with its ticket.
+    pub fn submit_to_inbox(
+        &self,
+        requester: Requester,
+        calls: &mut Vec<(u64, UnsentCall)>,
+        inbox: &Arc<AnswerInbox>,
+    ) -> SubmittedCalls {
+        let now = self.context.host.now();
+        let board =
+            OutcomeBoard::for_inbox(inbox, calls.iter().map(|it| Some(it.0)).collect(), now);
+        self.start(requester, None, calls.drain(..).map(|(_, UnsentCall(call))| call), &board, now);
+        SubmittedCalls(board)
+    }
+
     pub(super) fn submit_all(
         &self,
         requester: Requester,
         group: Option<&OrderGroup>,
         calls: impl ExactSizeIterator<Item = NewCall>,
     ) -> OutcomesFuture {
+        let now = self.context.host.now();
+        let (board, outcomes) = OutcomeBoard::new(calls.len(), now);
+        self.start(requester, group, calls, &board, now);
+        outcomes
+    }
+
+    /// Starts calls in their order. Each owner's part goes in one flight, but for the calls that have to wait.
+    fn start(
+        &self,
+        requester: Requester,
+        group: Option<&OrderGroup>,
+        calls: impl ExactSizeIterator<Item = NewCall>,
+        board: &Arc<OutcomeBoard>,
+        now: Instant,
+    ) {
         let Requester { tenant, patience, arrived, .. } = requester;
-        let (now, node, places) =
-            (self.context.host.now(), self.pool.table.own_epoch(), calls.len());
+        let (node, places) = (self.pool.table.own_epoch(), calls.len());
         let deadline = requester.deadline(now);
         let origin =
             CallOrigin { patience, arrived, submitted: now, deadline, group: group.cloned() };
-        let (board, outcomes) = OutcomeBoard::new(places, now);
         let first_serial = self.next_serial.fetch_add(places as u64, Relaxed);
-        let submission = Submission { origin: &origin, board: &board, first_serial, places };
+        let submission = Submission { origin: &origin, board, first_serial, places };
 
         let routes = self.routes();
         let mut parts = SmallVec::<[OwnerPart; 4]>::new();
@@ -130,7 +160,7 @@ impl CallTable {
             if call.needs_v3() && self.context.map().version() < ClusterVersion::V3 {
                 // Its client may have heard of the version from a node whose map is newer.
                 self.context.map_watcher.refresh_soon();
-                let outcome = OutcomeSender::new(&board, place);
+                let outcome = OutcomeSender::new(board, place);
                 let call = RelayedCall::new(hash, call, &origin, outcome, self.memory());
                 call.complete(&self.context, Err(Refusal::Unavailable));
                 continue;
@@ -157,7 +187,7 @@ impl CallTable {
                 }
                 _ => {
                     waiting_streams.insert(hash);
-                    waiting.push((hash, call, OutcomeSender::new(&board, place)));
+                    waiting.push((hash, call, OutcomeSender::new(board, place)));
                 }
             }
         }
@@ -188,7 +218,6 @@ impl CallTable {
                 &origin,
             );
         }
-        outcomes
     }
 
     /// Whether a new call can be sent over a link that is ready, without joining its stream's queue.

@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use freshet_core::stream::Chunk;
 use freshet_membership::prefetch::prefetch;
@@ -44,10 +45,13 @@ impl<T: AsRef<Tail> + AsMut<Tail>> TailSet<T> {
         self.occupied == 0
     }
 
-    /// Puts `value` into an empty slot. Gives it back if its tail has more to do than wait for updates.
+    /// Puts `value` into an empty slot, which may lie beyond the last. Gives it back if its tail has more to do than wait for updates.
     pub fn insert(&mut self, slot: usize, value: T) -> Option<T> {
         if !value.as_ref().awaits_only_updates() {
             return Some(value);
+        }
+        if slot >= self.slots.len() {
+            self.slots.resize_with(slot + 1, || None);
         }
         value.as_ref().buffer().report_to(&self.ready, slot as u32);
         assert!(self.slots[slot].replace(value).is_none(), "a slot holds one tail");
@@ -55,16 +59,29 @@ impl<T: AsRef<Tail> + AsMut<Tail>> TailSet<T> {
         None
     }
 
+    pub fn remove(&mut self, slot: usize) -> Option<T> {
+        self.slots.get_mut(slot)?.take().inspect(|_| self.occupied -= 1)
+    }
+
     /// Waits until [`Self::take_chunks`] may have something to give. Cancel safe.
     pub async fn until_ready(&mut self) {
+        poll_fn(|context| self.poll_ready(context)).await;
+    }
+
+    pub fn poll_ready(&mut self, context: &Context<'_>) -> Poll<()> {
         if self.served == self.due.len() {
             self.due.clear();
             self.served = 0;
-            poll_fn(|context| self.ready.poll(context, &mut self.due)).await;
+            ready!(self.ready.poll(context, &mut self.due));
+            // A slot that has changed hands may be named twice.
+            self.due.sort_unstable();
+            self.due.dedup();
         }
+        Poll::Ready(())
     }
 
-    /// Gives `deliver` the next chunk of each tail that was ready, for as long as it returns true.
+    /// Gives `deliver` the next chunk of each tail that was ready, for as long as it returns true. No tail has two chunks in one call.
+    ///
     /// Returns the values that have left the set, since their tails must read or have ended.
     pub fn take_chunks(&mut self, mut deliver: impl FnMut(&mut T, Chunk) -> bool) -> Vec<T> {
         let mut refund = self.subscriptions.memory.refund();

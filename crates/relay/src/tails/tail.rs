@@ -21,12 +21,13 @@ use freshet_membership::timing::relay::{
 };
 use freshet_peer::admission::Requester;
 use freshet_peer::wire::{CallKind, Update};
+use futures::FutureExt;
 
 use super::buffer::UpdateBuffer;
 use super::memory::Refund;
 use super::subscriptions::Subscriptions;
 use super::wakeups::Wakeups;
-use crate::calls::CallFuture;
+use crate::calls::{CallFuture, UnsentCall};
 
 /// Gives a stream's records in order, as they become durable.
 pub struct Tail {
@@ -114,11 +115,6 @@ impl Tail {
         self.tag
     }
 
-    /// This reader's stand-in, for `Node::stand_in_for_reader`.
-    pub fn stand_in(&self) -> Option<Self> {
-        Self::standing_in(&self.subscriptions, &self.name)
-    }
-
     /// Makes a tail that begins at a time also skip the records that are yet to be stored before that time.
     /// Empty chunks tell how far it has got, so its chunks need not follow on from each other.
     pub fn skipping_early_records(mut self) -> Self {
@@ -142,6 +138,23 @@ impl Tail {
                 return Ok(chunk);
             }
         }
+    }
+
+    /// The read with which a new tail begins, for a caller that submits many calls together. Its outcome must go to
+    /// [`Self::take_first_read`]. If the tail is dropped before that, the call must be cancelled first.
+    pub fn first_read(&mut self) -> UnsentCall {
+        self.requester.arrived = None;
+        self.subscription(self.from)
+    }
+
+    /// What the first call of [`Self::next`] would give. `None` means that the caller must make that call after all.
+    pub fn take_first_read(
+        &mut self,
+        outcome: Outcome,
+        tag: StreamTag,
+    ) -> Option<Result<Chunk, Refusal>> {
+        let chunk = self.take_read(outcome, tag).now_or_never()?;
+        chunk.map(|chunk| chunk.and_then(|chunk| self.advance(chunk))).transpose()
     }
 
     /// Like [`Self::next`], but takes only pushed updates. Gives `None` as soon as a read is needed.
@@ -290,8 +303,16 @@ impl Tail {
             self.pending_read = Some(self.subscribe(self.from));
         }
         let (outcome, tag) = self.pending_read.as_mut().expect("it was just set").tagged().await;
-        self.tag = tag;
         self.pending_read = None;
+        self.take_read(outcome, tag).await
+    }
+
+    async fn take_read(
+        &mut self,
+        outcome: Outcome,
+        tag: StreamTag,
+    ) -> Result<Option<Chunk>, Refusal> {
+        self.tag = tag;
         if let Err(Refusal::Trimmed { first }) = outcome
             && self.from == Start::At(self.backlog.start)
             && first <= self.backlog.end
@@ -338,17 +359,22 @@ impl Tail {
         }
     }
 
-    /// Starts a read that also subscribes. Once the tail has met a stream, it reads no other.
     fn subscribe(&mut self, from: Start) -> CallFuture {
+        let requester = Requester { arrived: self.requester.arrived.take(), ..self.requester };
+        let call = self.subscription(from);
+        self.subscriptions.calls.submit_unsent(requester, call)
+    }
+
+    /// A read that also subscribes. Once the tail has met a stream, it reads no other.
+    fn subscription(&mut self, from: Start) -> UnsentCall {
         self.subscriptions.listen(&self.name, self.hash, self.index);
         self.is_caught_up = false;
         let read = Read { from, stream: self.info.as_ref().map(|info| info.id), paging: None };
         let as_of = self.records_before.as_deref().filter(|_| matches!(from, Start::Time(_)));
         let kind = CallKind::Subscribe(read, as_of.map(|&(_, moment)| moment));
-        let requester = Requester { arrived: self.requester.arrived.take(), ..self.requester };
         self.offset.take_if(|_| read.stream.is_some());
         let terms = Terms::requiring(self.offset.as_deref().copied());
-        self.subscriptions.calls.submit_conditional(requester, self.name.clone(), kind, terms)
+        UnsentCall::of_kind(self.name.clone(), kind, terms)
     }
 
     /// The chunk in a read's outcome. Gives `None`, after a pause, if the read should be repeated.
