@@ -65,6 +65,10 @@ impl RateLimiter {
         self.is_limited.store(per_s.is_some(), Relaxed);
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.is_limited.load(Relaxed)
+    }
+
     /// Spends `cost` if that needs no wait. Otherwise returns the wait that is to be expected.
     pub fn try_spend(&self, cost: u64) -> Result<(), Duration> {
         if !self.is_limited.load(Relaxed) {

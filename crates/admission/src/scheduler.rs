@@ -62,6 +62,8 @@ struct SchedulerInner {
     /// Wakes a task that refills the permits.
     running_low: Notify,
     service: Mutex<ServiceRate>,
+    /// Since when requests have waited for CPU in the doors' queue without a break.
+    door_queue_since: Mutex<Option<Instant>>,
 }
 
 /// The queues among which a tenant's CPU time is divided.
@@ -133,6 +135,7 @@ impl Scheduler {
             capacity,
             running_low: Notify::new(),
             service: service.into(),
+            door_queue_since: Mutex::default(),
         });
         let refiller = |_| host.spawn(ThreadPool::Requests, inner.clone().refill_forever());
         Self { _refillers: (0..threads).map(refiller).collect(), inner }
@@ -148,9 +151,17 @@ impl Scheduler {
         self.inner.delay(Discipline::LongWork.flow(tenant, patience))
     }
 
-    /// For how long the queue has had waiters without a break.
+    /// For how long work has waited for CPU without a break, here or in the doors' queue.
     pub fn saturated_for(&self) -> Duration {
-        self.inner.service.lock().saturated_for
+        let at_doors =
+            self.inner.door_queue_since.lock().map(|since| self.inner.host.now() - since);
+        self.inner.service.lock().saturated_for.max(at_doors.unwrap_or_default())
+    }
+
+    /// Notes whether a door's turn has left requests waiting for CPU. The doors pace those themselves, and take no permits.
+    pub fn note_door_queue(&self, has_waiters: bool, now: Instant) {
+        let mut since = self.inner.door_queue_since.lock();
+        *since = has_waiters.then(|| since.unwrap_or(now));
     }
 
     /// Waits until a request that has just arrived may use `cost` of CPU time.

@@ -24,6 +24,8 @@ pub enum ApiError {
     Refused(Refusal, StreamTag),
     /// The token's subject has reached its limit on this `unit`, and would have had to wait so long.
     OverLimit { unit: &'static str, wait: Duration },
+    /// There is no memory for the request to wait in. The response has no body, since an overloaded node sends very many.
+    QueueFull { retry_after_s: u32 },
 }
 
 impl ApiError {
@@ -76,20 +78,13 @@ impl ApiError {
         use Refusal::{Overloaded, StoreFull, Unavailable, Unknown};
         let seconds = match self {
             Self::OverLimit { wait, .. } => Patience::GivesUp.retry_after_s(*wait).into(),
+            Self::QueueFull { retry_after_s } => (*retry_after_s).into(),
             Self::Refused(Overloaded(_) | Unavailable | StoreFull | Unknown, _) => {
                 MIN_RETRY_AFTER_S.into()
             }
             Self::Refused(..) | Self::Status(..) | Self::MethodNotAllowed { .. } => return None,
         };
         Some(Duration::from_secs(seconds))
-    }
-
-    /// The 429 for a request for which there is no memory. It has no body and few headers,
-    /// since an overloaded node sends very many.
-    pub fn overload_response() -> ResponseBuilder {
-        let refusal = Refusal::Overloaded(Shortage::Memory);
-        response_for(&refusal, StreamTag::unknown())
-            .refused_for(freshet_metrics::count_refusal(&refusal))
     }
 }
 
@@ -120,6 +115,15 @@ impl From<ApiError> for ResponseBuilder {
                     .static_header(Name::FreshetRefusalReason, "limit")
                     .refused_for(Some("limit"));
                 (response, format!("the token's subject is at its limit on {unit}"))
+            }
+            ApiError::QueueFull { .. } => {
+                return ResponseBuilder::new(StatusCode::TOO_MANY_REQUESTS)
+                    .number(Name::RetryAfter, retry_after_s)
+                    .static_header(Name::FreshetOutcome, "refused")
+                    .static_header(Name::FreshetRefusalReason, Shortage::Memory.name())
+                    .refused_for(freshet_metrics::count_refusal(&Refusal::Overloaded(
+                        Shortage::Memory,
+                    )));
             }
             ApiError::Refused(refusal, tag) => {
                 let reason = freshet_metrics::count_refusal(&refusal);

@@ -4,6 +4,7 @@
 //! drops its records at one 503. A request that names its stream's last deletion can do neither.
 
 use freshet_core::stream::{Op, Refusal, Terms};
+use freshet_host::Instant;
 use freshet_node::Node;
 
 use crate::error::ApiError;
@@ -32,5 +33,36 @@ pub fn refuse_if_held(node: &Node, context: &RequestContext) -> Result<(), ApiEr
     match node.may_have_held_briefly(context.received_at()) {
         true => Err(Refusal::Unavailable.into()),
         false => Ok(()),
+    }
+}
+
+/// Checks the many changes that begin at one moment. The node is asked only about a request that is older than all that
+/// have passed.
+#[derive(Default)]
+pub struct PauseCheck {
+    oldest_passed: Option<Instant>,
+}
+
+impl PauseCheck {
+    /// Fails if the change may have waited out a long pause, or a short one that makes it [unsafe](is_unsafe_when_late).
+    pub fn refuse_if_held(
+        &mut self,
+        node: &Node,
+        received_at: Instant,
+        op: &Op,
+        terms: &Terms,
+    ) -> Result<(), ApiError> {
+        if self.oldest_passed.is_some_and(|oldest| oldest <= received_at) {
+            return Ok(());
+        }
+        let (is_held_briefly, is_held) =
+            (node.may_have_held_briefly(received_at), node.may_have_held(received_at));
+        if is_held || is_held_briefly && is_unsafe_when_late(op, terms) {
+            return Err(Refusal::Unavailable.into());
+        }
+        if !is_held_briefly {
+            self.oldest_passed = Some(received_at);
+        }
+        Ok(())
     }
 }

@@ -18,6 +18,7 @@ mod auth;
 mod batch;
 mod cluster_id;
 mod compression;
+mod envelope;
 mod error;
 mod explain;
 mod handler;
@@ -34,6 +35,7 @@ mod streams;
 mod subscriptions;
 mod tenancy;
 mod timing;
+mod turn;
 
 pub use admin::AdminServer;
 pub use auth::{
@@ -43,6 +45,6 @@ pub use auth::{
 pub use explain::export_spans_to;
 pub use json_text::JsonText;
 pub use port::Port;
-pub use router::{serve, serve_one};
+pub use router::{MemoryPort, serve, serve_one};
 pub use subscriptions::WebhookTargets;
 pub use tenancy::{SubjectLimits, Tenants, USAGE_STREAM, UsageRecord, record_usage_now};

@@ -164,6 +164,11 @@ pub fn shorten(chunk: &mut Chunk) -> bool {
     truncate(chunk, count as u64)
 }
 
+/// Whether [`shorten`] could change the chunk.
+pub fn may_be_long(chunk: &Chunk) -> bool {
+    size(chunk) > MAX_NUMBERED_BYTES || chunk.end() - chunk.start > MAX_NUMBERED_RECORDS as u64
+}
+
 /// Like [`shorten`], but keeps the records at the page's near end.
 pub fn shorten_page(page: &mut Page) {
     page.shorten(MAX_NUMBERED_RECORDS as u64, MAX_NUMBERED_BYTES as u64);
@@ -181,8 +186,11 @@ pub fn truncate(chunk: &mut Chunk, count: u64) -> bool {
 
 /// The body of a plain read: JSON records as an array, and any others concatenated.
 pub fn join(chunk: &Chunk) -> Bytes {
-    let mut body = Vec::with_capacity(size(chunk));
-    if chunk.info.settings.content_type.is_json() {
+    let is_json = chunk.info.settings.content_type.is_json();
+    // Only the length is charged to the client, so the buffer must have no spare capacity.
+    let bytes: usize = chunk.bodies().map(|record| record.len() + usize::from(is_json)).sum();
+    let mut body = Vec::with_capacity(if is_json { bytes.max(1) + 1 } else { bytes });
+    if is_json {
         body.push(b'[');
         for (index, record) in chunk.bodies().enumerate() {
             body.extend((index > 0).then_some(b','));
@@ -192,8 +200,6 @@ pub fn join(chunk: &Chunk) -> Bytes {
     } else {
         chunk.bodies().for_each(|record| body.extend_from_slice(record));
     }
-    // Only the length is charged to the client, so the room that headers took must be given back.
-    body.shrink_to_fit();
     body.into()
 }
 

@@ -5,6 +5,7 @@ use freshet_core::Offset;
 use freshet_core::stream::ContentType;
 pub use freshet_door::ResponseBody;
 use freshet_door::framing::{Name, ResponseHead};
+use freshet_door::{Door, RequestId};
 use http::{HeaderName, HeaderValue, Response, StatusCode};
 
 /// A content security policy that keeps a browser from running a body as a page of this origin. Clients choose both
@@ -94,6 +95,22 @@ impl ResponseBuilder {
     pub fn unbuffered(self) -> Self {
         self.static_header(Name::CacheControl, "private, no-cache, no-store, no-transform")
             .static_header(Name::XAccelBuffering, "no")
+    }
+
+    /// Sends a whole response, and returns the size of its body.
+    pub fn send(mut self, door: &mut Door, request: RequestId) -> usize {
+        let Draft { head, body, .. } = &mut *self.0;
+        let bytes = body.size().unwrap_or(0);
+        match body {
+            ResponseBody::Full(body) => {
+                door.respond_shared(request, head, std::slice::from_mut(body))
+            }
+            ResponseBody::Pieces(pieces) => door.respond_shared(request, head, pieces),
+            ResponseBody::Streaming(_) => {
+                unreachable!("only an ordinary handler makes such a body")
+            }
+        }
+        bytes
     }
 
     pub fn into_parts(self) -> (ResponseHead, ResponseBody) {

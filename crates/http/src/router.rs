@@ -2,29 +2,34 @@
 //! the module for its path.
 
 use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
 use freshet_admission::{MIN_RETRY_AFTER_S, Tenant};
 use freshet_core::stream::Refusal;
+use freshet_core::{Bodies, StreamName};
 use freshet_door::framing::{Head, Name};
-use freshet_door::{Application, Door, RequestId};
+use freshet_door::{Application, Body, BodyError, Door, Notice, RequestId};
 use freshet_host::{Duplex, Event};
-use freshet_node::{Node, RefusedStreams, Timeline};
+use freshet_node::{Node, RefusedStreams, Requester, Timeline};
 use http::{Method, StatusCode};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::{Access, AuthResult, Authenticator, ConnectionAuthCache, Keyring};
+use crate::envelope::{Envelope, HeldEnvelope};
 use crate::error::ApiError;
 use crate::explain::RequestOutline;
-use crate::handler::{self, CountedConnection, RequestContext, Upload};
+use crate::handler::{self, CountedConnection, RequestContext, RequestMeter, Upload};
 use crate::inputs::RouteInputs;
 use crate::response::{ResponseBody, ResponseBuilder};
+use crate::streams::StreamRequest;
 use crate::subscriptions::{
     SubscriptionRequest, SubscriptionService, WebhookTargets, take_over_forever,
 };
 use crate::tenancy::Account;
 use crate::timing::PREFLIGHT_MAX_AGE_S;
+use crate::turn::{COST_PER_TURN, NewRequest, PortQueue, QueuedCount, TurnWork};
 use crate::{AllowedHosts, AllowedOrigins, Port, batch, cluster_id, openapi, streams, tenancy};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
@@ -50,38 +55,72 @@ pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: Ca
         hosts,
         is_encrypted: tls.is_some(),
     };
-    let routers = std::iter::repeat_n(router, node.config().threads);
-    let serving =
-        freshet_door::Port::open(admission, tls, routers).serve(listener, closing.clone());
+    let doors = ClientDoor::all(router, node.config().threads, COST_PER_TURN);
+    let serving = freshet_door::Port::open(admission, tls, doors).serve(listener, closing.clone());
     match tenants {
         Some(tenants) => tenancy::keep_accounts(tenants, node, closing, serving).await,
         None => serving.await,
     }
 }
 
-/// Serves one connection that no listener has accepted, without authentication, until it ends. The
-/// fuzzer uses it.
+/// Serves one connection as a [`MemoryPort`] does, until it ends.
 pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
-    let admission = node.admission().clone();
-    // No dispatcher is to run, so that no input can send a webhook.
-    let closed = CancellationToken::new();
-    closed.cancel();
-    let router = ClientRouter {
-        subscriptions: SubscriptionService::new(node.clone(), None, WebhookTargets::Public, closed),
-        node,
-        keyring: None,
-        auth_cache: ConnectionAuthCache::new(None),
-        connection: CountedConnection::default(),
-        origins: AllowedOrigins::Any,
-        hosts: AllowedHosts::Any,
-        is_encrypted: false,
-    };
-    let port = freshet_door::Port::open(admission, None, [router]);
-    port.connect(connection).await.await;
+    MemoryPort::open(node, 1, COST_PER_TURN).connect(connection).await.await;
 }
 
-/// The application of the clients' port. Each door has a clone, and so has each connection, whose requests then share a
-/// reference count only with each other.
+/// The clients' port without a listener or authentication, for tests and the fuzzer.
+pub struct MemoryPort(freshet_door::Port);
+
+impl MemoryPort {
+    /// Each of the `doors` begins requests of this [cost](freshet_admission::cost) in a turn. A low one stands for a slow machine.
+    pub fn open(node: Node, doors: usize, cost_per_turn: u32) -> Self {
+        let admission = node.admission().clone();
+        // No dispatcher is to run, so that no input can send a webhook.
+        let closed = CancellationToken::new();
+        closed.cancel();
+        let router = ClientRouter {
+            subscriptions: SubscriptionService::new(
+                node.clone(),
+                None,
+                WebhookTargets::Public,
+                closed,
+            ),
+            node,
+            keyring: None,
+            auth_cache: ConnectionAuthCache::new(None),
+            connection: CountedConnection::default(),
+            origins: AllowedOrigins::Any,
+            hosts: AllowedHosts::Any,
+            is_encrypted: false,
+        };
+        Self(freshet_door::Port::open(
+            admission,
+            None,
+            ClientDoor::all(router, doors, cost_per_turn),
+        ))
+    }
+
+    /// Serves a connection, once it has its memory. The future that this returns resolves when the connection has ended.
+    pub async fn connect<D: Duplex + 'static>(
+        &self,
+        connection: D,
+    ) -> impl Future<Output = ()> + use<D> {
+        self.0.connect(connection).await
+    }
+}
+
+/// The application behind one door of the clients' port.
+struct ClientDoor {
+    router: ClientRouter,
+    work: TurnWork,
+}
+
+struct ClientConnection {
+    router: Arc<ClientRouter>,
+    queued: QueuedCount,
+}
+
+/// Each door has a clone, and so has each connection, whose requests then share a reference count only with each other.
 #[derive(Clone)]
 struct ClientRouter {
     node: Node,
@@ -96,7 +135,7 @@ struct ClientRouter {
 
 /// A request whose path and headers have been parsed. Its body has not been read yet.
 enum ParsedRequest {
-    Stream(streams::StreamRequest),
+    Stream(StreamRequest),
     Batch(batch::BatchCall),
     List(streams::ListStreamsRequest),
     Erasure(streams::ErasureRequest),
@@ -169,8 +208,7 @@ impl ClientRouter {
 fn route(head: &Head, access: &Access, is_encrypted: bool) -> Result<ParsedRequest, ApiError> {
     match head.path() {
         path if let Some(name) = streams::name_in(path) => {
-            streams::StreamRequest::parse(name, head, access, is_encrypted)
-                .map(ParsedRequest::Stream)
+            StreamRequest::parse(name, head, access, is_encrypted).map(ParsedRequest::Stream)
         }
         "/v1/streams" if head.method() == Method::GET => {
             streams::ListStreamsRequest::parse(head, access).map(ParsedRequest::List)
@@ -201,7 +239,7 @@ fn used_streams(
     keyring: Option<&Keyring>,
 ) -> RefusedStreams {
     match request {
-        Ok(ParsedRequest::Stream(request)) => request.used_stream(),
+        Ok(ParsedRequest::Stream(StreamRequest::Ordinary(request))) => request.used_stream(),
         Ok(ParsedRequest::Batch(call)) if call.uses_streams() => RefusedStreams::Unknown,
         // Anybody can send a token that is put off for a fetch of keys, so only a real outage may delay TTLs.
         Err(error)
@@ -239,40 +277,137 @@ fn preflight() -> ResponseBuilder {
         .static_header(Name::AccessControlMaxAge, PREFLIGHT_MAX_AGE_S)
 }
 
-impl Application for ClientRouter {
-    type Client = Arc<Self>;
+impl ClientDoor {
+    fn all(router: ClientRouter, count: usize, cost_per_turn: u32) -> Vec<Self> {
+        let queue = PortQueue::new(&router.node, cost_per_turn);
+        let door = |router: ClientRouter| Self {
+            work: TurnWork::new(router.node.clone(), &queue, router.keyring.is_some()),
+            router,
+        };
+        std::iter::repeat_n(router, count).map(door).collect()
+    }
 
-    fn connect(&mut self) -> Arc<Self> {
-        self.clone().into()
+    /// Readies a request for the turn. If its connection is over its subject's limit, it is refused instead.
+    fn for_turn<'a>(
+        door: &mut Door,
+        client: &'a ClientConnection,
+        (id, head): (RequestId, &Head),
+        envelope: Envelope,
+        name: StreamName,
+    ) -> Option<NewRequest<'a>> {
+        let upload = Upload::new(head);
+        let (patience, is_alone) = (envelope.requester.patience, door.arrival(id).is_alone);
+        let connection =
+            envelope.access.account().map(|it| client.router.connection.count_for(it)).transpose();
+        let checked =
+            if envelope.is_read { Ok(()) } else { upload.check(Bodies::MAX_APPEND_BYTES) };
+        match checked.and(connection) {
+            Ok(connection) => {
+                let meter = connection
+                    .map(|it| RequestMeter::new(it, patience, is_alone, upload.declared_bytes()));
+                Some(NewRequest { id, envelope, meter, name, queued: &client.queued })
+            }
+            Err(error) => {
+                let (used, node) = (|| RefusedStreams::One(name), &client.router.node);
+                envelope
+                    .seal(Err(error), used, Timeline::default(), node, door.now())
+                    .send(door, id);
+                None
+            }
+        }
+    }
+}
+
+impl Application for ClientDoor {
+    type Client = ClientConnection;
+
+    fn connect(&mut self) -> ClientConnection {
+        ClientConnection { router: self.router.clone().into(), queued: QueuedCount::default() }
     }
 
     fn first_tenant(&self) -> Tenant {
-        self.auth_cache.first_tenant()
+        self.router.auth_cache.first_tenant()
     }
 
-    fn head(&mut self, door: &mut Door, client: &mut Arc<Self>, request: RequestId, head: &Head) {
-        let authentication = client.auth_cache.authenticate(head);
+    fn head(
+        &mut self,
+        door: &mut Door,
+        client: &mut ClientConnection,
+        request: RequestId,
+        head: &Head,
+    ) {
+        let router = &client.router;
+        let authentication = router.auth_cache.authenticate(head);
         if authentication.missed_cache {
             freshet_metrics::count_token_cache_miss();
         }
         handler::admit(door, request, &authentication);
-        let (tenant, auth) = (authentication.tenant, authentication.auth);
-        if handler::has_room(door, tenant) {
-            return handler::hand_over(door, request, head, tenant, |context, upload| {
-                Self::handle(client.clone(), context, auth, head, upload)
-            });
+        let (tenant, is_authenticated) = (authentication.tenant, authentication.auth.is_ok());
+        let (route, access) = match router.admit(head, authentication.auth) {
+            Ok((route, access)) => (route.check_inputs(head).map(|()| route), access),
+            Err(error) => (Err(error), Access::EVERYTHING),
+        };
+        let envelope = Envelope {
+            access,
+            requester: Requester {
+                patience: handler::patience(head),
+                arrived: Some(door.now()),
+                ..tenant.into()
+            },
+            received_at: door.arrival(request).received_at,
+            is_read: head.method().is_safe(),
+            outline: RequestOutline::of(head),
+            cors: router.origins.cors(head),
+        };
+        match route {
+            Ok(ParsedRequest::Stream(StreamRequest::Change(name, change))) => {
+                if let Some(request) = Self::for_turn(door, client, (request, head), envelope, name)
+                {
+                    self.work.open_change(door, request, change);
+                }
+            }
+            Ok(ParsedRequest::Stream(StreamRequest::Live(name, read)))
+                if handler::has_room(door, tenant) =>
+            {
+                if let Some(request) = Self::for_turn(door, client, (request, head), envelope, name)
+                {
+                    self.work.open_reader(door, request, read);
+                }
+            }
+            route if handler::has_room(door, tenant) => {
+                handler::hand_over(door, request, head, tenant, |context, upload| {
+                    ClientRouter::handle(router.clone(), context, envelope, route, head, upload)
+                });
+            }
+            _ => {
+                let refusal = router.refuse(head);
+                if refusal.head().status == StatusCode::TOO_MANY_REQUESTS && is_authenticated {
+                    let retry_after = Duration::from_secs(MIN_RETRY_AFTER_S.into());
+                    router.node.streams(tenant).note_refusal(RefusedStreams::Unknown, retry_after);
+                }
+                door.respond(request, refusal.head(), &[]);
+            }
         }
-        let refusal = self.refuse(head);
-        if refusal.head().status == StatusCode::TOO_MANY_REQUESTS && auth.is_ok() {
-            let retry_after = Duration::from_secs(MIN_RETRY_AFTER_S.into());
-            self.node.streams(tenant).note_refusal(RefusedStreams::Unknown, retry_after);
-        }
-        door.respond(request, refusal.head(), &[]);
+    }
+
+    fn body(&mut self, door: &mut Door, request: RequestId, body: Result<Body<'_>, BodyError>) {
+        self.work.take_body(door, request, body);
+    }
+
+    fn notice(&mut self, door: &mut Door, request: RequestId, notice: Notice) {
+        self.work.notice(door, request, notice);
+    }
+
+    fn end_turn(&mut self, door: &mut Door, context: &mut Context<'_>) {
+        self.work.end_turn(door, context);
     }
 
     /// No request of such a client has been read, so the streams that it wants are not known.
     fn note_kept_away(&mut self, retry_after: Duration) {
-        self.node.streams(self.first_tenant()).note_refusal(RefusedStreams::Unknown, retry_after);
+        self.router
+            .node
+            .streams(self.first_tenant())
+            .note_refusal(RefusedStreams::Unknown, retry_after);
     }
 }
 
@@ -286,7 +421,7 @@ impl ClientRouter {
                 Err(_) => ResponseBuilder::new(StatusCode::MISDIRECTED_REQUEST),
             }
         } else {
-            ApiError::overload_response()
+            ResponseBuilder::from(ApiError::QueueFull { retry_after_s: MIN_RETRY_AFTER_S })
         };
         if response.head().status == StatusCode::TOO_MANY_REQUESTS {
             self.node.host().note(Event::Overloaded);
@@ -296,27 +431,21 @@ impl ClientRouter {
         response
     }
 
-    /// The headers are parsed and dropped before the future is made, so a waiting reader does not
-    /// keep them in memory.
+    /// The ordinary handler of a request.
     fn handle(
         router: Arc<Self>,
         context: Arc<RequestContext>,
-        auth: AuthResult,
+        envelope: Envelope,
+        mut route: Result<ParsedRequest, ApiError>,
         head: &Head,
         upload: Upload,
     ) -> impl Future<Output = ResponseBuilder> + Send + use<> {
-        let outline = RequestOutline::of(head);
-        let (mut route, access) = match router.admit(head, auth) {
-            Ok((route, access)) => (route.check_inputs(head).map(|()| route), access),
-            Err(error) => (Err(error), Access::EVERYTHING),
-        };
-        let cors = router.origins.cors(head);
-        let is_read = head.method().is_safe();
         let deletes = head.method() == Method::DELETE;
         let is_head = head.method() == Method::HEAD;
         Timeline::record(async move {
             let node = &router.node;
-            let observer = outline.observe(node, &context);
+            let (access, is_read) = (&envelope.access, envelope.is_read);
+            let held = HeldEnvelope { envelope: &envelope, node };
             let mut used = used_streams(&route, router.keyring.as_deref());
             let mut over_limit = None;
             if let Err(refusal) = context.begin().await {
@@ -341,24 +470,27 @@ impl ClientRouter {
             }
             let response = match route {
                 route if let Some(error) = over_limit => Err(Box::pin(refuse_for_limit(
-                    *error, route, upload, &access, &context, &mut used,
+                    *error, route, upload, access, &context, &mut used,
                 ))
                 .await),
-                Ok(ParsedRequest::Stream(parsed)) => {
-                    parsed.respond(upload, &access, node, &context).await
+                Ok(ParsedRequest::Stream(StreamRequest::Change(..) | StreamRequest::Live(..))) => {
+                    unreachable!("a turn works on those")
+                }
+                Ok(ParsedRequest::Stream(StreamRequest::Ordinary(parsed))) => {
+                    parsed.respond(upload, access, node, &context).await
                 }
                 Ok(ParsedRequest::Batch(parsed)) => {
-                    Box::pin(parsed.respond(upload, &access, node, &context, &mut used)).await
+                    Box::pin(parsed.respond(upload, access, node, &context, &mut used)).await
                 }
                 Ok(ParsedRequest::List(parsed)) => {
                     Box::pin(parsed.respond(upload, node, &context)).await
                 }
                 Ok(ParsedRequest::Erasure(parsed)) => {
-                    Box::pin(parsed.respond(upload, &access, node, &context)).await
+                    Box::pin(parsed.respond(upload, access, node, &context)).await
                 }
                 Ok(ParsedRequest::Subscription(parsed)) => {
                     let subscriptions = &router.subscriptions;
-                    Box::pin(parsed.respond(upload, &access, subscriptions, &context)).await
+                    Box::pin(parsed.respond(upload, access, subscriptions, &context)).await
                 }
                 Ok(ParsedRequest::OpenApi) => Ok(openapi::respond()),
                 Ok(ParsedRequest::Preflight) => Ok(preflight()),
@@ -370,22 +502,12 @@ impl ClientRouter {
                 Err(_) if is_read => access.check_unexpired().and(response),
                 _ => response,
             };
-            if let Some(retry_after) = response.as_ref().err().and_then(ApiError::retry_after)
-                && access.check_unexpired().is_ok()
-            {
-                node.streams(context.requester()).note_refusal(used, retry_after);
-            }
-            let mut response = response.unwrap_or_else(ResponseBuilder::from);
-            access.guard_frames(&mut response);
-            if is_read {
-                access.restrict_caching(response.head_mut());
-            }
+            let mut response = held.seal(response, used);
             if matches!(response.body_mut(), ResponseBody::Streaming(_)) {
-                context.begin_live_response(&access, ());
+                access.guard_frames(&mut response);
+                context.begin_live_response(access);
                 response = response.unbuffered();
             }
-            cors.write_headers(response.head_mut());
-            observer.explain(&mut response);
             response
         })
     }

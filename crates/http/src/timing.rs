@@ -103,19 +103,47 @@ pub const RETRY_AFTER_S: &str = "1";
 /// How long the body of a refused batch call is waited for, to learn which streams it would have used.
 pub const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 
+// The queue.
+
+/// How long a request may wait for room in its owner's window. The relay then needs the rest of the 10 s within which a
+/// request is promised an answer.
+pub const OWNER_WINDOW_WAIT: Duration = Patience::Waits.longest_wait();
+
+/// The most of a request's wait for CPU that counts towards its call's deadline.
+pub const CPU_WAIT_BEFORE_DEADLINE: Duration = Duration::from_secs(1);
+
+/// The most by which the arrivals of requests may differ whose calls share a deadline.
+pub const SUBMISSION_SPAN: Duration = Duration::from_millis(100);
+
+/// How long a producer's line waits for the retry of a request that was cancelled or refused, once its turn has come.
+/// It outlasts a `Retry-After` and the usual pauses between retries.
+pub const KEEP_PLACE_FOR: Duration = Duration::from_secs(5);
+
+/// The longest `Retry-After` for a request that finds the queue full, in seconds.
+pub const MAX_QUEUE_RETRY_AFTER_S: u32 = 10;
+
+/// How often that wait is adjusted to the number of refusals.
+pub const REFUSALS_COUNTED_FOR: Duration = Duration::from_millis(250);
+
+/// How long a line waits after its retry, for those that were sent with it on other connections.
+pub const GATHER_RETRIES_FOR: Duration = Duration::from_millis(20);
+
 // Live reads.
 
-/// How long a long-poll waits for a record before it is answered with 204. nginx can tell a frozen node only by
-/// its silence, so this is under the 6.5 s of deploy/nginx.conf. It is also under Envoy's 15 s for a whole response.
-pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least time between two passes over a door's readers, in search of revoked tokens.
+pub const TOKEN_SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How long a long-poll waits for a record before it is answered with 204. It is under Envoy's 15 s for a whole
+/// response. nginx can tell a frozen node only by its silence, so deploy/nginx.conf asks for less, with `X-Max-Silence`.
+pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// How long a live response has to end by itself after its token has, before it is cut off. A client that
 /// reads needs only the time for the rest of one event.
 pub const TOKEN_END_GRACE: Duration = Duration::from_secs(2);
 
-/// The time between two comments in a response of server-sent events. They keep a proxy from taking a
-/// quiet stream for a dead node, as deploy/nginx.conf does after 6.5 s.
-pub const SSE_COMMENT_INTERVAL: Duration = Duration::from_secs(5);
+/// The time between two comments in a response of server-sent events, unless `X-Max-Silence` asks for less. They keep a
+/// proxy from taking a quiet stream for a dead node, as many do after 30 or 60 s.
+pub const SSE_COMMENT_INTERVAL: Duration = Duration::from_secs(25);
 
 /// How long a batch tail may be silent before it sends a keep-alive, by which its client tells
 /// quiet streams from a dead node.

@@ -142,4 +142,5 @@ names! {
     XContentTypeOptions = "x-content-type-options",
     XForwardedProto = "x-forwarded-proto",
     XHttpMethodOverride = "x-http-method-override",
+    XMaxSilence = "x-max-silence",
 }

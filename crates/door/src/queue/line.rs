@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 use freshet_host::Instant;
 
+use super::Standing;
+
 /// The most buffers that are kept for later lines, and the most requests that such a buffer has room for.
 const MAX_SPARE_BUFFERS: usize = 1024;
 const MAX_SPARE_CAPACITY: usize = 8;
@@ -61,8 +63,18 @@ impl<T> Line<T> {
         self.vacancy.is_some()
     }
 
-    pub fn has_any_behind(&self, counter: u64) -> bool {
-        self.requests.back().is_some_and(|last| last.counter > counter)
+    pub fn standing_of(&self, counter: u64) -> Standing {
+        if self.requests.back().is_some_and(|last| last.counter > counter) {
+            Standing::Awaited
+        } else if self.vacancy.is_some_and(|vacant| vacant < counter) {
+            Standing::BehindVacancy
+        } else {
+            Standing::Last
+        }
+    }
+
+    pub fn has_any_before(&self, counter: u64) -> bool {
+        self.requests.front().is_some_and(|first| first.counter < counter)
     }
 
     pub fn insert(&mut self, request: Waiting<T>) {

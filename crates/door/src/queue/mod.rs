@@ -62,6 +62,15 @@ pub struct Entry {
     pub cost: u32,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It could not begin before the retry of an earlier request has come.
+    BehindVacancy,
+    /// Later requests of its producer hold their memory until it has come.
+    Awaited,
+    Last,
+}
+
 /// Where a request waits. It is harmless once the request has left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
@@ -205,10 +214,16 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Whether other requests wait for this one. They hold their memory until it comes, so it must not be refused.
-    pub fn is_awaited(&self, entry: &Entry) -> bool {
+    /// How the request would stand in its line, which tells whether it is worth scarce memory.
+    pub fn standing(&self, entry: &Entry) -> Standing {
         let line = self.line_ids.get(&entry.line).map(|&id| &self.lines[id as usize]);
-        line.zip(entry.counter).is_some_and(|(line, counter)| line.has_any_behind(counter))
+        line.zip(entry.counter).map_or(Standing::Last, |(line, counter)| line.standing_of(counter))
+    }
+
+    /// Whether an earlier request of the same producer waits here.
+    pub fn has_predecessor_of(&self, entry: &Entry) -> bool {
+        let line = self.line_ids.get(&entry.line).map(|&id| &self.lines[id as usize]);
+        line.zip(entry.counter).is_some_and(|(line, counter)| line.has_any_before(counter))
     }
 
     /// Whether the request would wait for its owner, and not only for CPU.

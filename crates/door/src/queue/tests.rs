@@ -58,7 +58,8 @@ fn a_retry_takes_the_place_of_its_cancelled_request_and_is_waited_for() {
     (2..9).for_each(|line| _ = queue.push(entry(line, 0), "other", at(0)));
     assert_eq!(queue.cancel(first), Some("first"));
     assert_eq!(take(&mut queue, 2, at(3000)), ["other"; 2]);
-    assert!(queue.is_awaited(&entry(1, 0)));
+    assert_eq!(queue.standing(&entry(1, 0)), Standing::Awaited);
+    assert_eq!(queue.standing(&entry(1, 2)), Standing::BehindVacancy);
     queue.push(entry(1, 0), "retry", at(3500));
     assert_eq!(take(&mut queue, 3, at(3520)), ["retry", "successor", "other"]);
 }

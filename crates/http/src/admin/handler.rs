@@ -81,7 +81,14 @@ impl Application for AdminPort {
         let authentication = client.authenticate(head);
         handler::admit(door, request, &authentication);
         if !handler::has_room(door, authentication.tenant) {
-            return door.respond(request, ApiError::overload_response().head(), &[]);
+            return door.respond(
+                request,
+                ResponseBuilder::from(ApiError::QueueFull {
+                    retry_after_s: freshet_admission::MIN_RETRY_AFTER_S,
+                })
+                .head(),
+                &[],
+            );
         }
         let (admin, owned_head) = (self.0.clone(), head.clone());
         handler::hand_over(

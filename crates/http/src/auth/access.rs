@@ -120,9 +120,9 @@ impl PresentedToken {
     }
 }
 
-/// Whether the frame is an empty comment of SSE, an empty line, or the binary form of that.
+/// Whether the frame is an empty line, or the binary form of that.
 fn is_keep_alive(frame: &[u8]) -> bool {
-    [&b":\n\n"[..], b"\n", &batch::KEEP_ALIVE].contains(&frame)
+    [&b"\n"[..], &batch::KEEP_ALIVE].contains(&frame)
 }
 
 /// No token may do more to the erasure log than read it or trim it. A restore notices a trim, but would take a
@@ -350,6 +350,16 @@ impl Access {
         self.0.as_ref().map_or(Ok(()), |presented| presented.time_left().map(drop))
     }
 
+    /// The time until the token expires, if there is one. It is zero for a token that has ended.
+    pub fn time_left(&self) -> Option<Duration> {
+        self.0.as_ref().map(|presented| presented.time_left().unwrap_or_default())
+    }
+
+    /// Whether [`Self::check_current`] would not have to wait, and so [`Self::check_unexpired`] is as good.
+    pub fn knows_revocations(&self) -> bool {
+        self.0.as_ref().is_none_or(|presented| presented.verified.tenants.is_caught_up())
+    }
+
     /// Like [`Self::check_unexpired`], once the node knows every revocation that has succeeded. Call it before a request
     /// does anything, after its client's last bytes, and before records are given out.
     pub async fn check_current(&self) -> Result<(), ApiError> {
@@ -360,30 +370,21 @@ impl Access {
 
     /// Holds each frame of a live response back until the node knows that the token is not revoked, and ends the
     /// response if it cannot know. Keep-alives tell nothing and pass, so that a quiet reader outlasts an outage.
-    ///
-    /// The rest of a server-sent event passes too, since its records were read before its first frame was checked.
-    /// If the response ended there, the protocol's npm client would deliver that part, and then the whole event again.
     pub fn guard_frames(&self, response: &mut ResponseBuilder) {
-        let Some(presented) = &self.0 else { return };
-        let content_type = response.head().get(Name::ContentType);
-        let has_events = content_type.is_some_and(|it| it.starts_with(b"text/event-stream"));
-        *response.body_mut() = match std::mem::take(response.body_mut()) {
-            ResponseBody::Streaming(frames) => {
-                let state = (frames, presented.clone(), false);
-                let guarded =
-                    stream::unfold(state, move |(mut frames, presented, is_in_event)| async move {
-                        let frame = frames.next().await?;
-                        if !is_in_event && !is_keep_alive(&frame) {
-                            presented.verified.tenants.catch_up().await.ok()?;
-                            presented.verified.check_unrevoked().ok()?;
-                        }
-                        let is_in_event = has_events && !frame.ends_with(b"\n\n");
-                        Some((frame, (frames, presented, is_in_event)))
-                    });
-                ResponseBody::Streaming(guarded.fuse().boxed())
-            }
-            whole @ (ResponseBody::Full(_) | ResponseBody::Pieces(_)) => whole,
+        let (Some(presented), ResponseBody::Streaming(frames)) = (&self.0, response.body_mut())
+        else {
+            return;
         };
+        let state = (std::mem::replace(frames, stream::empty().boxed()), presented.clone());
+        let guarded = stream::unfold(state, async |(mut frames, presented)| {
+            let frame = frames.next().await?;
+            if !is_keep_alive(&frame) {
+                presented.verified.tenants.catch_up().await.ok()?;
+                presented.verified.check_unrevoked().ok()?;
+            }
+            Some((frame, (frames, presented)))
+        });
+        *frames = guarded.fuse().boxed();
     }
 
     /// Resolves when the token expires, is revoked or its key is retired, and never if there is no

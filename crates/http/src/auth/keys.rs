@@ -138,6 +138,7 @@ impl VerifyingKey {
     pub fn retire(&self) {
         self.retired.store(true, Relaxed);
         self.retirement.cancel();
+        super::signal_token_ends();
     }
 }
 

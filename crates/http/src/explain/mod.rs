@@ -21,7 +21,6 @@ use freshet_node::{Node, Timeline};
 use self::summary::{RequestId, RequestSummary};
 use self::trace::CallersTrace;
 pub use self::trace::export_spans_to;
-use crate::handler::RequestContext;
 use crate::response::ResponseBuilder;
 
 /// What is kept of a request's headers until it ends.
@@ -30,25 +29,9 @@ pub struct RequestOutline {
     caller: CallersTrace,
 }
 
-/// Explains an admitted request. If it is dropped before that, the client has given up.
-pub struct RequestObserver<'a> {
-    outline: &'a RequestOutline,
-    node: &'a Node,
-    context: &'a RequestContext,
-}
-
 impl RequestOutline {
     pub fn of(head: &Head) -> Self {
         Self { kind: kind::of(head), caller: CallersTrace::of(head) }
-    }
-
-    /// The observer must live in a future that [records a timeline](Timeline::record).
-    pub fn observe<'a>(
-        &'a self,
-        node: &'a Node,
-        context: &'a RequestContext,
-    ) -> RequestObserver<'a> {
-        RequestObserver { outline: self, node, context }
     }
 
     /// Explains a request that is answered by its headers alone, and so has no timing.
@@ -96,23 +79,5 @@ impl RequestOutline {
             log::write(&summary, mishap, || trace_id.or_else(|| self.caller.id()));
         }
         summary
-    }
-}
-
-impl RequestObserver<'_> {
-    pub fn explain(self, response: &mut ResponseBuilder) {
-        self.end(Some(response));
-        std::mem::forget(self);
-    }
-
-    fn end(&self, response: Option<&mut ResponseBuilder>) {
-        let Self { outline, node, context } = self;
-        outline.explain(response, context.received_at()..node.host().now(), Timeline::take(), node);
-    }
-}
-
-impl Drop for RequestObserver<'_> {
-    fn drop(&mut self) {
-        self.end(None);
     }
 }

@@ -14,7 +14,6 @@ use freshet_door::{Arrival, EvictableMemory, PREPAID_BYTES, RequestHandle};
 use freshet_node::{Requester, Tail};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::WaitForCancellationFuture;
 
 use super::live::LiveResponse;
@@ -122,15 +121,6 @@ impl RequestContext {
         self.handle.shutdown()
     }
 
-    /// Resolves at the deadline, or earlier if the node is shutting down.
-    pub async fn sleep_unless_closing(&self, deadline: Instant) {
-        tokio::select! {
-            biased;
-            () = self.shutdown() => {}
-            () = sleep_until(deadline) => {}
-        }
-    }
-
     /// Charges the request to the connection's account from now on, and waits until that account's
     /// limits let it begin. `declared_bytes` is the size of its body, if that is known.
     pub async fn pay_for_request(
@@ -139,10 +129,10 @@ impl RequestContext {
         declared_bytes: Option<u64>,
         is_read: bool,
     ) -> Result<(), ApiError> {
-        let patience = self.requester.patience;
-        let patience = (!self.is_alone() || patience == Patience::GivesUp).then_some(patience);
-        let meter = self.meter.get_or_init(|| RequestMeter::new(connection, patience));
-        meter.pay_for_request(declared_bytes, is_read).await
+        let meter = || {
+            RequestMeter::new(connection, self.requester.patience, self.is_alone(), declared_bytes)
+        };
+        self.meter.get_or_init(meter).pay_for_request(is_read).await
     }
 
     /// Waits until the account's limits let the items of a batch call begin, if there is an account.
@@ -265,20 +255,28 @@ impl RequestContext {
         Ok(())
     }
 
-    /// Makes the response [last as long as its connection and its token](super::live), and drops `kept` when
-    /// that token ends. Only the first call counts.
-    pub fn begin_live_response(&self, access: &Access, kept: impl Send + Sync + 'static) {
-        self.live.get_or_init(|| LiveResponse::begin(&self.handle, access, kept).into());
+    /// Makes the response [last as long as its connection and its token](super::live).
+    pub fn begin_live_response(&self, access: &Access) {
+        self.live.get_or_init(|| LiveResponse::begin(&self.handle, access).into());
+    }
+
+    /// Like [`Self::keep_for`], for a [live response](Self::begin_live_response).
+    pub fn keep_until_read(&self, stand_ins: impl IntoIterator<Item = Tail>) {
+        if let Some(live) = self.live.get() {
+            self.keep_for(&live.access, stand_ins);
+        }
     }
 
     /// Keeps the [stand-ins](freshet_node::Node::stand_in_for_reader) of tails that the node ends, until the
     /// client has taken that end or its token has ended. A client that has stalled does not know that it should go elsewhere.
-    pub fn keep_until_read(&self, stand_ins: impl IntoIterator<Item = Tail>) {
+    pub fn keep_for(&self, access: &Access, stand_ins: impl IntoIterator<Item = Tail>) {
         let stand_ins = Vec::from_iter(stand_ins);
-        let Some(live) = self.live.get().filter(|_| !stand_ins.is_empty()) else { return };
+        if stand_ins.is_empty() {
+            return;
+        }
         let connections = &self.admission().connections;
         let memory = connections.charge(self.requester.tenant, stand_ins.len() * STAND_IN_BYTES);
-        let invalidated = live.access.invalidated();
+        let invalidated = access.invalidated();
         self.handle.keep_until_closed(async move {
             invalidated.await;
             drop((stand_ins, memory));
@@ -360,7 +358,7 @@ impl RequestContext {
     }
 
     /// Counts a piece of the response that goes to the door, which charges what the client does not take.
-    pub(super) fn note_sent(&self, bytes: usize) {
+    pub fn note_sent(&self, bytes: usize) {
         self.memory.lock().room = None;
         self.meter.get().inspect(|meter| meter.note_sent(bytes));
     }

@@ -3,7 +3,6 @@
 //! A request waits here as it does for CPU, and is refused only if its client would give up first.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use freshet_admission::Patience;
@@ -36,31 +35,42 @@ impl CountedConnection {
 }
 
 /// One request's use of its subject's account.
-pub(super) struct RequestMeter {
+#[derive(Clone)]
+pub struct RequestMeter {
     connection: Arc<AccountConnection>,
     /// `None` for a request that waits in any case, because it is alone on its connection.
     patience: Option<Patience>,
-    /// The bytes of the body that have been paid for before it was read.
-    prepaid_bytes: AtomicU64,
+    /// The size of the body, if that is known. So much is paid for before the body is read.
+    declared_bytes: Option<u64>,
 }
 
 impl RequestMeter {
-    pub fn new(connection: Arc<AccountConnection>, patience: Option<Patience>) -> Self {
-        Self { connection, patience, prepaid_bytes: 0.into() }
+    pub fn new(
+        connection: Arc<AccountConnection>,
+        patience: Patience,
+        is_alone: bool,
+        declared_bytes: Option<u64>,
+    ) -> Self {
+        let patience = (!is_alone || patience == Patience::GivesUp).then_some(patience);
+        Self { connection, patience, declared_bytes }
+    }
+
+    /// Does what [`Self::pay_for_request`] does, if the subject has no limit to wait for. Returns whether it has paid.
+    pub fn pay_if_unlimited(&self) -> bool {
+        let account = self.connection.account();
+        let is_unlimited = !account.has_rate_limits();
+        if is_unlimited {
+            account.count(Resource::Operations, 1);
+        }
+        is_unlimited
     }
 
     /// Waits until the request may begin. Its body is paid for in advance, so that the client holds
     /// it meanwhile, and not the node.
-    pub async fn pay_for_request(
-        &self,
-        declared_bytes: Option<u64>,
-        is_read: bool,
-    ) -> Result<(), ApiError> {
+    pub async fn pay_for_request(&self, is_read: bool) -> Result<(), ApiError> {
         self.spend(Resource::Operations, 1).await?;
-        if declared_bytes != Some(0) {
-            let bytes = declared_bytes.unwrap_or(0);
-            self.spend(Resource::BytesIn, bytes).await?;
-            self.prepaid_bytes.store(bytes, Relaxed);
+        if self.declared_bytes != Some(0) {
+            self.spend(Resource::BytesIn, self.declared_bytes.unwrap_or(0)).await?;
         }
         if is_read {
             self.spend(Resource::BytesOut, 0).await?;
@@ -84,7 +94,7 @@ impl RequestMeter {
 
     pub fn note_received(&self, bytes: usize) {
         let account = self.connection.account();
-        let unpaid = (bytes as u64).saturating_sub(self.prepaid_bytes.load(Relaxed));
+        let unpaid = (bytes as u64).saturating_sub(self.declared_bytes.unwrap_or(0));
         account.limiter(Resource::BytesIn).charge(unpaid);
         account.count(Resource::BytesIn, bytes as u64);
     }
@@ -96,15 +106,22 @@ impl RequestMeter {
         account.count(Resource::BytesOut, bytes as u64);
     }
 
-    /// Makes each frame of a live response wait until the subject is out of that debt.
+    /// Whether the next frame of a live response must wait for [`Self::repay`].
+    pub fn is_in_debt(&self) -> bool {
+        self.connection.account().limiter(Resource::BytesOut).try_spend(0).is_err()
+    }
+
+    pub async fn repay(&self) {
+        self.connection.account().limiter(Resource::BytesOut).spend(0).await;
+    }
+
+    /// Makes each frame of a live response wait until the subject is out of debt.
     pub fn pace(&self, frames: BoxStream<'static, Bytes>) -> BoxStream<'static, Bytes> {
-        let state = (frames, self.connection.clone());
-        let paced = stream::unfold(state, async |(mut frames, connection)| {
-            let limiter = connection.account().limiter(Resource::BytesOut);
-            if limiter.try_spend(0).is_err() {
-                Box::pin(limiter.spend(0)).await;
+        let paced = stream::unfold((frames, self.clone()), async |(mut frames, meter)| {
+            if meter.is_in_debt() {
+                Box::pin(meter.repay()).await;
             }
-            Some((frames.next().await?, (frames, connection)))
+            Some((frames.next().await?, (frames, meter)))
         });
         paced.fuse().boxed()
     }

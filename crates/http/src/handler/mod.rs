@@ -5,7 +5,6 @@ mod context;
 mod live;
 mod metering;
 mod upload;
-mod wakeups;
 
 use std::sync::Arc;
 
@@ -18,9 +17,8 @@ use futures::{FutureExt, StreamExt};
 use http::StatusCode;
 
 pub use self::context::RequestContext;
-pub use self::metering::CountedConnection;
+pub use self::metering::{CountedConnection, RequestMeter};
 pub use self::upload::{ReceivedBody, Upload};
-pub use self::wakeups::only_when_woken;
 use crate::auth::Authentication;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::PATIENT_FROM_S;

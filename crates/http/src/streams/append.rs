@@ -2,16 +2,14 @@
 
 use freshet_core::StreamName;
 use freshet_core::batch::Invalid;
-use freshet_core::stream::{Ack, Answer, Append, Expiry, Op, Terms};
+use freshet_core::stream::{Ack, Append, Expiry, Op, Terms};
 use freshet_door::framing::Name;
-use freshet_node::Node;
 use http::StatusCode;
 
-use super::write::{WriteHeaders, receive};
+use super::change::ChangeReply;
+use super::write::WriteHeaders;
 use crate::auth::Access;
 use crate::error::ApiError;
-use crate::handler::{RequestContext, Upload};
-use crate::held::{is_unsafe_when_late, refuse_if_held};
 use crate::records;
 use crate::response::ResponseBuilder;
 
@@ -63,30 +61,16 @@ impl AppendRequest {
         Ok(Self { append, has_content_type, terms })
     }
 
-    /// Reads the body, appends its records, and responds once they are durable.
-    pub async fn respond(
+    /// The call that appends the body's records.
+    pub fn into_call(
         mut self,
-        name: StreamName,
-        upload: Upload,
-        access: &Access,
-        node: &Node,
-        context: &RequestContext,
-    ) -> Result<ResponseBuilder, ApiError> {
+        body: &[u8],
+        record_bytes: usize,
+    ) -> Result<(Op, Terms, ChangeReply), ApiError> {
         let terms = std::mem::take(&mut self.terms);
-        let append = self
-            .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
+        let append = self.with_body(body, record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
-        let mut op = Op::Append(append);
-        if is_unsafe_when_late(&op, &terms) {
-            refuse_if_held(node, context)?;
-        }
-        access.confine_producer(&name, &mut op);
-        let (outcome, tag) =
-            node.streams(context.requester()).call_conditional(name, op, terms).tagged().await;
-        match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
-            Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
-            _ => Err(ApiError::unexpected_answer()),
-        }
+        Ok((Op::Append(append), terms, ChangeReply::Append { producer_epoch }))
     }
 
     /// Splits the body into records of at most `record_bytes`, and adds them to the operation.
@@ -112,7 +96,7 @@ impl AppendRequest {
 }
 
 /// The response to an append that has succeeded.
-fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
+pub fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
     // An idempotent producer gets 200 for new records and 204 for a duplicate. Every other client
     // gets 204.
     let stored = !ack.duplicate && ack.records.as_ref().is_some_and(|records| !records.is_empty());

@@ -1,15 +1,16 @@
 //! `PUT /v1/stream/{name}`: creates a stream, or forks another.
 
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Create, Op, Refusal, Settings};
-use freshet_core::{LogicalTime, StreamName};
+use freshet_core::stream::{Answer, Create, Op, Outcome, Refusal, Settings, Terms};
+use freshet_core::{Bodies, LogicalTime, StreamName, StreamTag};
 use freshet_door::framing::{Head, Name};
 use freshet_node::Node;
 use http::StatusCode;
 
+use super::change::ChangeReply;
 use super::describe::describe;
 use super::fork;
-use super::write::{WriteHeaders, receive};
+use super::write::WriteHeaders;
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::handler::{RequestContext, Upload};
@@ -50,7 +51,27 @@ impl CreateRequest {
         })
     }
 
-    pub async fn respond(
+    pub fn is_fork(&self) -> bool {
+        self.fork.is_some()
+    }
+
+    /// The call that creates a stream which is no fork, with the body's records.
+    pub fn into_call(
+        self,
+        body: &[u8],
+        record_bytes: usize,
+    ) -> Result<(Op, Terms, ChangeReply), ApiError> {
+        let Self { settings, closed, last_deletion, location, .. } = self;
+        let bodies = records::split(body, &settings.content_type, record_bytes)?;
+        Ok((
+            Op::Create(Create { settings, bodies, closed }),
+            last_deletion.into(),
+            ChangeReply::Create { location },
+        ))
+    }
+
+    /// Reads the body, and creates the fork. That takes several calls, and so an ordinary handler.
+    pub async fn fork(
         self,
         name: StreamName,
         upload: Upload,
@@ -58,39 +79,37 @@ impl CreateRequest {
         node: &Node,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let Self { settings, closed, last_deletion, location, fork } = self;
-        let is_fork = fork.is_some();
-        let streams = node.streams(context.requester());
-        let body = receive(upload, access, context).await?;
-        if last_deletion.is_none() {
+        let body = upload.read(Bodies::MAX_APPEND_BYTES, context).await?;
+        access.check_current().await?;
+        if self.last_deletion.is_none() {
             refuse_if_held(node, context)?;
         }
-        let (outcome, tag) = match fork {
-            // Boxed, so that no other request's future has to make room for it.
-            Some(fork) => Box::pin(fork::create(name, fork, body, access, streams, node)).await?,
-            None => {
-                let bodies =
-                    records::split(&body, &settings.content_type, node.config().max_record_bytes)?;
-                drop(body);
-                let create = Op::Create(Create { settings, bodies, closed });
-                streams.call_conditional(name, create, last_deletion.into()).tagged().await
-            }
-        };
-        match outcome {
-            Ok(Answer::Created(info)) if is_fork => {
-                Ok(describe(StatusCode::CREATED, &info).text(Name::Location, location))
-            }
-            Ok(Answer::Created(info)) => Ok(describe(StatusCode::CREATED, &info)
-                .text(Name::Location, location)
-                .number(Name::FreshetFirstSeq, 0)
-                .number(Name::FreshetRecordCount, info.next.0)),
-            Ok(Answer::Found(info)) => Ok(describe(StatusCode::OK, &info)),
-            Ok(_) => Err(ApiError::unexpected_answer()),
-            // The protocol wants a 409, as for a stream that exists.
-            Err(gone @ Refusal::Gone) => Ok(ResponseBuilder::from(ApiError::conflict(gone))
-                .static_header(Name::FreshetRefusalReason, "gone")),
-            Err(refusal) => Err(ApiError::Refused(refusal, tag)),
+        let (fork, streams) = (self.fork.expect("it is a fork"), node.streams(context.requester()));
+        let (outcome, tag) = fork::create(name, fork, body, access, streams, node).await?;
+        response_to(outcome, tag, &self.location, true)
+    }
+}
+
+pub fn response_to(
+    outcome: Outcome,
+    tag: StreamTag,
+    location: &[u8],
+    is_fork: bool,
+) -> Result<ResponseBuilder, ApiError> {
+    match outcome {
+        Ok(Answer::Created(info)) if is_fork => {
+            Ok(describe(StatusCode::CREATED, &info).text(Name::Location, location))
         }
+        Ok(Answer::Created(info)) => Ok(describe(StatusCode::CREATED, &info)
+            .text(Name::Location, location)
+            .number(Name::FreshetFirstSeq, 0)
+            .number(Name::FreshetRecordCount, info.next.0)),
+        Ok(Answer::Found(info)) => Ok(describe(StatusCode::OK, &info)),
+        Ok(_) => Err(ApiError::unexpected_answer()),
+        // The protocol wants a 409, as for a stream that exists.
+        Err(gone @ Refusal::Gone) => Ok(ResponseBuilder::from(ApiError::conflict(gone))
+            .static_header(Name::FreshetRefusalReason, "gone")),
+        Err(refusal) => Err(ApiError::Refused(refusal, tag)),
     }
 }
 

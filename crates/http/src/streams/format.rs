@@ -59,6 +59,11 @@ impl ReadFormat {
         self == Self::Records && records::shorten(chunk)
     }
 
+    /// Whether [`Self::shorten`] could change the chunk.
+    pub fn may_shorten(self, chunk: &Chunk) -> bool {
+        self == Self::Records && records::may_be_long(chunk)
+    }
+
     /// An upper bound on the size of the body.
     pub fn size(self, chunk: &Chunk) -> usize {
         if self == Self::Plain {

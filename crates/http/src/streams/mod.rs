@@ -1,9 +1,11 @@
 //! The Durable Streams protocol, at `/v1/stream/{name}`, and the listing and erasure of streams.
 //!
 //! A request is handled in two steps. `parse` validates the path and headers before any of the body
-//! is read. Then `respond` reads the body, calls the node and builds the response.
+//! is read. Appends, creates and live reads then go to a [turn](crate::turn), which makes their calls, and comes
+//! back here for their responses. For the other requests, `respond` reads the body, calls the node and builds the response.
 
 mod append;
+mod change;
 mod claim;
 mod configure;
 mod create;
@@ -14,6 +16,7 @@ mod erasure;
 mod fork;
 pub mod format;
 mod list;
+mod live;
 mod path;
 mod query;
 mod read;
@@ -30,10 +33,14 @@ use freshet_door::framing::{Head, Name};
 use freshet_node::{Node, RefusedStreams};
 use http::{Method, StatusCode};
 
+pub use self::change::{ChangeReply, ChangeRequest};
 pub use self::create::location;
 pub use self::erasure::ErasureRequest;
 pub use self::list::ListStreamsRequest;
+pub use self::live::LiveRead;
 pub use self::path::name_in;
+pub use self::sse::{EventWriter, SSE_COMMENT};
+pub use self::text::has_no_news;
 use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
@@ -45,14 +52,20 @@ use crate::response::ResponseBuilder;
 pub const METHODS: &str = "GET, HEAD, POST, PUT, PATCH, DELETE, OPTIONS";
 
 /// A validated and authorized request for one stream, without its body.
-pub struct StreamRequest {
+pub enum StreamRequest {
+    Change(StreamName, ChangeRequest),
+    Live(StreamName, LiveRead),
+    Ordinary(OrdinaryRequest),
+}
+
+/// A request for one stream that has an ordinary handler.
+pub struct OrdinaryRequest {
     name: StreamName,
     operation: StreamOperation,
 }
 
 enum StreamOperation {
-    Create(create::CreateRequest),
-    Append(append::AppendRequest),
+    Fork(create::CreateRequest),
     Read(read::ReadRequest),
     /// An op that takes no body.
     Bare(Box<(Op, Terms)>),
@@ -79,22 +92,24 @@ impl StreamRequest {
                 let fields = WriteHeaders::of(head)?;
                 match claim::parse(&fields)? {
                     Some(claim) => StreamOperation::bare(claim, fields.last_deletion()?.into()),
-                    None => StreamOperation::Append(append::AppendRequest::parse(
-                        &name, &fields, access,
-                    )?),
+                    None => {
+                        let append = append::AppendRequest::parse(&name, &fields, access)?;
+                        return Ok(Self::Change(name, ChangeRequest::Append(append)));
+                    }
                 }
             }
             Method::PATCH => {
                 let fields = WriteHeaders::of(head)?;
                 StreamOperation::bare(configure::parse(&fields)?, fields.last_deletion()?.into())
             }
-            Method::GET => StreamOperation::Read(read::ReadRequest::parse(head)?),
-            Method::PUT => StreamOperation::Create(create::CreateRequest::parse(
-                &name,
-                head,
-                access,
-                is_encrypted,
-            )?),
+            Method::GET => match read::ReadRequest::parse(head)? {
+                read if read.query.live.is_none() => StreamOperation::Read(read),
+                read => return Ok(Self::Live(name, LiveRead::new(read, head)?)),
+            },
+            Method::PUT => match create::CreateRequest::parse(&name, head, access, is_encrypted)? {
+                fork if fork.is_fork() => StreamOperation::Fork(fork),
+                create => return Ok(Self::Change(name, ChangeRequest::Create(create))),
+            },
             Method::HEAD => StreamOperation::bare(Op::Inspect, Terms::default()),
             Method::DELETE => match head.query() {
                 Some(query) => {
@@ -109,9 +124,11 @@ impl StreamRequest {
         if let StreamOperation::Bare(call) = &operation {
             access.may_perform(&name, &call.0)?;
         }
-        Ok(Self { name, operation })
+        Ok(Self::Ordinary(OrdinaryRequest { name, operation }))
     }
+}
 
+impl OrdinaryRequest {
     /// The stream whose TTL the request would renew.
     pub fn used_stream(&self) -> RefusedStreams {
         let only_inspects =
@@ -126,17 +143,13 @@ impl StreamRequest {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        // The larger futures are boxed, so that an append carries no room for them.
         let (op, terms) = match self.operation {
-            StreamOperation::Create(create) => {
-                return Box::pin(create.respond(self.name, upload, access, node, context)).await;
-            }
-            StreamOperation::Append(append) => {
-                return append.respond(self.name, upload, access, node, context).await;
+            StreamOperation::Fork(fork) => {
+                return Box::pin(fork.fork(self.name, upload, access, node, context)).await;
             }
             StreamOperation::Read(read) => {
                 upload.ignore(cost::REQUEST, context).await;
-                return Box::pin(read.respond(self.name, access, node, context)).await;
+                return Box::pin(read.respond(self.name, node, context)).await;
             }
             StreamOperation::Bare(call) => *call,
         };

@@ -1,28 +1,24 @@
-//! `GET /v1/stream/{name}`: catch-up reads and long-polls. Server-sent events are in [`sse`].
+//! `GET /v1/stream/{name}`: catch-up reads, and the responses that long-polls have in common with them. Live reads are
+//! in [`super::live`].
 
-use std::sync::Arc;
-
-use freshet_core::stream::{Answer, Chunk, Op, Read, Refusal, Start};
+use freshet_core::stream::{Answer, Chunk, Op, Read, Start};
 use freshet_core::{Offset, StreamName};
 use freshet_door::framing::{Head, Name};
 use freshet_host::Host;
-use freshet_node::{Node, Tail};
+use freshet_node::Node;
 use http::StatusCode;
-use tokio::time::Instant;
 
 use super::cursor;
 use super::edges::Edges;
 use super::format::ReadFormat;
 use super::query::{LiveMode, NOW, ReadQuery};
 use super::sse;
-use super::text::{Charset, UnfinishedCharacter, has_no_news};
-use crate::auth::Access;
+use super::text::{Charset, UnfinishedCharacter};
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
 use crate::handler::RequestContext;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
-use crate::timing::LONG_POLL_TIMEOUT;
 
 /// The smallest response to a long-poll that is compressed. A smaller one may be going to thousands
 /// of readers at once, while a larger one is for a reader that is catching up.
@@ -30,13 +26,12 @@ const MIN_COMPRESSED_LIVE_BYTES: usize = 64 << 10;
 
 /// The parsed query and headers of a read.
 pub struct ReadRequest {
-    query: ReadQuery,
+    pub query: ReadQuery,
     /// The value of `If-None-Match`.
     cached: Option<Box<[u8]>>,
     coding: ContentCoding,
     /// Where an `EventSource` was before it reconnected.
-    resumes: Option<Offset>,
-    quirks: sse::ReaderQuirks,
+    pub resumes: Option<Offset>,
 }
 
 impl ReadRequest {
@@ -50,107 +45,56 @@ impl ReadRequest {
         query.check_marks()?;
         let resumes = resumes.map(|offset| offset.boundary);
         let cached = head.get(Name::IfNoneMatch).map(|tags| tags.into());
-        Ok(Self {
-            query,
-            cached,
-            coding: ContentCoding::accepted(head),
-            resumes,
-            quirks: sse::ReaderQuirks::of(head),
-        })
+        Ok(Self { query, cached, coding: ContentCoding::accepted(head), resumes })
     }
 
-    /// Reads and responds. If there is no memory for the response, it drops the records, waits for
+    /// Whether the read begins at the stream's start.
+    pub fn is_replay(&self) -> bool {
+        let ReadQuery { from, paging, .. } = self.query;
+        from == Start::Oldest && self.resumes.is_none() && paging.is_none_or(|it| !it.backwards)
+    }
+
+    /// Answers a read that is not live. If there is no memory for the response, it drops the records, waits for
     /// memory and reads again.
     pub async fn respond(
         self,
         name: StreamName,
-        access: &Access,
-        node: &Node,
-        context: &Arc<RequestContext>,
-    ) -> Result<ResponseBuilder, ApiError> {
-        let ReadQuery { from, paging, format, .. } = self.query;
-        if from == Start::Oldest && self.resumes.is_none() && paging.is_none_or(|it| !it.backwards)
-        {
-            context.admit_replay()?;
-        }
-        if self.query.live.is_some() {
-            context.reserve_tails(1).await?;
-        }
-        let streams = node.streams(context.requester());
-        let Some(mode) = self.query.live else {
-            loop {
-                let read = Op::Read(Read { from, stream: None, paging });
-                let (outcome, tag) = streams.call(name.clone(), read).tagged().await;
-                let response = match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
-                    Answer::Read(chunk) => {
-                        let edges = Edges::of(&chunk, &self.query, &name, node, context).await?;
-                        self.render(chunk, edges, None, node.host(), context).await
-                    }
-                    Answer::Page(mut page) => {
-                        if format == ReadFormat::Records {
-                            records::shorten_page(&mut page);
-                        }
-                        let edges =
-                            Edges::of(&page.chunk, &self.query, &name, node, context).await?;
-                        self.render(page.chunk, edges, Some(page.more), node.host(), context).await
-                    }
-                    _ => Err(ApiError::unexpected_answer()),
-                };
-                if response.is_ok() || !context.wait_for_room().await {
-                    return response;
-                }
-            }
-        };
-        // A live read has one tail throughout, so that a start such as `now` is resolved only once.
-        let mut tail = streams.tail(name, self.query.from).skipping_early_records();
-        if let Some(offset) = self.resumes {
-            tail.resume_at(offset);
-        }
-        match mode {
-            LiveMode::LongPoll => self.respond_to_poll(tail, access, node, context).await,
-            LiveMode::Sse => {
-                sse::respond(tail, &self.query, self.quirks, access, node, context).await
-            }
-        }
-    }
-
-    async fn respond_to_poll(
-        &self,
-        mut tail: Tail,
-        access: &Access,
         node: &Node,
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
-        let host = node.host();
-        let response = loop {
-            let chunk = tokio::select! {
-                biased;
-                error = access.invalidated() => return Err(error),
-                chunk = long_poll(&mut tail, context) => chunk,
+        let ReadQuery { from, paging, format, .. } = self.query;
+        if self.is_replay() {
+            context.admit_replay()?;
+        }
+        let streams = node.streams(context.requester());
+        loop {
+            let read = Op::Read(Read { from, stream: None, paging });
+            let (outcome, tag) = streams.call(name.clone(), read).tagged().await;
+            let response = match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
+                Answer::Read(chunk) => {
+                    let edges = Edges::of(&chunk, &self.query, &name, node, context).await?;
+                    self.render(chunk, edges, None, node.host(), context).await
+                }
+                Answer::Page(mut page) => {
+                    if format == ReadFormat::Records {
+                        records::shorten_page(&mut page);
+                    }
+                    let edges = Edges::of(&page.chunk, &self.query, &name, node, context).await?;
+                    self.render(page.chunk, edges, Some(page.more), node.host(), context).await
+                }
+                _ => Err(ApiError::unexpected_answer()),
             };
-            let mut chunk = chunk.map_err(|refusal| ApiError::Refused(refusal, tail.tag()))?;
-            let start = chunk.start;
-            let limit = self.query.paging.and_then(|paging| paging.limit);
-            records::truncate(&mut chunk, limit.map_or(u64::MAX, u64::from));
-            let edges = Edges::of(&chunk, &self.query, tail.name(), node, context).await?;
-            if chunk.spans.is_empty() && edges.keep_the_body() {
-                break position_headers(StatusCode::NO_CONTENT, &chunk, &edges)
-                    .static_header(Name::CacheControl, "no-store");
-            }
-            let response = self.render(chunk, edges, None, host, context).await;
             if response.is_ok() || !context.wait_for_room().await {
-                break response?;
+                return response;
             }
-            tail.continue_at(start);
-        };
-        Ok(response.number(Name::StreamCursor, cursor::after(self.query.cursor, host)))
+        }
     }
 
     /// Builds the response for a chunk, or a 304. A page also says whether there is `more`.
     ///
     /// Caches must always revalidate it. A chunk at the tail is outdated by the next append, and
     /// any other chunk by deleting the stream and creating it again.
-    async fn render(
+    pub async fn render(
         &self,
         mut chunk: Chunk,
         edges: Edges,
@@ -227,23 +171,8 @@ impl ReadRequest {
     }
 }
 
-/// Waits for a chunk that has records or ends the stream. On timeout, returns the empty chunk that
-/// says where the tail is.
-async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, Refusal> {
-    let deadline = Instant::now() + LONG_POLL_TIMEOUT;
-    let mut chunk = tail.next().await?;
-    while has_no_news(&chunk) {
-        tokio::select! {
-            biased;
-            next = tail.next() => chunk = next?,
-            () = context.sleep_unless_closing(deadline) => break,
-        }
-    }
-    Ok(chunk)
-}
-
 /// A response with the headers that give the reader's position after this chunk.
-fn position_headers(status: StatusCode, chunk: &Chunk, edges: &Edges) -> ResponseBuilder {
+pub fn position_headers(status: StatusCode, chunk: &Chunk, edges: &Edges) -> ResponseBuilder {
     let next = edges.next_offset(chunk);
     ResponseBuilder::new(status)
         .text(Name::StreamNextOffset, next.to_ascii())

@@ -1,14 +1,12 @@
-//! What creates and appends share: parsing their headers, and receiving their bodies.
+//! The headers of the requests that change a stream.
 
 use bytes::Bytes;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
-use freshet_core::{Bodies, LogicalTime, Offset};
+use freshet_core::{LogicalTime, Offset};
 use freshet_door::framing::{Head, Name};
 
-use crate::auth::Access;
 use crate::error::ApiError;
-use crate::handler::{ReceivedBody, RequestContext, Upload};
 use crate::notation;
 
 /// The raw values of the headers of a change, gathered in one pass. Each method parses
@@ -129,8 +127,7 @@ impl<'a> WriteHeaders<'a> {
         }
     }
 
-    /// The `Stream-Seq`. It is copied, since a slice would keep the connection's whole read buffer
-    /// alive.
+    /// The `Stream-Seq`.
     pub fn writer_seq(&self) -> Result<Option<Bytes>, ApiError> {
         match self.writer_seq {
             Some(seq) if !(1..=MAX_WRITER_SEQ_BYTES).contains(&seq.len()) => {
@@ -155,16 +152,4 @@ pub fn flag(name: &str, value: Option<&[u8]>) -> Result<Option<bool>, ApiError> 
         Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(Some(false)),
         Some(_) => Err(ApiError::bad_request(format_args!("set {name} to true or false"))),
     }
-}
-
-/// Reads the body of a create or an append. Fails if the token has expired by the time that the
-/// body is complete.
-pub async fn receive(
-    upload: Upload,
-    access: &Access,
-    context: &RequestContext,
-) -> Result<ReceivedBody, ApiError> {
-    let body = upload.read(Bodies::MAX_APPEND_BYTES, context).await?;
-    access.check_current().await?;
-    Ok(body)
 }

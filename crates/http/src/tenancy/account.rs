@@ -113,6 +113,10 @@ impl Account {
         &self.limiters[resource as usize]
     }
 
+    pub fn has_rate_limits(&self) -> bool {
+        self.limiters.iter().any(RateLimiter::is_limited)
+    }
+
     /// Counts use for billing.
     pub fn count(&self, resource: Resource, amount: u64) {
         self.unrecorded[resource as usize].fetch_add(amount, Relaxed);

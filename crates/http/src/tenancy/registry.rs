@@ -70,6 +70,11 @@ impl Tenants {
         Some(account)
     }
 
+    /// Whether every revocation that has succeeded is in force.
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.lease.holds()
+    }
+
     /// Returns once every revocation that had succeeded before this call is in force. That is usually at once.
     pub(crate) async fn catch_up(&self) -> Result<(), Refusal> {
         if self.lease.holds() {

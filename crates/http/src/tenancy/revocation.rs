@@ -12,6 +12,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 
+use crate::auth::signal_token_ends;
+
 const STRIPES: usize = 4096;
 const NEVER_CHECKED: u64 = u64::MAX;
 
@@ -47,10 +49,12 @@ impl RevocationSignals {
     /// Call it after the subject's settings have changed.
     pub fn signal(&self, subject: &str) {
         self.stripe(subject).signal();
+        signal_token_ends();
     }
 
     pub fn signal_all(&self) {
         self.stripes.iter().for_each(|stripe| stripe.signal());
+        signal_token_ends();
     }
 
     fn stripe(&self, subject: &str) -> &Arc<RevocationStripe> {

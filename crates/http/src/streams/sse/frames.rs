@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use freshet_core::stream::{Chunk, Refusal};
 
 use super::event_id::write_event_id;
 use super::events::{EventPair, PayloadStyle, divide};
 use crate::handler::{EvictableMemory, RequestContext};
+use crate::records::base64_size;
 use crate::streams::cursor::BYTEWISE_MARK;
 use crate::streams::text::UnfinishedCharacter;
 
@@ -37,25 +38,24 @@ impl EventStyle {
     }
 }
 
-/// An iterator over the frames of a chunk's data events and control events. A response must not end
+/// The frames of a chunk's data events and control events. A response must not end
 /// cleanly between two of these frames.
 ///
 /// The `id` is on the first event of a pair. A browser records it at the moment that it delivers the records,
 /// so if the connection breaks at any byte, the reader neither skips nor repeats a record.
+#[derive(Default)]
 pub struct EventFrames {
-    first: Option<Bytes>,
     /// The pair that is due. Its payload is the part that has yet to be encoded.
     current: Option<EventPair>,
     has_begun_current: bool,
     later: std::vec::IntoIter<EventPair>,
     is_textual: bool,
-    style: EventStyle,
     /// Accounts for the payloads if they are too large for the first frame.
     _memory: Option<Arc<EvictableMemory>>,
 }
 
 impl EventFrames {
-    /// Encodes the first frame. Fails if the tenant has no memory for the response.
+    /// Fails if the tenant has no memory for the response.
     pub fn new(
         chunk: &Chunk,
         style: EventStyle,
@@ -63,44 +63,41 @@ impl EventFrames {
         context: &RequestContext,
     ) -> Result<Self, Refusal> {
         let size = style.payload.size(chunk);
-        let is_large = size > FRAME_PAYLOAD_BYTES;
-        let _memory = is_large.then(|| context.keep_for_response(size)).transpose()?;
-        let (current, later) = divide(chunk, style.payload, unfinished);
-        let mut frames = Self {
-            first: None,
-            current: Some(current),
-            has_begun_current: false,
-            later: later.into_iter(),
-            is_textual: style.is_textual(chunk),
-            style,
-            _memory,
+        let _memory = match size > FRAME_PAYLOAD_BYTES {
+            true => Some(context.keep_for_response(size)?),
+            false => context.room_for(size + FRAMING_BYTES).map(|()| None)?,
         };
-        frames.first = frames.encode_frame();
-        if !is_large {
-            context.room_for(frames.first.as_ref().map_or(0, Bytes::len))?;
-        }
-        Ok(frames)
+        let (current, later) = divide(chunk, style.payload, unfinished);
+        let (current, later, is_textual) =
+            (Some(current), later.into_iter(), style.is_textual(chunk));
+        Ok(Self { current, has_begun_current: false, later, is_textual, _memory })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.current.is_none()
+    }
+
+    pub fn is_within_event(&self) -> bool {
+        self.has_begun_current
     }
 
     /// Encodes as many pairs as fit in a frame, or a part of a pair that is larger than that.
-    fn encode_frame(&mut self) -> Option<Bytes> {
+    pub fn write_next(&mut self, style: EventStyle, frame: &mut Vec<u8>) {
         let mut room = FRAME_PAYLOAD_BYTES;
-        let payload_bytes = self.current.as_ref()?.payload.len().min(room);
-        let mut frame = Vec::with_capacity(payload_bytes / 3 * 4 + FRAMING_BYTES);
         while let Some(pair) = &mut self.current
             && (frame.is_empty() || pair.payload.len() <= room)
         {
             let is_new = !std::mem::replace(&mut self.has_begun_current, true);
             if is_new {
-                write_event_id(pair.next, pair.stream, &mut frame);
+                write_event_id(pair.next, pair.stream, frame);
             }
             if !pair.payload.is_empty() {
                 if is_new {
                     frame.extend_from_slice(b"event: data\n");
-                    open_field(if self.is_textual { &pair.payload } else { b"" }, &mut frame);
+                    open_field(if self.is_textual { &pair.payload } else { b"" }, frame);
                 }
                 let write = if self.is_textual { write_lines } else { write_base64 };
-                let taken = write(&pair.payload, FRAME_PAYLOAD_BYTES, &mut frame);
+                let taken = write(&pair.payload, FRAME_PAYLOAD_BYTES, frame);
                 pair.payload.advance(taken);
                 room = room.saturating_sub(taken);
                 if !pair.payload.is_empty() {
@@ -108,20 +105,12 @@ impl EventFrames {
                 }
                 frame.extend_from_slice(b"\n\n");
             }
-            write_control(pair, self.style, &mut frame);
+            write_control(pair, style, frame);
             (self.current, self.has_begun_current) = (self.later.next(), false);
         }
-        // Only the length is charged to the client, so the buffer must have no spare capacity.
-        frame.shrink_to_fit();
-        Some(frame.into())
-    }
-}
-
-impl Iterator for EventFrames {
-    type Item = Bytes;
-
-    fn next(&mut self) -> Option<Bytes> {
-        self.first.take().or_else(|| self.encode_frame())
+        if self.is_empty() {
+            *self = Self::default();
+        }
     }
 }
 
@@ -172,7 +161,9 @@ fn write_lines(text: &[u8], limit: usize, out: &mut Vec<u8>) -> usize {
 /// Continues the open field with up to `limit` of the bytes, and returns how many it took.
 fn write_base64(bytes: &[u8], limit: usize, out: &mut Vec<u8>) -> usize {
     let part = &bytes[..limit.min(bytes.len())];
-    out.extend_from_slice(BASE64_STANDARD.encode(part).as_bytes());
+    let start = out.len();
+    out.resize(start + base64_size(part), 0);
+    BASE64_STANDARD.encode_slice(part, &mut out[start..]).expect("it has room");
     part.len()
 }
 

@@ -1,23 +1,16 @@
-//! Live reads as server-sent events.
+//! Makes server-sent events of a live read's chunks.
 
 mod event_id;
 mod events;
 mod frames;
 mod quirks;
 
-use std::future::pending;
-use std::sync::Arc;
-use std::task::Poll;
-
-use bytes::Bytes;
 use freshet_core::OffsetMark;
 use freshet_core::stream::{Chunk, Expiry, Refusal};
 use freshet_door::framing::Name;
-use freshet_node::{Node, Tail};
-use futures::{FutureExt, Stream, StreamExt, stream};
+use freshet_host::Host;
+use freshet_node::Tail;
 use http::StatusCode;
-use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 pub use self::event_id::last_event_id;
 use self::events::PayloadStyle;
@@ -26,161 +19,74 @@ pub use self::quirks::ReaderQuirks;
 use super::cursor;
 use super::query::ReadQuery;
 use super::text::{Charset, UnfinishedCharacter};
-use crate::auth::Access;
-use crate::error::ApiError;
-use crate::handler::{RequestContext, only_when_woken};
+use crate::handler::RequestContext;
 use crate::response::{ResponseBody, ResponseBuilder};
-use crate::timing::SSE_COMMENT_INTERVAL;
 
-/// Responds with the events of `tail`, until the stream or the token ends, or the node shuts down.
-///
-/// The protocol recommends an end about once a minute. But a client that has stalled would not come back after
-/// it, and its stream, which may get a TTL at any time, would expire.
-pub async fn respond(
-    tail: Tail,
-    query: &ReadQuery,
-    quirks: ReaderQuirks,
-    access: &Access,
-    node: &Node,
-    context: &Arc<RequestContext>,
-) -> Result<ResponseBuilder, ApiError> {
-    let ReadQuery { format, cursor: echoed_cursor, offset, .. } = *query;
-    let at_start =
-        || UnfinishedCharacter::Unread(offset.map_or(OffsetMark::AtBoundary, |it| it.mark));
-    let cursor = cursor::after(echoed_cursor, node.host());
-    // Boxed, since it is moved for each event.
-    let mut reader = Box::new(SseReader {
-        tail,
-        access: access.clone(),
-        context: context.clone(),
-        style: EventStyle {
-            payload: PayloadStyle { format, text: None },
-            cursor,
-            is_bytewise: echoed_cursor.is_bytewise,
-        },
-        unfinished: at_start(),
-        ended: false,
-    });
-    let (opening, is_text, has_ttl) = loop {
-        let first = tokio::select! {
-            biased;
-            error = access.invalidated() => return Err(error),
-            chunk = reader.next_chunk() => chunk,
-        };
-        let first = first.map_err(|refusal| ApiError::Refused(refusal, reader.tail.tag()))?;
-        let has_ttl = matches!(first.info.settings.expiry, Expiry::Idle { .. });
-        let refusal = match reader.frames(&first) {
-            Ok(opening) => break (opening, reader.style.is_textual(&first), has_ttl),
-            Err(refusal) => refusal,
-        };
-        reader.tail.continue_at(first.start);
-        reader.unfinished = at_start();
-        drop(first);
-        if !context.wait_for_room().await {
-            return Err(refusal.into());
-        }
-    };
-    let content_type =
-        if quirks.needs_charset { "text/event-stream; charset=utf-8" } else { "text/event-stream" };
-    let mut response =
-        ResponseBuilder::new(StatusCode::OK).static_header(Name::ContentType, content_type);
-    if !is_text {
-        response = response.static_header(Name::StreamSseDataEncoding, "base64");
-    }
-    // A stand-in would close the connection, and only the head can announce that. For a TTL that comes
-    // later, the connection is closed all the same, as HTTP allows.
-    if has_ttl && !context.is_multiplexed() {
-        response = response.static_header(Name::Connection, "close");
-    }
-    // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
-    // a fan-out.
-    let state = (context.clone(), node.clone(), access.clone(), reader.tail.name().clone());
-    let ticks = stream::unfold(state, |(context, node, access, name)| async move {
-        let due = Instant::now() + SSE_COMMENT_INTERVAL;
-        context.sleep_unless_closing(due).await;
-        if Instant::now() >= due {
-            // The clock may have jumped past the token's expiry.
-            return access.check_unexpired().is_ok().then_some(((), (context, node, access, name)));
-        }
-        context.keep_until_read(node.stand_in_for_reader(&name));
-        None
-    });
-    // The live response watches the token already, and a second watch would take far more memory than this signal.
-    let (while_valid, token_end) = access.has_token().then(oneshot::channel::<()>).unzip();
-    context.begin_live_response(access, while_valid);
-    let token_end = token_end.map_or(pending().left_future(), FutureExt::right_future);
-    let ticks = only_when_woken(Box::pin(ticks.take_until(token_end)));
-    let frames = interleave(opening, Box::pin(stream::unfold(reader, SseReader::next)), ticks);
-    Ok(response.content(ResponseBody::Streaming(frames.boxed())))
-}
+pub const SSE_COMMENT: &[u8] = b":\n\n";
 
-/// The frames of all chunks, with a comment for each tick, until the chunks or the ticks end. Both of
-/// those are looked at only between chunks, so no client is left with half an event.
-fn interleave(
-    opening: EventFrames,
-    mut chunks: impl Stream<Item = EventFrames> + Unpin,
-    mut ticks: impl Stream<Item = ()> + Unpin,
-) -> impl Stream<Item = Bytes> {
-    let mut sending = Some(opening);
-    let frames = stream::poll_fn(move |context| {
-        loop {
-            if let Some(frame) = sending.as_mut().and_then(Iterator::next) {
-                return Poll::Ready(Some(frame));
-            }
-            sending = None;
-            if let Poll::Ready(tick) = ticks.poll_next_unpin(context) {
-                return Poll::Ready(tick.map(|()| Bytes::from_static(b":\n\n")));
-            }
-            match std::task::ready!(chunks.poll_next_unpin(context)) {
-                None => return Poll::Ready(None),
-                chunk => sending = chunk,
-            }
-        }
-    });
-    frames.fuse()
-}
-
-/// Reads the chunks, and turns each into frames.
-struct SseReader {
-    tail: Tail,
-    access: Access,
-    context: Arc<RequestContext>,
+/// Takes one chunk at a time, and writes its events a frame at a time.
+pub struct EventWriter {
     style: EventStyle,
     unfinished: UnfinishedCharacter,
-    /// Whether the response is over, because the stream has ended.
-    ended: bool,
+    frames: EventFrames,
+    /// Whether the last chunk has ended the stream.
+    has_ended: bool,
 }
 
-impl SseReader {
-    /// The frames of the next chunk. A refusal just ends the response: the client reconnects, and
-    /// then gets the refusal's status.
-    async fn next(mut self: Box<Self>) -> Option<(EventFrames, Box<Self>)> {
-        if self.ended {
-            return None;
+impl EventWriter {
+    pub(super) fn new(query: &ReadQuery, host: &Host) -> Self {
+        Self {
+            style: EventStyle {
+                payload: PayloadStyle { format: query.format, text: None },
+                cursor: cursor::after(query.cursor, host),
+                is_bytewise: query.cursor.is_bytewise,
+            },
+            unfinished: UnfinishedCharacter::Unread(
+                query.offset.map_or(OffsetMark::AtBoundary, |it| it.mark),
+            ),
+            frames: EventFrames::default(),
+            has_ended: false,
         }
-        let next = self.next_chunk().await;
-        // The clock may have jumped past the token's expiry, which no timer notices.
-        self.access.check_unexpired().ok()?;
-        if next == Err(Refusal::Unavailable) {
-            self.context.keep_until_read(self.tail.stand_in());
-        }
-        Some((self.frames(&next.ok()?).ok()?, self))
     }
 
-    async fn next_chunk(&mut self) -> Result<Chunk, Refusal> {
-        let mut chunk = self.tail.next().await?;
-        if self.style.payload.format.shorten(&mut chunk) {
-            self.tail.continue_at(chunk.end());
+    /// The head of the response that begins with this chunk.
+    pub(super) fn head(
+        &self,
+        first: &Chunk,
+        quirks: ReaderQuirks,
+        is_multiplexed: bool,
+    ) -> ResponseBuilder {
+        let content_type = if quirks.needs_charset {
+            "text/event-stream; charset=utf-8"
+        } else {
+            "text/event-stream"
+        };
+        let mut response =
+            ResponseBuilder::new(StatusCode::OK).static_header(Name::ContentType, content_type);
+        if !self.style.is_textual(first) {
+            response = response.static_header(Name::StreamSseDataEncoding, "base64");
         }
-        if let UnfinishedCharacter::Unread(mark) = self.unfinished {
-            // Boxed, so that a waiting reader carries no room for a read of earlier records.
-            Box::pin(self.begin_with(&chunk, mark)).await?;
+        // A stand-in would close the connection, and only the head can announce that. For a TTL that comes
+        // later, the connection is closed all the same, as HTTP allows.
+        if matches!(first.info.settings.expiry, Expiry::Idle { .. }) && !is_multiplexed {
+            response = response.static_header(Name::Connection, "close");
         }
-        Ok(chunk)
+        response.content(ResponseBody::default())
     }
 
-    /// Chooses between text and base64, and finds out what the records before `chunk` have left unfinished.
-    async fn begin_with(&mut self, chunk: &Chunk, mark: OffsetMark) -> Result<(), Refusal> {
+    /// Whether the chunk must be [prepared](Self::prepare) before it is taken.
+    pub fn needs_tail_for(&self, chunk: &Chunk) -> bool {
+        matches!(self.unfinished, UnfinishedCharacter::Unread(_))
+            || self.style.payload.format.may_shorten(chunk)
+    }
+
+    /// Shortens a chunk that is too long. Before the first record, it also chooses between text and base64, and finds
+    /// out what the earlier records have left unfinished. `tail` is behind the chunk afterwards.
+    pub async fn prepare(&mut self, chunk: &mut Chunk, tail: &mut Tail) -> Result<(), Refusal> {
+        if self.style.payload.format.shorten(chunk) {
+            tail.continue_at(chunk.end());
+        }
+        let UnfinishedCharacter::Unread(mark) = self.unfinished else { return Ok(()) };
         let Some(charset) = Charset::of(self.style.payload.format.content_type(chunk)) else {
             self.unfinished = UnfinishedCharacter::None;
             return Ok(());
@@ -190,15 +96,36 @@ impl SseReader {
         // An event of text cannot begin within a character, wherever its reader has asked to begin.
         let unmarked_start = mark == OffsetMark::AtBoundary && !self.style.is_bytewise;
         self.unfinished = if unmarked_start {
-            UnfinishedCharacter::before_unmarked(chunk, charset, &mut self.tail).await?
+            UnfinishedCharacter::before_unmarked(chunk, charset, tail).await?
         } else {
-            UnfinishedCharacter::before(chunk, mark, charset, &mut self.tail).await?
+            UnfinishedCharacter::before(chunk, mark, charset, tail).await?
         };
         Ok(())
     }
 
-    fn frames(&mut self, chunk: &Chunk) -> Result<EventFrames, Refusal> {
-        self.ended = chunk.is_final();
-        EventFrames::new(chunk, self.style, &mut self.unfinished, &self.context)
+    /// Takes the next chunk, once the last has no frames left. Fails if the tenant has no memory for its events.
+    pub fn take(&mut self, chunk: &Chunk, context: &RequestContext) -> Result<(), Refusal> {
+        assert!(!self.has_frames(), "no chunk overtakes another");
+        self.frames = EventFrames::new(chunk, self.style, &mut self.unfinished, context)?;
+        self.has_ended = chunk.is_final();
+        Ok(())
+    }
+
+    pub fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    /// Whether the last frame has ended within an event.
+    pub fn is_within_event(&self) -> bool {
+        self.frames.is_within_event()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    /// Writes the next frame into `frame`, which must be empty.
+    pub fn write_frame(&mut self, frame: &mut Vec<u8>) {
+        self.frames.write_next(self.style, frame);
     }
 }

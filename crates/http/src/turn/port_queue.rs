@@ -1,0 +1,280 @@
+//! The [queue](freshet_door::queue) that all doors of the clients' port share.
+//!
+//! A producer's requests may come over several connections, and so through several doors. They meet here, as tickets,
+//! while each request stays at its own door. A door locks the queue once in a turn. It hands in what has arrived, been
+//! cancelled and ended, and takes out as much as it can begin in one turn. The tickets of other doors that it meets on
+//! the way are passed to those.
+
+use std::hash::{BuildHasher, Hash};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::task::{Context, Waker};
+
+use freshet_admission::{Admission, Priority};
+use freshet_door::queue::{Begun, Entry, Place, Queue, QueueLimits, Standing, WindowPlace};
+use freshet_host::Instant;
+use freshet_node::Node;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use super::Ticket;
+use super::retry_after::RetryAfter;
+use crate::timing::{GATHER_RETRIES_FOR, KEEP_PLACE_FOR, OWNER_WINDOW_WAIT};
+
+/// The [cost](freshet_admission::cost) of the requests that a door begins in one turn. The thread's other tasks then
+/// do the rest of their work, so requests begin only as fast as the node finishes them.
+pub const COST_PER_TURN: u32 = 6400;
+/// The window at one owner, for each request thread. It is what a thread can begin in two slow writes to the store.
+const WINDOW_PER_THREAD: usize = 16 << 10;
+/// A connection with fewer requests in the queue counts as quiet.
+const QUIET_BELOW: u32 = 64;
+
+/// How far a tenant may fill the pool for requests with any of them.
+const AMPLE: Priority = Priority::fraction(11, 16);
+/// The same for those that wait only for CPU, and not for a retry or their owner. It leaves room for the tenant's
+/// readers and other requests.
+const WAITING: Priority = Priority::fraction(13, 16);
+/// The same for a request that others wait for, and for any while the queue is short. Large bodies then hold the memory.
+const URGENT: Priority = Priority::fraction(15, 16);
+const SHORT_QUEUE: usize = 256;
+
+pub struct PortQueue {
+    admission: Arc<Admission>,
+    cost_per_turn: u32,
+    /// Its seed is secret, so no client can put its requests into another's line.
+    hasher: foldhash::quality::RandomState,
+    state: Mutex<QueueState>,
+}
+
+struct QueueState {
+    /// Each ticket comes with the number of its door.
+    queue: Queue<(usize, Ticket)>,
+    doors: Vec<PassedTickets>,
+    retry_after: RetryAfter,
+}
+
+/// The requests of one door whose turn has come.
+#[derive(Default)]
+struct PassedTickets {
+    begun: Vec<Begun<(usize, Ticket)>>,
+    cost: u32,
+    door: Option<Waker>,
+}
+
+/// A request that is about to join the queue.
+pub(super) struct Arrival {
+    pub ticket: Ticket,
+    pub entry: Entry,
+    pub need: Need,
+}
+
+/// What a request needs to get a place.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    Nothing,
+    /// Room in the pool for requests.
+    Memory,
+    /// An earlier request of its producer in the queue. The owner has refused it for a gap.
+    Predecessor,
+}
+
+/// Why a request has got no place.
+pub(super) enum NoPlace {
+    QueueFull { retry_after_s: u32 },
+    NoPredecessor,
+}
+
+/// One door's side of the queue.
+pub(super) struct QueueMember {
+    port: Arc<PortQueue>,
+    door: usize,
+    arrivals: Vec<Arrival>,
+    cancelled: Vec<Place>,
+    ended: Vec<WindowPlace>,
+    /// An empty buffer for the requests that begin in the next turn.
+    pub spare: Vec<Begun<(usize, Ticket)>>,
+    alarm: Option<(Instant, BoxFuture<'static, ()>)>,
+}
+
+/// What a door has got from the queue.
+pub(super) struct QueueNews {
+    /// Where each arrival has been put.
+    pub placed: Vec<(Ticket, Result<Place, NoPlace>)>,
+    pub begun: Vec<Begun<(usize, Ticket)>>,
+    /// Whether more may be due, for which the next turn should follow at once.
+    pub is_turn_full: bool,
+}
+
+impl PortQueue {
+    pub fn new(node: &Node, cost_per_turn: u32) -> Arc<Self> {
+        let queue = Queue::new(QueueLimits {
+            window: WINDOW_PER_THREAD * node.config().threads,
+            overdue_after: OWNER_WINDOW_WAIT,
+            keeps_place_for: KEEP_PLACE_FOR,
+            gathers_for: GATHER_RETRIES_FOR,
+        });
+        let state = QueueState { queue, doors: Vec::new(), retry_after: RetryAfter::new() }.into();
+        Arc::new(Self {
+            admission: node.admission().clone(),
+            cost_per_turn,
+            hasher: Default::default(),
+            state,
+        })
+    }
+
+    pub(super) fn join(self: &Arc<Self>) -> QueueMember {
+        let doors = &mut self.state.lock().doors;
+        doors.push(PassedTickets::default());
+        let (arrivals, cancelled, ended) = Default::default();
+        QueueMember {
+            port: self.clone(),
+            door: doors.len() - 1,
+            arrivals,
+            cancelled,
+            ended,
+            spare: Vec::new(),
+            alarm: None,
+        }
+    }
+}
+
+impl QueueMember {
+    pub fn line_of(&self, key: impl Hash) -> u64 {
+        self.port.hasher.hash_one(key)
+    }
+
+    pub fn arrive(&mut self, arrival: Arrival) {
+        self.arrivals.push(arrival);
+    }
+
+    pub fn take_arrivals(&mut self) -> Vec<Arrival> {
+        std::mem::take(&mut self.arrivals)
+    }
+
+    pub fn add_arrivals(&mut self, mut later: Vec<Arrival>) {
+        later.splice(..0, self.arrivals.drain(..));
+        self.arrivals = later;
+    }
+
+    /// Leaves out the arrivals for which `is_open` fails.
+    pub fn retain_arrivals(&mut self, is_open: impl Fn(Ticket) -> bool) {
+        self.arrivals.retain(|arrival| is_open(arrival.ticket));
+    }
+
+    pub fn cancel(&mut self, place: Place) {
+        self.cancelled.push(place);
+    }
+
+    pub fn end(&mut self, window: WindowPlace) {
+        self.ended.push(window);
+    }
+
+    /// Whether the queue has yet to be told of something.
+    pub fn has_news(&self) -> bool {
+        !(self.arrivals.is_empty() && self.cancelled.is_empty() && self.ended.is_empty())
+    }
+
+    /// Tells the queue what has happened, and takes the requests that are to begin in this turn.
+    pub fn exchange(&mut self, now: Instant, context: &mut Context<'_>) -> QueueNews {
+        let mut placed = Vec::with_capacity(self.arrivals.len());
+        let mut state = self.port.state.lock();
+        let QueueState { queue, doors, retry_after } = &mut *state;
+        self.ended.drain(..).for_each(|window| queue.end(window));
+        self.cancelled.drain(..).for_each(|place| _ = queue.cancel(place));
+        for Arrival { ticket, entry, need } in self.arrivals.drain(..) {
+            let admits = |priority| self.port.admission.requests.admits(entry.tenant, priority);
+            let has_memory = || {
+                admits(AMPLE)
+                    || admits(URGENT)
+                        && match queue.standing(&entry) {
+                            Standing::Awaited => true,
+                            Standing::BehindVacancy => false,
+                            Standing::Last => {
+                                queue.len() < SHORT_QUEUE
+                                    || admits(WAITING) && !queue.is_window_full(&entry)
+                            }
+                        }
+            };
+            let place = match need {
+                Need::Memory if !has_memory() => {
+                    queue.note_refusal(entry);
+                    Err(NoPlace::QueueFull { retry_after_s: retry_after.refuse(entry.line) })
+                }
+                Need::Predecessor if !queue.has_predecessor_of(&entry) => {
+                    Err(NoPlace::NoPredecessor)
+                }
+                Need::Nothing | Need::Memory | Need::Predecessor => {
+                    Ok(queue.push(entry, (self.door, ticket), now))
+                }
+            };
+            placed.push((ticket, place));
+        }
+        retry_after.advance(now);
+        queue.advance(now);
+        let mut others = Vec::new();
+        // The door whose turn is full goes on from here in its next one.
+        let mut full_door = (doors[self.door].cost >= self.port.cost_per_turn).then_some(self.door);
+        while full_door.is_none()
+            && let Some(begun) = queue.pop(now)
+        {
+            let (door, passed) = (begun.ticket.0, &mut doors[begun.ticket.0]);
+            passed.cost = passed.cost.saturating_add(begun.cost);
+            passed.begun.push(begun);
+            retry_after.note_begun();
+            others.extend(passed.door.take_if(|_| door != self.door));
+            full_door = (passed.cost >= self.port.cost_per_turn).then_some(door);
+        }
+        let own = &mut doors[self.door];
+        own.door.get_or_insert_with(|| context.waker().clone());
+        own.cost = 0;
+        let begun = std::mem::replace(&mut own.begun, std::mem::take(&mut self.spare));
+        let deadline = queue.next_deadline();
+        self.port.admission.scheduler.note_door_queue(queue.has_due(), now);
+        drop(state);
+        others.into_iter().for_each(Waker::wake);
+        self.wake_at(deadline, now, context);
+        QueueNews { placed, begun, is_turn_full: full_door == Some(self.door) }
+    }
+
+    fn wake_at(&mut self, deadline: Option<Instant>, now: Instant, context: &mut Context<'_>) {
+        if let Some(at) = deadline.filter(|at| self.alarm.as_ref().is_none_or(|(set, _)| at < set))
+        {
+            self.alarm = Some((at, self.port.admission.host.sleep(at - now)));
+        }
+        if self.alarm.take_if(|(_, sleep)| sleep.poll_unpin(context).is_ready()).is_some() {
+            context.waker().wake_by_ref();
+        }
+    }
+}
+
+/// The number of requests that one connection has in the queue. Each of its requests has a share in it.
+#[derive(Default)]
+pub struct QueuedCount {
+    count: Arc<AtomicU32>,
+    is_counted: bool,
+}
+
+impl QueuedCount {
+    pub(super) fn share(&self) -> Self {
+        Self { count: self.count.clone(), is_counted: false }
+    }
+
+    /// Counts this request, and returns whether its connection is quiet.
+    pub(super) fn enter(&mut self) -> bool {
+        self.is_counted = true;
+        self.count.fetch_add(1, Relaxed) < QUIET_BELOW
+    }
+
+    pub(super) fn leave(&mut self) {
+        if std::mem::take(&mut self.is_counted) {
+            self.count.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl Drop for QueuedCount {
+    fn drop(&mut self) {
+        self.leave();
+    }
+}
