@@ -1,6 +1,7 @@
 //! A test helper that makes HTTP requests to a node, each over a connection of its own.
 
 use freshet_host::Duplex;
+use freshet_http::MemoryPort;
 use freshet_node::Node;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -34,6 +35,13 @@ pub async fn json_of(response: Response<Incoming>) -> Value {
 pub async fn send(node: &Node, request: Request<String>) -> Response<Incoming> {
     let (client, server) = tokio::io::duplex(4096);
     tokio::spawn(freshet_http::serve_one(server, node.clone()));
+    send_over(client, request).await
+}
+
+/// Like [`send`], to a port whose queue other requests share.
+pub async fn send_to(port: &MemoryPort, request: Request<String>) -> Response<Incoming> {
+    let (client, server) = tokio::io::duplex(128 << 10);
+    drop(port.connect(server).await);
     send_over(client, request).await
 }
 

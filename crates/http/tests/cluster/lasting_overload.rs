@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use freshet_http::MemoryPort;
 use freshet_node::{Node, NodeConfig};
 use freshet_rig::seeded::run_with_seed;
 use freshet_rig::{Rig, create, name};
@@ -10,7 +11,7 @@ use futures::future::join_all;
 use hyper::Request;
 use tokio::sync::Semaphore;
 
-use crate::http::send;
+use crate::http::send_to;
 
 const STREAMS: u32 = 10;
 
@@ -22,14 +23,18 @@ const RECORD_BYTES: usize = 60_000;
 const PERIOD_S: u32 = 15;
 
 /// Sends the append again until it is stored.
-async fn produce(node: &Node, stream: u32, counter: u32) {
+async fn produce(node: &Node, port: &MemoryPort, stream: u32, counter: u32) {
     loop {
         let request = Request::post(format!("/v1/stream/{}", name(stream as usize)))
             .header("content-type", "application/octet-stream")
             .header("producer-id", "p")
             .header("producer-epoch", "0")
             .header("producer-seq", counter);
-        if send(node, request.body("x".repeat(RECORD_BYTES)).unwrap()).await.status().is_success() {
+        if send_to(port, request.body("x".repeat(RECORD_BYTES)).unwrap())
+            .await
+            .status()
+            .is_success()
+        {
             return;
         }
         node.host().sleep(Duration::from_millis(100)).await;
@@ -43,15 +48,17 @@ async fn recovers(window: usize) -> bool {
     rig.config = NodeConfig { memory_bytes: 256 << 20, ..NodeConfig::default() };
     let node = &rig.start(1).await[0];
     join_all((0..STREAMS).map(async |stream| create(node, &name(stream as usize)).await)).await;
+    // A turn begins one append.
+    let port = MemoryPort::open(node.clone(), 1, 1);
     let (windows, stored) =
         (Vec::from_iter((0..STREAMS).map(|_| Semaphore::new(window))), Cell::new(0));
     let append = async |number: u32| {
         rig.host.sleep(Duration::from_secs(1) * number / APPENDS_PER_S).await;
         let _in_flight = windows[(number % STREAMS) as usize].acquire().await;
-        produce(node, number % STREAMS, number / STREAMS).await;
+        produce(node, &port, number % STREAMS, number / STREAMS).await;
         stored.update(|it| it + 1);
     };
-    // How long each of the scheduler's rounds takes, period by period.
+    // How long each of the door's turns takes, period by period.
     let rounds_ms = [30, 30, 30, 10, 10, 10, 10];
     let run = async {
         for round_ms in rounds_ms {

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::relief::CLIENT_GROUPS;
+use freshet_http::MemoryPort;
 use freshet_node::Node;
-use freshet_rig::{Rig, append, create, name, read_all, soon};
+use freshet_rig::{Rig, create, name, read_all, soon};
 use futures::future::{join, join_all};
 use http_body_util::BodyExt;
 use hyper::{Request, StatusCode};
 use serde_json::json;
 
-use crate::http::{get, post, put, send};
+use crate::http::{get, post, put, send_to};
 
-/// Runs `work` while each of the scheduler's rounds takes 10 ms.
+/// Runs `work` while each of a door's turns takes 10 ms.
 async fn on_slow_cpu<T>(work: impl Future<Output = T>) -> T {
     let run_slowly = async {
         loop {
@@ -27,62 +27,73 @@ async fn on_slow_cpu<T>(work: impl Future<Output = T>) -> T {
     }
 }
 
-/// Waits for CPU behind 15 s of a flood that arrives now.
-async fn wait_behind_flood(node: &Node) {
-    let (scheduler, began) = (&node.admission().scheduler, node.host().now());
-    let turn = || scheduler.acquire_cpu(Tenant::DEFAULT, Patience::Waits, 1000);
-    join_all((0..1500).map(|_| turn())).await;
-    assert!(node.host().now() - began > Duration::from_secs(10), "the queue was too short");
+/// A node with two streams, and a port that begins one request in a turn.
+async fn slow_port(rig: &Rig) -> (Node, MemoryPort) {
+    let node = rig.start(1).await.remove(0);
+    join(create(&node, &name(0)), create(&node, &name(1))).await;
+    (node.clone(), MemoryPort::open(node, 1, 1))
 }
 
-/// Sends the producer's second append after `delay_s`. It passes any flood, since its backlog is small.
-async fn send_second(node: &Node, delay_s: u64) -> StatusCode {
-    node.host().sleep(Duration::from_secs(delay_s)).await;
-    let request = Request::post(format!("/v1/stream/{}", name(0)))
+async fn produce(port: &MemoryPort, stream: usize, producer: usize, counter: u64) -> StatusCode {
+    let request = Request::post(format!("/v1/stream/{}", name(stream)))
         .header("content-type", "application/octet-stream")
-        .header("producer-id", "p")
+        .header("producer-id", producer)
         .header("producer-epoch", "0")
-        .header("producer-seq", "1");
-    send(node, request.body("second".into()).unwrap()).await.status()
+        .header("producer-seq", counter);
+    send_to(port, request.body(counter.to_string()).unwrap()).await.status()
 }
 
-/// The producer's first append joins the queue after `first_s`, and its second is sent after `second_s`.
+/// Fills the queue with 15 s of other producers' appends, and waits for those.
+async fn flood(rig: &Rig, port: &MemoryPort, number: usize) {
+    let began = rig.host.now();
+    let statuses = join_all((0..1500).map(|it| produce(port, 1, 1500 * number + it, 0))).await;
+    assert!(statuses.iter().all(|&status| status == 200));
+    assert!(rig.host.now() - began > Duration::from_secs(10), "the queue was too short");
+}
+
+/// A flood begins after a second. The producer's first append is sent after `first_s`, and its second after `second_s`.
 async fn assert_both_are_stored(first_s: u64, second_s: u64) {
     let rig = Rig::new();
-    let node = &rig.start(1).await[0];
-    create(node, &name(0)).await;
-    let first = async {
-        rig.host.sleep(Duration::from_secs(first_s)).await;
-        wait_behind_flood(node).await;
-        append(node, &name(0), 0, "first").await;
+    let (node, port) = slow_port(&rig).await;
+    let send = async |delay_s, counter| {
+        rig.host.sleep(Duration::from_secs(delay_s)).await;
+        produce(&port, 0, 0, counter).await
     };
-    let ((), status) = on_slow_cpu(join(first, send_second(node, second_s))).await;
-    assert_eq!(status, 200);
-    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["first", "second"]);
+    let flooding = async {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        flood(&rig, &port, 0).await;
+    };
+    let ((), (first, second)) =
+        on_slow_cpu(join(flooding, join(send(first_s, 0), send(second_s, 1)))).await;
+    assert_eq!([first, second], [200, 200]);
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["0", "1"]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_append_that_passes_its_predecessor_in_the_nodes_own_queue_is_not_refused_for_the_gap() {
-    assert_both_are_stored(0, 1).await;
+    assert_both_are_stored(12, 3).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_append_waits_for_its_predecessors_retry_at_the_end_of_a_long_queue() {
-    assert_both_are_stored(1, 0).await;
+    assert_both_are_stored(2, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_append_whose_predecessor_never_comes_is_refused_although_the_queue_never_ends() {
     let rig = Rig::new();
-    let node = &rig.start(1).await[0];
-    create(node, &name(0)).await;
+    let (_node, port) = slow_port(&rig).await;
     let floods = join_all((0..4).map(async |turn| {
         rig.host.sleep(Duration::from_secs(14 * turn)).await;
-        wait_behind_flood(node).await;
+        flood(&rig, &port, turn as usize).await;
     }));
+    let second = async {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        produce(&port, 0, 0, 1).await
+    };
     tokio::select! {
         biased;
-        status = send_second(node, 1) => assert_eq!(status, 409),
+        status = second => assert_eq!(status, 409),
         _ = on_slow_cpu(floods) => panic!("it waited for as long as the queue lasted"),
     }
 }

@@ -1,5 +1,5 @@
 //! Producers that share a pool of HTTP/2 connections, on a node that has been short of CPU for so long that its
-//! receive queues have overflowed. It then no longer knows in which order their appends were sent.
+//! queue has overflowed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use freshet_admission::Patience;
 use freshet_host::ThreadPool;
+use freshet_http::MemoryPort;
 use freshet_node::{Node, NodeConfig};
 use freshet_rig::seeded::run_on;
 use freshet_rig::{Rig, create, name};
@@ -29,6 +30,9 @@ const APPENDS_PER_S: u32 = 330;
 
 const RECORD_BYTES: usize = 4000;
 
+/// That of nine appends.
+const COST_PER_TURN: u32 = 750;
+
 const WINDOW: usize = 512;
 
 const REQUESTS_PER_CONNECTION: usize = 100;
@@ -39,6 +43,7 @@ const SLOW_PERIODS: usize = 3;
 
 struct Pool {
     node: Node,
+    port: MemoryPort,
     idle: Mutex<Vec<SendRequest<String>>>,
     /// The appends that are due, and have not been acknowledged.
     backlog: Mutex<u32>,
@@ -58,7 +63,7 @@ impl Pool {
         while self.idle.lock().pop_if(|it| it.is_closed()).is_some() {}
         if self.idle.lock().is_empty() {
             let (client, server) = tokio::io::duplex(128 << 10);
-            tokio::spawn(freshet_http::serve_one(server, self.node.clone()));
+            drop(unconstrained(self.port.connect(server)).await);
             let opening = handshake(TokioExecutor::new(), TokioIo::new(client));
             let (sender, connection) = unconstrained(opening).await.unwrap();
             tokio::spawn(connection);
@@ -142,7 +147,9 @@ fn backlogs(patience: Patience, periods: usize) -> Vec<u32> {
         rig.config = NodeConfig { memory_bytes: 256 << 20, ..NodeConfig::default() };
         let node = &rig.start(1).await[0];
         join_all((0..STREAMS).map(async |stream| create(node, &name(stream as usize)).await)).await;
-        let pool = Arc::new(Pool { node: node.clone(), idle: Mutex::default(), backlog: 0.into() });
+        let port = MemoryPort::open(node.clone(), 1, COST_PER_TURN);
+        let pool =
+            Arc::new(Pool { node: node.clone(), port, idle: Mutex::default(), backlog: 0.into() });
         let _producers = Vec::from_iter((0..STREAMS).map(|stream| {
             let pool = pool.clone();
             rig.host
@@ -150,7 +157,7 @@ fn backlogs(patience: Patience, periods: usize) -> Vec<u32> {
         }));
         let mut backlogs = Vec::new();
         for period in 0..periods {
-            // How long each of the scheduler's rounds takes.
+            // How long each of the door's turns takes.
             let round_ms = if period < SLOW_PERIODS { 60 } else { 20 };
             for _ in 0..PERIOD_S * 1000 / round_ms {
                 tokio::time::advance(Duration::from_millis(round_ms.into())).await;
