@@ -1,16 +1,15 @@
-//! What creates and appends share: parsing their headers, and receiving their bodies.
+//! The headers of the requests that change a stream.
 
 use bytes::Bytes;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{
     Annotate, BadMeta, ContentType, Expiry, Meta, ProducerId, Retention, SnapshotMark, Stamp,
 };
-use freshet_core::{Bodies, LogicalTime, Offset, StreamName};
+use freshet_core::{LogicalTime, Offset, StreamName};
 use freshet_door::framing::{Head, Name};
 
 use crate::auth::Access;
 use crate::error::ApiError;
-use crate::handler::{ReceivedBody, RequestContext, Upload};
 use crate::notation;
 
 /// The raw values of the headers of a change, gathered in one pass. Each method parses
@@ -157,8 +156,7 @@ impl<'a> WriteHeaders<'a> {
         }
     }
 
-    /// The `Stream-Seq`. It is copied, since a slice would keep the connection's whole read buffer
-    /// alive.
+    /// The `Stream-Seq`.
     pub fn writer_seq(&self) -> Result<Option<Bytes>, ApiError> {
         match self.writer_seq {
             Some(seq) if !(1..=MAX_WRITER_SEQ_BYTES).contains(&seq.len()) => {
@@ -183,16 +181,4 @@ pub fn flag(name: &str, value: Option<&[u8]>) -> Result<Option<bool>, ApiError> 
         Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(Some(false)),
         Some(_) => Err(ApiError::bad_request(format_args!("set {name} to true or false"))),
     }
-}
-
-/// Reads the body of a create or an append. Fails if the token has expired by the time that the
-/// body is complete.
-pub async fn receive(
-    upload: Upload,
-    access: &Access,
-    context: &RequestContext,
-) -> Result<ReceivedBody, ApiError> {
-    let body = upload.read(Bodies::MAX_APPEND_BYTES, context).await?;
-    access.check_current().await?;
-    Ok(body)
 }
