@@ -19,7 +19,7 @@ describe("Python", { concurrency: true }, () => {
     await promisify(execFile)("python3", args, { cwd, env: pythonEnvironment() });
   });
 
-  for (const file of ["test_client.py", "test_failover.py", "test_feed.py", "test_langgraph.py", "test_outcomes.py", "test_runtimes.py"]) {
+  for (const file of ["test_agents.py", "test_client.py", "test_failover.py", "test_feed.py", "test_langgraph.py", "test_outcomes.py", "test_runtimes.py"]) {
     test(file, { timeout: 180_000 }, async (t) => {
       const cluster = await startCluster(t);
       // Stands in for the application's own server, which hands out tokens.

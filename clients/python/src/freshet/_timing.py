@@ -59,3 +59,8 @@ DEFAULT_LEASE = 15
 FIRST_HANDOVER_PAUSE = 2.0
 # How often it looks meanwhile whether they are committed.
 HANDOVER_CHECK = 0.05
+
+# A run's worker stores a beat this often. A reader gives up after twice this, and two seconds more.
+RUN_BEAT_INTERVAL = 2.5
+# How often a reader looks for a run that its worker has yet to begin.
+RUN_CREATION_POLL = 0.1
