@@ -6,7 +6,9 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, Moment};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
-use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use};
+use freshet_core::stream::{
+    Annotations, Answer, Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use,
+};
 use freshet_core::view::{StreamDetails, View};
 use freshet_core::{
     BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, SaltRange, Salted, Salts,
@@ -300,10 +302,17 @@ pub enum PeerResponse {
     SaltedFeed(u64, FeedResponse, Vec<Salts>, BatchNo),
     /// A [`List`](Self::List) for a view, and its [details](ListResponse::view).
     View(u64, ListResponse, ViewDetails),
+    /// A [`SaltedAnswer`](Self::SaltedAnswer) to an inspection, and the annotations that it has found.
+    AnnotatedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts, Box<Annotations>),
 }
 
 impl PeerResponse {
     pub fn answer((key, outcome, tag, waits): CallAnswer) -> Self {
+        let annotations = outcome.as_ref().ok().and_then(Answer::annotations);
+        if let Some(annotations) = annotations.filter(|it| !it.is_empty()).cloned() {
+            let salts = outcome.salts().cloned().unwrap_or_default();
+            return Self::AnnotatedAnswer(key, outcome, tag, waits, salts, annotations.into());
+        }
         match outcome.salts().filter(|salts| !salts.is_empty()).cloned() {
             Some(salts) => Self::SaltedAnswer(key, outcome, tag, waits, salts),
             None => Self::Answer(key, outcome, tag, waits),
@@ -337,6 +346,12 @@ impl PeerResponse {
             Self::SaltedAnswer(key, mut outcome, tag, waits, salts) => {
                 outcome.restore_salts(salts);
                 Self::Answer(key, outcome, tag, waits)
+            }
+            Self::AnnotatedAnswer(key, mut outcome, tag, waits, salts, annotations) => {
+                if let Some(own) = outcome.as_mut().ok().and_then(Answer::annotations_mut) {
+                    *own = *annotations;
+                }
+                Self::SaltedAnswer(key, outcome, tag, waits, salts).unpacked()
             }
             Self::SaltedFeed(serial, mut response, salts, durable) => {
                 response.durable = durable;

@@ -179,11 +179,12 @@ impl LinkObserver for Relay {
         match response {
             PeerResponse::NotOwner(key) => self.calls.receive_not_owner(link, key),
             PeerResponse::List(serial, response) => self.lists.receive(serial, response),
-            PeerResponse::View(..) => self.on_response(link, response.unpacked()),
             PeerResponse::Feed(serial, response) => self.feeds.receive(serial, response),
             // The link's own task deals with these.
             PeerResponse::Answer(..)
             | PeerResponse::SaltedAnswer(..)
+            | PeerResponse::AnnotatedAnswer(..)
+            | PeerResponse::View(..)
             | PeerResponse::SaltedFeed(..)
             | PeerResponse::Update(..)
             | PeerResponse::Wal { .. }

@@ -2,7 +2,7 @@
 
 use super::decode;
 use crate::codec::{self, DecodeError};
-use crate::stream::{Answer, Outcome};
+use crate::stream::{Annotations, Answer, Outcome};
 use crate::{Salted, Salts, StreamTag};
 
 /// The `Accept` of a client that wants the tags. Release 0.2.0's clients send none, and its nodes ignore it.
@@ -11,6 +11,8 @@ pub const TAGGED_MEDIA_TYPE: &str = "application/vnd.freshet.batch;version=3";
 const TAGGED_VERSION: u8 = 3;
 /// The version in which a third list follows, with the salts of each outcome that can have some.
 const SALTED_VERSION: u8 = 4;
+/// The version in which a fourth list follows, with the annotations that each inspection has found.
+const ANNOTATED_VERSION: u8 = 5;
 
 /// Adds the answer to the end of `bytes`.
 pub fn encode_tagged_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
@@ -20,7 +22,12 @@ pub fn encode_tagged_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
 /// Adds the answer for a client that [wants salts](super::SALTED_MEDIA_TYPE) to the end of `bytes`.
 pub fn encode_salted_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
     let salts = Vec::from_iter(outcomes.iter().filter_map(Salted::salts));
-    codec::encode(&(SALTED_VERSION, outcomes, tags(outcomes), salts), bytes);
+    let annotations = Vec::from_iter(outcomes.iter().flatten().filter_map(Answer::annotations));
+    if annotations.iter().all(|it| it.is_empty()) {
+        codec::encode(&(SALTED_VERSION, outcomes, tags(outcomes), salts), bytes);
+    } else {
+        codec::encode(&(ANNOTATED_VERSION, outcomes, tags(outcomes), salts, annotations), bytes);
+    }
 }
 
 fn tags(outcomes: &[Outcome]) -> Vec<StreamTag> {
@@ -33,15 +40,18 @@ fn tags(outcomes: &[Outcome]) -> Vec<StreamTag> {
 
 /// Decodes the answer. If it has no tags, those of its acknowledgements are [unknown](StreamTag::unknown).
 pub fn decode_results(bytes: &[u8]) -> Result<Vec<Outcome>, DecodeError> {
-    let Some((&version @ (TAGGED_VERSION | SALTED_VERSION), mut lists)) = bytes.split_first()
+    let Some((&version @ (TAGGED_VERSION..=ANNOTATED_VERSION), mut lists)) = bytes.split_first()
     else {
         return decode(bytes);
     };
     let mut outcomes: Vec<Outcome> = codec::take(&mut lists)?;
-    let (tags, salts): (Vec<StreamTag>, Vec<Salts>) = match version {
-        SALTED_VERSION => codec::decode(lists)?,
-        _ => (codec::decode(lists)?, Vec::new()),
+    let (tags, salts, annotations): (Vec<StreamTag>, Vec<Salts>, Vec<Annotations>) = match version {
+        ANNOTATED_VERSION => codec::decode(lists)?,
+        SALTED_VERSION => (codec::take(&mut lists)?, codec::decode(lists)?, Vec::new()),
+        _ => (codec::decode(lists)?, Vec::new(), Vec::new()),
     };
+    let inspections = outcomes.iter_mut().flatten().filter_map(Answer::annotations_mut);
+    inspections.zip(annotations).for_each(|(own, annotations)| *own = annotations);
     for (own, salts) in outcomes.iter_mut().filter_map(Salted::salts_mut).zip(salts) {
         *own = salts;
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
-use super::{BadMeta, ContentType, Info, Meta};
+use super::{Annotations, BadMeta, ContentType, Info, Meta};
 use crate::{
     LogicalTime, Offset, Record, Salted, Salts, Seq, Span, StreamEpoch, StreamId, StreamTag,
     Timestamp,
@@ -47,6 +47,17 @@ impl Answer {
             Self::Page(page) => Some(&page.chunk),
             _ => None,
         }
+    }
+
+    /// What an inspection has found of the stream's annotations.
+    pub fn annotations(&self) -> Option<&Annotations> {
+        let Self::Found(info) = self else { return None };
+        Some(&info.activity.as_ref()?.annotations)
+    }
+
+    pub fn annotations_mut(&mut self) -> Option<&mut Annotations> {
+        let Self::Found(info) = self else { return None };
+        Some(&mut info.activity.as_mut()?.annotations)
     }
 
     /// Completes a decoded answer with the tag that came beside it.

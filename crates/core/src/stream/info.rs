@@ -1,6 +1,6 @@
 //! A stream's state as clients see it.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::{Annotations, Settings};
 use crate::{Offset, Salts, Seq, StreamEpoch, StreamId, StreamTag, Timestamp};
@@ -17,7 +17,6 @@ pub struct Info {
     pub closed: bool,
     pub epoch: StreamEpoch,
     /// Only the answer to an inspection has this, so that reads need not carry it.
-    #[serde(serialize_with = "encode_activity", deserialize_with = "decode_activity")]
     pub activity: Option<Box<Activity>>,
     #[serde(skip)]
     pub salts: Salts,
@@ -36,45 +35,14 @@ impl Info {
 }
 
 /// How much has been written to a stream, when, and with what annotations.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
     /// The size of all records that have been appended, before compression. It includes those that have
     /// been trimmed since, and not those that a fork has inherited.
     pub bytes: u64,
     /// The time of a client's latest write, trim or change of the metadata.
     pub changed: Timestamp,
+    /// Peers and clients get these beside the answer's bytes.
+    #[serde(skip)]
     pub annotations: Annotations,
-}
-
-/// The first two are the bytes of an `Option`, which is all that release 0.3.0 reads.
-#[derive(Serialize, Deserialize)]
-enum EncodedActivity {
-    None,
-    Plain { bytes: u64, changed: Timestamp },
-    Annotated { bytes: u64, changed: Timestamp, annotations: Annotations },
-}
-
-fn encode_activity<S: Serializer>(
-    activity: &Option<Box<Activity>>,
-    to: S,
-) -> Result<S::Ok, S::Error> {
-    let encoded = match activity.as_deref().cloned() {
-        None => EncodedActivity::None,
-        Some(Activity { bytes, changed, annotations }) if annotations.is_empty() => {
-            EncodedActivity::Plain { bytes, changed }
-        }
-        Some(Activity { bytes, changed, annotations }) => {
-            EncodedActivity::Annotated { bytes, changed, annotations }
-        }
-    };
-    encoded.serialize(to)
-}
-
-fn decode_activity<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Box<Activity>>, D::Error> {
-    let (bytes, changed, annotations) = match EncodedActivity::deserialize(from)? {
-        EncodedActivity::None => return Ok(None),
-        EncodedActivity::Plain { bytes, changed } => (bytes, changed, Annotations::default()),
-        EncodedActivity::Annotated { bytes, changed, annotations } => (bytes, changed, annotations),
-    };
-    Ok(Some(Box::new(Activity { bytes, changed, annotations })))
 }

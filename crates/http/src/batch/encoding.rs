@@ -126,15 +126,7 @@ impl BatchEncoding {
                 }
                 Some(self.fit(&mut page.chunk))
             }
-            Answer::Found(info) => {
-                let annotations = &mut info.activity.as_mut()?.annotations;
-                // A client that knows no salts cannot decode annotations either.
-                if matches!(self, Self::Binary { salted: false, .. }) {
-                    *annotations = Annotations::default();
-                }
-                (!annotations.is_empty()).then(|| annotations.bytes())
-            }
-            _ => None,
+            _ => answer.annotations().filter(|it| !it.is_empty()).map(Annotations::bytes),
         }
     }
 

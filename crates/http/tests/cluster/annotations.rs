@@ -25,7 +25,8 @@ async fn ask(
 ) -> Response<Incoming> {
     let request = Request::builder().method(method).uri(format!("/v1/stream/{stream}"));
     let request = request.header("content-type", "application/json");
-    let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
+    let request =
+        headers.iter().fold(request, |it, (name, value)| it.header(*name, value.as_bytes()));
     send(node, request.body(body.to_owned()).unwrap()).await
 }
 
@@ -205,7 +206,8 @@ async fn a_read_begins_at_the_latest_snapshot_and_the_history_stays() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     ask(node, "PUT", "s", &[], "[0, 1]").await;
-    assert_eq!(ask(node, "DELETE", "s?before=1", &[], "").await.status(), 204);
+    let trim = |before: u64| batch(node, json!([{"trim": {"stream": "s", "before": before}}]));
+    trim(1).await;
     assert_eq!(records_from(node, "s", "snapshot").await, json!([1]));
     append_snapshot(node, "s", "[2]").await;
     append_snapshot(node, "s", "[3, 4]").await;
@@ -221,7 +223,7 @@ async fn a_read_begins_at_the_latest_snapshot_and_the_history_stays() {
     ask(node, "POST", "s", &[], "7").await;
     assert_eq!(tail.next().await["read"]["records"][0], 6);
 
-    ask(node, "DELETE", "s?before=7", &[], "").await;
+    trim(7).await;
     assert_eq!(get(node, "/v1/stream/s?offset=snapshot").await.status(), 410);
     let closing = [("freshet-snapshot", "true"), ("stream-closed", "true")];
     assert_eq!(ask(node, "POST", "s", &closing, "").await.status(), 400);

@@ -15,7 +15,7 @@ use freshet_core::cluster::{
     ClusterMap, ClusterVersion, Command, NodeReport, SupportedVersions, TimeSetting,
 };
 use freshet_core::feed::{CommitRequest, FeedPosition, GroupRecord, PositionInHistory};
-use freshet_core::stream::{Entry, OutageRow, Outcome, StreamHead};
+use freshet_core::stream::{Annotate, Annotations, Entry, OutageRow, Outcome, StreamHead};
 use freshet_meta::{BucketClaim, Pairing};
 use freshet_node::ClusterIdentity;
 use freshet_node::wire::{PacketHeader, PeerRequest, PeerResponse};
@@ -78,7 +78,9 @@ fn formats() -> Vec<Format> {
             .with::<ConditionalItem>("ConditionalItem")
             .with::<Delivery>("Delivery")
             .with::<Follow>("Follow")
-            .with_growing::<Outcome>("Outcome"),
+            .with_growing::<Outcome>("Outcome")
+            .with::<Annotate>("Annotate")
+            .with::<Annotations>("Annotations"),
     ]
 }
 

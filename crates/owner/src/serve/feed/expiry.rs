@@ -106,10 +106,8 @@ impl ExpiryFilter<'_> {
         // The poll holds this call's memory. If the call asked for its own, a large page would leave it none.
         let memory = self.server.waiting_memory.charge(self.tenant, 0);
         self.server.submit_with_memory(Call { class, ..call }, &Caller::Local(sender), memory);
-        match responses.recv().await {
-            Some(
-                PeerResponse::Answer(_, outcome, ..) | PeerResponse::SaltedAnswer(_, outcome, ..),
-            ) => match outcome {
+        match responses.recv().await.map(PeerResponse::unpacked) {
+            Some(PeerResponse::Answer(_, outcome, ..)) => match outcome {
                 Ok(Answer::Found(info)) if info.id == id => Ok(info.first),
                 Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(Seq(u64::MAX)),
                 Err(refusal) => Err(refusal),
