@@ -150,10 +150,22 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(memory: ClientMemory) -> Self {
-        let admission = Admission::new(&Host::new(RealMachine::on_current_runtime()), 2, memory);
+        Self::with(memory, None, 2)
+    }
+
+    pub fn with(
+        memory: ClientMemory,
+        tls: Option<Arc<rustls::ServerConfig>>,
+        doors: usize,
+    ) -> Self {
+        let admission =
+            Admission::new(&Host::new(RealMachine::on_current_runtime()), doors, memory);
         let notices = Notices::default();
-        let port =
-            Port::open(admission.clone(), None, [(); 2].map(|()| TestApplication(notices.clone())));
+        let port = Port::open(
+            admission.clone(),
+            tls,
+            (0..doors).map(|_| TestApplication(notices.clone())),
+        );
         Self { port, admission, notices }
     }
 
