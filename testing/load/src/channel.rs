@@ -2,20 +2,28 @@
 //! on an HTTP/2 connection.
 
 use std::future::poll_fn;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use http::header::HOST;
+use http::header::{AUTHORIZATION, HOST};
 use http::uri::{Authority, Scheme};
-use http::{Request, Response, Uri};
+use http::{HeaderValue, Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
 use crate::{Http, Setback};
 
@@ -24,24 +32,74 @@ const STREAMS_PER_CONNECTION: usize = 1_000;
 /// Longer than a node leaves a live read silent, so that a sound connection in use is never probed.
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(30);
 
-pub enum Channel {
+pub struct Channel {
+    sender: Sender,
+    pub authorization: Option<HeaderValue>,
+}
+
+enum Sender {
     V1(http1::SendRequest<Full<Bytes>>),
     V2(h2::client::SendRequest<Bytes>),
 }
 
-/// Opens a connection. Its channels work while the returned future is being polled.
+/// What a load's connections are like, besides their version of HTTP.
+#[derive(Clone, Debug, Default)]
+pub struct Connections {
+    /// With this, they speak TLS.
+    pub tls: Option<Arc<ClientConfig>>,
+    /// With this, each stands for a small client: it carries at most so many requests at once, and
+    /// draws a token of its own.
+    pub small_client_requests: Option<NonZeroUsize>,
+}
+
+impl Connections {
+    /// Connections in TLS, which trust the certificate in this PEM file.
+    pub fn trusting(file: &Path) -> anyhow::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(file)?)?;
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let builder =
+            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        let tls = builder.with_root_certificates(roots).with_no_client_auth();
+        Ok(Self { tls: Some(tls.into()), ..Self::default() })
+    }
+}
+
+/// A connection's channels, which work while the future is being polled.
+type Opened = (Vec<Channel>, LocalBoxFuture<'static, ()>);
+
 pub async fn connect(
     node: &Authority,
     http: Http,
-) -> anyhow::Result<(Vec<Channel>, LocalBoxFuture<'static, ()>)> {
+    connections: &Connections,
+) -> anyhow::Result<Opened> {
     let socket = TcpStream::connect(node.as_str()).await?;
     socket.set_nodelay(true)?;
     // A machine that has lost power closes nothing, and a waiting reader sends nothing that it could
     // reset. Browsers, Node.js and Go find that out by TCP's keep-alive too.
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE_AFTER))?;
+    let streams =
+        connections.small_client_requests.map_or(STREAMS_PER_CONNECTION, NonZeroUsize::get);
+    let Some(tls) = &connections.tls else { return begin(socket, http, streams).await };
+    let protocol = if http == Http::V1 { "http/1.1" } else { "h2" };
+    let connector = TlsConnector::from(tls.clone());
+    let socket = connector
+        .with_alpn(vec![protocol.into()])
+        .connect(node.host().to_owned().try_into()?, socket);
+    begin(socket.await?, http, streams).await
+}
+
+async fn begin(
+    socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    http: Http,
+    most_streams: usize,
+) -> anyhow::Result<Opened> {
     if http == Http::V1 {
         let (sender, connection) = http1::handshake(TokioIo::new(socket)).await?;
-        return Ok((vec![Channel::V1(sender)], connection.map(drop).boxed_local()));
+        return Ok((
+            vec![Channel { sender: Sender::V1(sender), authorization: None }],
+            connection.map(drop).boxed_local(),
+        ));
     }
 
     let (sender, mut connection) = h2::client::Builder::new()
@@ -58,17 +116,19 @@ pub async fn connect(
         pong = pings.ping(h2::Ping::opaque()) => { pong?; }
         _ = &mut connection => anyhow::bail!("closed during the handshake"),
     }
-    let streams = sender.current_max_send_streams().min(STREAMS_PER_CONNECTION);
-    let channels = (0..streams).map(|_| Channel::V2(sender.clone())).collect();
+    let streams = sender.current_max_send_streams().min(most_streams);
+    let channels = (0..streams)
+        .map(|_| Channel { sender: Sender::V2(sender.clone()), authorization: None })
+        .collect();
     Ok((channels, connection.map(drop).boxed_local()))
 }
 
 impl Channel {
     /// False once the connection is closed or closing.
     pub async fn usable(&mut self) -> bool {
-        match self {
-            Self::V1(sender) => sender.ready().await.is_ok(),
-            Self::V2(sender) => poll_fn(|context| sender.poll_ready(context)).await.is_ok(),
+        match &mut self.sender {
+            Sender::V1(sender) => sender.ready().await.is_ok(),
+            Sender::V2(sender) => poll_fn(|context| sender.poll_ready(context)).await.is_ok(),
         }
     }
 
@@ -79,8 +139,11 @@ impl Channel {
         request: Request<Bytes>,
     ) -> Result<Response<Body>, Setback> {
         let (mut head, body) = request.into_parts();
-        match self {
-            Self::V1(sender) => {
+        if let Some(authorization) = &self.authorization {
+            head.headers.insert(AUTHORIZATION, authorization.clone());
+        }
+        match &mut self.sender {
+            Sender::V1(sender) => {
                 head.headers.insert(HOST, node.as_str().parse().expect("an authority is ASCII"));
                 match sender.try_send_request(Request::from_parts(head, Full::new(body))).await {
                     Ok(response) => Ok(response.map(Body::V1)),
@@ -88,7 +151,7 @@ impl Channel {
                     Err(_) => Err(Setback::Broken),
                 }
             }
-            Self::V2(sender) => {
+            Sender::V2(sender) => {
                 let mut uri = head.uri.into_parts();
                 (uri.scheme, uri.authority) = (Some(Scheme::HTTP), Some(node.clone()));
                 head.uri = Uri::from_parts(uri).expect("every part is there");

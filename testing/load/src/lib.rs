@@ -44,6 +44,7 @@ use tokio::sync::{Barrier, SetOnce, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use self::balancer::Balancer;
+pub use self::channel::Connections;
 pub use self::client_kind::{ClientKind, Clients, IMPATIENT_TIMEOUT};
 pub use self::content::Content;
 pub use self::latencies::Latencies;

@@ -11,16 +11,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_client::Token;
 use futures::future::OptionFuture;
-use http::header::AUTHORIZATION;
+
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, Request, StatusCode};
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use crate::balancer::Backend;
-use crate::channel::{self, Body, Channel};
+use crate::channel::{self, Body, Channel, Connections};
 use crate::{ClientKind, Http, Plan, Setback};
 
 const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(250);
@@ -51,21 +51,28 @@ pub struct Nodes {
     moved: Option<RefCell<BTreeMap<usize, usize>>>,
     http: Http,
     client_kind: ClientKind,
-    authorization: Option<HeaderValue>,
+    connections: Connections,
+    /// Each connection draws one.
+    authorizations: Rc<[HeaderValue]>,
     /// This worker's part of [`HTTP1_POOL`].
     http1_pool: usize,
 }
 
 impl Nodes {
     pub fn new(plan: &Plan, client_kind: ClientKind, token: Option<&Token>) -> Self {
-        let (authorization, http1_pool) = (token.map(Token::header), HTTP1_POOL / plan.workers);
+        let authorizations = match plan.connections.small_client_requests {
+            Some(_) => plan.tokens.iter().map(Token::header).collect(),
+            None => token.into_iter().map(Token::header).collect(),
+        };
+        let http1_pool = HTTP1_POOL / plan.workers;
         let moved = plan.follows_goaway.then(RefCell::default);
         Self {
             all: RefCell::default(),
             moved,
             http: plan.http,
             client_kind,
-            authorization,
+            connections: plan.connections.clone(),
+            authorizations,
             http1_pool,
         }
     }
@@ -140,7 +147,8 @@ impl Nodes {
 
 pub struct Node {
     address: Authority,
-    authorization: Option<HeaderValue>,
+    settings: Connections,
+    authorizations: Rc<[HeaderValue]>,
     /// What the balancer's health check says.
     is_ready: Cell<bool>,
     answering: Cell<bool>,
@@ -189,7 +197,8 @@ impl Node {
     fn watched(address: Authority, nodes: &Nodes) -> Rc<Self> {
         let node = Rc::new(Self {
             address,
-            authorization: nodes.authorization.clone(),
+            settings: nodes.connections.clone(),
+            authorizations: nodes.authorizations.clone(),
             is_ready: Cell::new(true),
             answering: Cell::new(true),
             heard_lately: Cell::new(false),
@@ -213,7 +222,7 @@ impl Node {
     pub async fn send(
         self: Rc<Self>,
         route: Route,
-        mut request: Request<Bytes>,
+        request: Request<Bytes>,
     ) -> Result<Reply, Setback> {
         let is_full =
             route == Route::Http1 && self.pool(route).leases.get() >= self.http1_limit.get();
@@ -228,9 +237,7 @@ impl Node {
                 .map_err(|_| Setback::Unsent)??;
         }
         let Lease { channel, node, .. } = &mut lease;
-        if let Some(authorization) = &node.authorization {
-            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
-        }
+
         let sending = channel.as_mut().expect("just leased").send(&node.address, request);
         let (head, body) = sending.await.inspect_err(|_| *channel = None)?.into_parts();
         node.heard_lately.set(true);
@@ -250,7 +257,8 @@ impl Node {
             return Ok(channel);
         }
         let Ok(Ok((mut channels, connection))) =
-            timeout(CONNECT_TIMEOUT, channel::connect(&self.address, pool.http)).await
+            timeout(CONNECT_TIMEOUT, channel::connect(&self.address, pool.http, &self.settings))
+                .await
         else {
             self.answering.set(false);
             return Err(Setback::Unsent);
@@ -258,6 +266,8 @@ impl Node {
         let mut connections = self.connections.borrow_mut();
         while connections.try_join_next().is_some() {}
         connections.spawn_local(connection);
+        let authorization = self.authorizations.choose(&mut rand::rng());
+        channels.iter_mut().for_each(|channel| channel.authorization = authorization.cloned());
         let channel = channels.pop().ok_or(Setback::Unsent);
         pool.idle.borrow_mut().append(&mut channels);
         channel

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use freshet_client::Token;
 
-use crate::{ClientKind, scattered_name};
+use crate::{ClientKind, Connections, scattered_name};
 
 /// The description of a load.
 #[derive(Clone, Debug)]
@@ -31,6 +31,7 @@ pub struct Plan {
     /// For each stream, the node that gets its appends. Otherwise the streams take turns.
     pub entry_nodes: Option<Arc<[usize]>>,
     pub http: Http,
+    pub connections: Connections,
     /// Whether clients whose connection is closed get any node for the next, as behind a balancer of TCP connections.
     /// Otherwise they return to the same node.
     pub follows_goaway: bool,
@@ -62,6 +63,7 @@ impl Plan {
             entry_nodes: None,
             follows_goaway: false,
             http: Http::V2,
+            connections: Connections::default(),
             clients: vec![ClientKind::Patient],
             tokens: Vec::new(),
             setup_concurrency: 512,

@@ -1,9 +1,12 @@
 //! The flags that describe a load, and how long to run it.
 
+use std::num::NonZeroUsize;
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
-use freshet_load::{ClientKind, Clients, Http, IMPATIENT_TIMEOUT, Plan, Share, Sizes, Workload};
+use freshet_load::{
+    ClientKind, Clients, Connections, Http, IMPATIENT_TIMEOUT, Plan, Share, Sizes, Workload,
+};
 
 use super::target::Target;
 use crate::log_bucket_fault::LogBucketFault;
@@ -43,6 +46,12 @@ pub struct LoadOptions {
     /// Version of HTTP; with 1.1, every tailer and append in flight takes a connection
     #[arg(long, value_enum, default_value_t = Http::V2)]
     pub http: Http,
+    /// Speak TLS, and trust the certificate in this PEM file. Only the default clients can
+    #[arg(long, value_name = "FILE", value_parser = trusting, conflicts_with = "clients")]
+    pub tls_ca: Option<Connections>,
+    /// Act as many small clients: a connection carries this many requests at once, with a token that it draws
+    #[arg(long, value_name = "N")]
+    pub requests_per_connection: Option<NonZeroUsize>,
     /// Threads that generate the load
     #[arg(long, default_value_t = 4)]
     pub workers: usize,
@@ -73,6 +82,10 @@ pub struct Timing {
     pub log_bucket_fault: Option<LogBucketFault>,
 }
 
+fn trusting(file: &str) -> anyhow::Result<Connections> {
+    Connections::trusting(file.as_ref())
+}
+
 impl LoadOptions {
     pub fn plan(&self, workload: Workload, target: &Target) -> Plan {
         let usual = Plan::for_nodes(target.urls.len());
@@ -90,6 +103,10 @@ impl LoadOptions {
             sizes: self.sizes,
             pipeline: self.pipeline,
             http: self.http,
+            connections: Connections {
+                small_client_requests: self.requests_per_connection,
+                ..self.tls_ca.clone().unwrap_or_default()
+            },
             clients: match self.clients.or(self.timeout.map(|_| Clients::Impatient)) {
                 Some(clients) => clients.kinds(self.timeout.unwrap_or(IMPATIENT_TIMEOUT)),
                 None => vec![ClientKind::Patient],
