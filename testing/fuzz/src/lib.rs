@@ -6,6 +6,7 @@
 
 pub mod batch;
 pub mod cluster;
+pub mod framing;
 pub mod http;
 pub mod index;
 pub mod log;
@@ -26,9 +27,10 @@ use serde::de::DeserializeOwned;
 /// corpus which a change of format has left behind is noticed.
 pub type Target = fn(&[u8]) -> Option<()>;
 
-pub const TARGETS: [(&str, Target); 9] = [
+pub const TARGETS: [(&str, Target); 10] = [
     ("batch", batch::run),
     ("cluster", cluster::run),
+    ("framing", framing::run),
     ("http", http::run),
     ("index", index::run),
     ("log", log::run),

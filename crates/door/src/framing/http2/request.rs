@@ -48,6 +48,7 @@ impl<'a> HeadBuilder<'a> {
         let (bit, outcome) = match kind {
             _ if !is_value_valid => return Err(BadHead::Malformed),
             Kind::Forbidden => return Err(BadHead::Malformed),
+            Kind::Scheme | Kind::Authority if value.is_empty() => return Err(BadHead::Malformed),
             Kind::Known(Name::Te) if !value.eq_ignore_ascii_case(b"trailers") => {
                 return Err(BadHead::Malformed);
             }
@@ -58,7 +59,7 @@ impl<'a> HeadBuilder<'a> {
             Kind::Authority => (AUTHORITY, head.set_authority(value)),
             Kind::Scheme => {
                 head.is_https = value == b"https";
-                (SCHEME, if value.is_empty() { Err(BadHead::Malformed) } else { Ok(()) })
+                (SCHEME, Ok(()))
             }
         };
         // Each pseudo-header comes once, before all ordinary headers.
