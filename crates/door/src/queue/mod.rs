@@ -14,6 +14,9 @@
 //! A producer's request that is cancelled or refused leaves a *vacancy* in its line. The line keeps its place, and the
 //! requests behind the vacancy wait for the retry. Otherwise, once the queue is longer than its clients' timeout, every
 //! request would be cancelled before its turn, and every later request of that producer would begin in vain.
+//!
+//! A retry may go to another node, or have no producer. So while a lane's clients are giving up, most of its turns go to
+//! its *newest* lines. The oldest requests would be answered just after their clients had left.
 
 mod line;
 #[cfg(test)]
@@ -31,6 +34,11 @@ use self::line::{Line, Waiting};
 
 /// The cost that a tenant may begin in one turn, before the next tenant does.
 const TENANT_QUANTUM: i64 = 256;
+/// For how many turns of its lines a cancellation makes a lane favour the newest, and the most that it saves up.
+const HASTY_TURNS_PER_CANCELLATION: u32 = 8;
+const MAX_HASTY_TURNS: u32 = 1 << 14;
+/// One in so many of those turns still goes to the oldest line, so that clients that wait are served too.
+const OLDEST_EVERY: u32 = 8;
 /// The most lines that hold nothing but a vacancy. No pool is charged for them, and each takes about 150 bytes.
 const MAX_VACANT_LINES: usize = 1 << 18;
 
@@ -134,6 +142,9 @@ struct Lane {
     /// Also counts the lines that are passed or have returned.
     line_count: usize,
     in_window: usize,
+    /// The number of turns for which the newest lines are favoured.
+    hasty_turns: u32,
+    turns: u32,
     /// When a request last found the window full.
     full_at: Option<Instant>,
     state: LaneState,
@@ -147,6 +158,21 @@ enum LaneState {
     Due,
     /// Its next request waits for room in the window, or until it is overdue at this time.
     Full(Instant),
+}
+
+impl Lane {
+    /// Puts the line that is served next at the front, in place of the one whose turn is over.
+    fn end_turn(&mut self, kind: usize, is_empty: bool) {
+        let lines = &mut self.lines[kind];
+        let served = lines.pop_front().expect("the line at the front has had the turn");
+        self.hasty_turns = self.hasty_turns.saturating_sub(1);
+        self.turns = self.turns.wrapping_add(1);
+        if self.hasty_turns > 0 && !self.turns.is_multiple_of(OLDEST_EVERY) && !lines.is_empty() {
+            lines.rotate_right(1);
+        }
+        // An empty line is dropped or passed when it is next looked at.
+        if is_empty { lines.push_front(served) } else { lines.push_back(served) }
+    }
 }
 
 impl<T> Queue<T> {
@@ -199,6 +225,8 @@ impl<T> Queue<T> {
         let line = self.lines.get_mut(place.line as usize)?;
         let ticket = line.remove(place.counter, place.serial)?.ticket;
         self.waiting -= 1;
+        let lane = &mut self.lanes[line.lane as usize];
+        lane.hasty_turns = (lane.hasty_turns + HASTY_TURNS_PER_CANCELLATION).min(MAX_HASTY_TURNS);
         self.vacant_lines += usize::from(line.is_empty());
         if self.vacant_lines <= MAX_VACANT_LINES {
             line.leave_vacancy(place.counter);
@@ -322,6 +350,8 @@ impl<T> Queue<T> {
                 next_kind: 0,
                 line_count: 0,
                 in_window: 0,
+                hasty_turns: 0,
+                turns: 0,
                 full_at: None,
                 state: LaneState::Idle,
             }) as u32
@@ -378,8 +408,8 @@ impl<T> Queue<T> {
                 }
             }
             let (Waiting { ticket, cost, .. }, is_turn_over) = line.take_next();
-            if is_turn_over && !line.is_empty() {
-                lane.lines[kind].rotate_left(1);
+            if is_turn_over || line.is_empty() {
+                lane.end_turn(kind, line.is_empty());
             }
             self.vacant_lines += usize::from(line.is_empty());
             self.waiting -= 1;

@@ -101,6 +101,21 @@ fn tenants_get_equal_costs_and_a_quiet_client_passes_its_tenants_flood() {
     assert!(take(&mut queue, 3, at(0)).contains(&("quiet", 25)));
 }
 
+#[test]
+fn most_requests_begin_in_time_although_their_clients_give_up_and_retry_elsewhere() {
+    let (mut queue, mut places, mut in_time) = (Queue::new(WIDE), VecDeque::new(), 0);
+    // Three requests arrive for each that begins, and each client leaves after three seconds.
+    for ms in 0..20_000 {
+        places.extend((0..3).map(|it| (ms, queue.push(entry(3 * ms + it, 0), ms, at(ms)))));
+        while let Some((_, place)) = places.pop_front_if(|(sent, _)| *sent + 3000 <= ms) {
+            queue.cancel(place);
+        }
+        let begun = take(&mut queue, 1, at(ms));
+        in_time += begun.iter().filter(|&&sent| ms >= 10_000 && ms - sent < 2500).count();
+    }
+    assert!(in_time > 8000, "only {in_time} of 10,000 could be answered in time");
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     Push(Entry),
