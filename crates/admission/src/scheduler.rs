@@ -34,6 +34,11 @@ pub mod cost {
     /// Verifying the signature of a token that is not in the cache.
     pub const VERIFY_SIGNATURE: u32 = 100;
 
+    /// A batch call with a body of `bytes`, before its items are known.
+    pub const fn of_batch(bytes: usize) -> u32 {
+        (bytes >> 4) as u32
+    }
+
     /// Reading `bytes` from a socket.
     pub const fn of_reading(bytes: usize) -> u32 {
         (bytes >> 8) as u32
@@ -199,7 +204,7 @@ impl Scheduler {
         let flow = Discipline::LongWork.flow(tenant, patience);
         let rank = rank_by_age(self.inner.host.now());
         let claim = Claim { flow, rank, cost: 0, remaining_cost: total_cost.into() };
-        LongWork { inner: &self.inner, claim }
+        LongWork { inner: &self.inner, claim, waited: Duration::ZERO }
     }
 }
 
@@ -207,12 +212,20 @@ impl Scheduler {
 pub struct LongWork<'a> {
     inner: &'a SchedulerInner,
     claim: Claim,
+    waited: Duration,
 }
 
 impl LongWork<'_> {
+    /// For how long the work has waited for CPU so far.
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
     /// Waits until the next part of the work may use `cost` of CPU time.
     pub async fn acquire_cpu(&mut self, cost: u32) {
+        let began = self.inner.host.now();
         self.inner.queue.claim(Claim { cost, ..self.claim }).await.spend();
+        self.waited += self.inner.host.now() - began;
         self.claim.remaining_cost = self.claim.remaining_cost.saturating_sub(cost.into());
         self.inner.refill_if_low();
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_admission::cost;
+use freshet_admission::{LongWork, cost};
 use freshet_core::StreamName;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Outcome, Refusal, Shortage, Terms};
@@ -20,11 +20,11 @@ use crate::handler::{EvictableMemory, RequestContext};
 /// milliseconds, and are enough to pay for a visit to each of the owner's lanes.
 const ITEMS_PER_YIELD: usize = 1024;
 
-/// Submits the items in order, as the scheduler allows. Fails, before submitting any, if the wait
-/// for CPU would be too long. If the token ends partway, the remaining items are left out.
+/// Submits the items in order, as the scheduler allows. If the token ends partway, the remaining items are left out.
 pub async fn submit(
     items: Vec<Item>,
     terms: Vec<Terms>,
+    mut work: LongWork<'_>,
     access: &Access,
     node: &Node,
     context: &RequestContext,
@@ -32,8 +32,7 @@ pub async fn submit(
     let cost_of = |items: &[Item]| -> u32 {
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
-    let mut work = context.begin_long_work(cost_of(&items))?;
-    let ordered = node.streams(context.requester()).ordered_calls();
+    let ordered = node.streams(context.requester_after_cpu_wait(work.waited())).ordered_calls();
     let only_read = streams_only_read(&items);
     let mut parts = Vec::new();
     let mut items = items.into_iter();

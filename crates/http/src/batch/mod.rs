@@ -171,6 +171,9 @@ impl BatchCall {
         };
         Ok(match self {
             Self::Batch(encoding, coding) => {
+                // A call waits for its turn before it is decoded, and so takes a third of the memory meanwhile.
+                let mut work = context.begin_long_work(cost::of_batch(body.len()))?;
+                work.acquire_cpu(cost::of_reading(body.len())).await;
                 let (mut items, terms) = encoding.items(&body)?;
                 if let Some(memory) = &mut memory {
                     memory.resize(body.len() + size_of_val(&items[..]) + size_of_val(&terms[..]));
@@ -198,7 +201,7 @@ impl BatchCall {
                 if with_terms.any(|(item, terms)| is_unsafe_when_late(&item.op, terms)) {
                     refuse_if_held(node, context).inspect_err(|_| note())?;
                 }
-                let calls = submit(items, terms, access, node, context).await?;
+                let calls = submit(items, terms, work, access, node, context).await?;
                 drop(memory);
                 let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
                 if has_reads && access.check_current().await.is_err() {

@@ -21,7 +21,7 @@ use super::metering::RequestMeter;
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::tenancy::AccountConnection;
-use crate::timing::{READ_AHEAD_WAIT, TAIL_MEMORY_WAIT};
+use crate::timing::{CPU_WAIT_BEFORE_DEADLINE, READ_AHEAD_WAIT, TAIL_MEMORY_WAIT};
 
 /// The memory that an open request is charged, which includes [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
@@ -176,12 +176,19 @@ impl RequestContext {
         self.arrival.received_at
     }
 
-    /// Queues work that takes its CPU time in parts. Such work has a queue of its own, so the
-    /// request is refused if the wait in that queue is too long.
+    /// The requester for the calls of a request that has waited so long for CPU. Most of a long wait does not count
+    /// towards their deadline, since a refusal would only put the retry at the end of the queue.
+    pub fn requester_after_cpu_wait(&self, waited: Duration) -> Requester {
+        let uncounted = waited.saturating_sub(CPU_WAIT_BEFORE_DEADLINE);
+        Requester { arrived: self.requester.arrived.map(|it| it + uncounted), ..self.requester }
+    }
+
+    /// Queues work that takes its CPU time in parts. It is refused if its client gives up, and the wait is too long for that.
     pub fn begin_long_work(&self, total_cost: u32) -> Result<LongWork<'_>, Refusal> {
         let scheduler = &self.admission().scheduler;
         let Requester { tenant, patience, .. } = self.requester;
-        if !self.is_alone()
+        if patience == Patience::GivesUp
+            && !self.is_alone()
             && scheduler.delay_of_long_work(tenant, patience) > patience.longest_wait()
         {
             return Err(Refusal::Overloaded(Shortage::Cpu));
