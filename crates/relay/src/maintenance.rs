@@ -67,6 +67,7 @@ impl Maintenance {
             self.apply_map(map);
             self.subscriptions.reclaim_memory();
             resubscribe_interrupted_readers(&self.subscriptions);
+            self.subscriptions.end_lingering();
             self.cut_off_reporter.run(&self.subscriptions, &self.map);
             self.scan_calls_if_due();
             let is_holding = self.calls.hold_signal.reason() != HoldReason::None;

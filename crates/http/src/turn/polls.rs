@@ -51,6 +51,7 @@ impl TurnWork {
         (reader.state, reader.due) = (ReaderState::Poll(PollState::Answering), None);
         let (read, context, mut tail) =
             (reader.read.clone(), reader.context.clone(), reader.tail.take());
+        tail.iter_mut().filter(|_| !chunk.is_final()).for_each(|tail| tail.expect_reader_back());
         let answering = async move {
             let response =
                 read.answer_poll(chunk, &name, tail.as_deref_mut(), &node, &context).await?;

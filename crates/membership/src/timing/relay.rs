@@ -58,6 +58,8 @@ pub const TAIL_ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub const SHORTEST_EXPIRY_WAIT: Duration = Duration::from_millis(500);
 pub const LONGEST_EXPIRY_WAIT: Duration = Duration::from_secs(3600);
 
+/// How long a stream's subscription outlasts a long-poll, for the next. It covers a client's round trip.
+pub const SUBSCRIPTION_LINGER: Duration = Duration::from_millis(250);
 /// The mean pause before a tail repeats a read that was refused. Each pause is jittered by half.
 pub const TAIL_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long an interrupted reader has to subscribe again before the relay does so for it, and the

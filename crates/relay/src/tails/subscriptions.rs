@@ -6,10 +6,11 @@ use std::sync::{Arc, Weak};
 
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{NameHash, NodeEpoch, StreamName};
-use freshet_host::Event;
+use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_membership::prefetch::prefetch;
 use freshet_membership::table_hash::StreamKey;
+use freshet_membership::timing::relay::SUBSCRIPTION_LINGER;
 use freshet_peer::KeyedUpdates;
 use freshet_peer::wire::Update;
 use hashbrown::HashTable;
@@ -38,6 +39,8 @@ pub struct Subscriptions {
     pub(super) memory: UpdateMemory,
     /// The readers that wait to be [resubscribed](super::resubscribe).
     interrupted: Mutex<Vec<InterruptedReader>>,
+    /// The streams whose subscriptions [linger](Subscription::lingers_until).
+    lingering: Mutex<Vec<(StreamName, StreamKey)>>,
 }
 
 /// The readers of one stream.
@@ -48,6 +51,9 @@ struct Subscription {
     /// The readers that are offered updates, each with its index. One that has fallen behind costs nothing
     /// until it reads again.
     listening: SmallVec<[(usize, Arc<UpdateBuffer>); 1]>,
+    /// Set while the subscription is among [`Subscriptions::lingering`]. It lasts until then even without a reader,
+    /// since one that polls is expected back.
+    lingers_until: Option<Instant>,
 }
 
 struct Reader {
@@ -105,6 +111,7 @@ impl Subscriptions {
             isolation,
             stripes: Stripes::default(),
             interrupted: Mutex::default(),
+            lingering: Mutex::default(),
         })
     }
 
@@ -124,6 +131,7 @@ impl Subscriptions {
             key,
             readers: Slab::with_capacity(1),
             listening: SmallVec::new(),
+            lingers_until: None,
         };
         entry.or_insert_with(new).into_mut().readers.insert(Reader { buffer, place: None })
     }
@@ -139,8 +147,14 @@ impl Subscriptions {
         subscription.listen(index);
     }
 
-    /// Removes a reader, and ends the subscription if it was the last.
-    pub(super) fn remove_reader(&self, name: &StreamName, hash: NameHash, index: usize) {
+    /// Removes a reader, and ends the subscription if it was the last and is not expected back.
+    pub(super) fn remove_reader(
+        &self,
+        name: &StreamName,
+        hash: NameHash,
+        index: usize,
+        is_expected_back: bool,
+    ) {
         let key = self.context.hasher.key(name, hash);
         let mut stripe = self.stripes.lock(hash);
         let Ok(mut entry) = stripe.find_entry(key.table_hash, |it| it.name == *name) else {
@@ -148,10 +162,40 @@ impl Subscriptions {
         };
         entry.get_mut().stop_listening(index);
         entry.get_mut().readers.remove(index).buffer.reset(&mut self.memory.refund());
-        if entry.get().readers.is_empty() {
+        if !entry.get().readers.is_empty() {
+            return;
+        }
+        if is_expected_back {
+            let until = self.context.host.now() + SUBSCRIPTION_LINGER;
+            if entry.get_mut().lingers_until.replace(until).is_none() {
+                self.lingering.lock().push((name.clone(), key));
+            }
+        } else if entry.get().lingers_until.is_none() {
             // The lock is still held, so that the next reader's subscription is sent after this.
             self.calls.unsubscribe(entry.remove().0.name, hash);
         }
+    }
+
+    /// Ends the subscriptions that have lingered in vain.
+    pub fn end_lingering(&self) {
+        let (mut lingering, now) =
+            (std::mem::take(&mut *self.lingering.lock()), self.context.host.now());
+        lingering.retain(|(name, key)| {
+            let mut stripe = self.stripes.lock(key.hash);
+            let Ok(mut entry) = stripe.find_entry(key.table_hash, |it| it.name == *name) else {
+                unreachable!("only this ends a subscription that lingers");
+            };
+            if !entry.get().readers.is_empty() {
+                entry.get_mut().lingers_until = None;
+                return false;
+            }
+            let goes_on = entry.get().lingers_until.is_some_and(|until| now < until);
+            if !goes_on {
+                self.calls.unsubscribe(entry.remove().0.name, key.hash);
+            }
+            goes_on
+        });
+        self.lingering.lock().append(&mut lingering);
     }
 
     /// Takes updates from a link to an owner.
@@ -203,7 +247,7 @@ impl Subscriptions {
             found().filter_map(|it| it.listening.first()).for_each(|it| prefetch(&*it.1));
             for (key, update) in updates {
                 if let Some(subscription) = stripe.find_mut(key.table_hash, |it| it.key == *key) {
-                    let places = places_per_reader(subscription.readers.len());
+                    let places = places_per_reader(subscription.readers.len().max(1));
                     subscription.offer(|buffer| {
                         is_from_tail_link && buffer.is_on_main_link()
                             || self.push(buffer, update.as_ref(), places, &mut refund, &mut wakeups)

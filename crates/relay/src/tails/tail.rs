@@ -56,6 +56,7 @@ pub struct Tail {
     info: Option<Info>,
     /// Whether the buffer continues at `from`, so that no read is needed.
     is_caught_up: bool,
+    is_expected_back: bool,
     /// Kept here, so that the read goes on if the future of [`Self::next`] is dropped.
     pending_read: Option<CallFuture>,
 }
@@ -90,6 +91,7 @@ impl Tail {
             backlog: Seq(0)..Seq(0),
             info: None,
             is_caught_up: false,
+            is_expected_back: false,
             pending_read: None,
         }
     }
@@ -113,6 +115,11 @@ impl Tail {
     /// The tag that makes offsets of the numbers in a refusal from [`Self::next`].
     pub fn tag(&self) -> StreamTag {
         self.tag
+    }
+
+    /// Has the stream's subscription outlast this tail for a moment, since its reader is about to ask for more.
+    pub fn expect_reader_back(&mut self) {
+        self.is_expected_back = true;
     }
 
     /// Makes a tail that begins at a time also skip the records that are yet to be stored before that time.
@@ -456,6 +463,6 @@ impl Drop for Tail {
     fn drop(&mut self) {
         // Cancel the read first. If it is still held, it must not subscribe after the reader has left.
         self.pending_read = None;
-        self.subscriptions.remove_reader(&self.name, self.hash, self.index);
+        self.subscriptions.remove_reader(&self.name, self.hash, self.index, self.is_expected_back);
     }
 }
