@@ -105,6 +105,9 @@ pub fn write_moment(Moment { time, last_step }: Moment) -> String {
 /// Undoes percent-encoding. A `+` is not turned into a space, since times have one before their
 /// zone.
 pub fn unescape(text: &str) -> Result<Cow<'_, str>, ApiError> {
+    if !text.contains('%') {
+        return Ok(text.into());
+    }
     percent_encoding::percent_decode_str(text)
         .decode_utf8()
         .map_err(|_| ApiError::bad_request("percent-encode the URL as UTF-8"))

@@ -5,6 +5,7 @@ use freshet_core::Offset;
 use freshet_core::stream::ContentType;
 pub use freshet_door::ResponseBody;
 use freshet_door::framing::{Name, ResponseHead};
+use freshet_door::priority::SMALL_BODY_BYTES;
 use freshet_door::{Door, RequestId};
 use http::{HeaderName, HeaderValue, Response, StatusCode};
 
@@ -102,6 +103,9 @@ impl ResponseBuilder {
         let Draft { head, body, .. } = &mut *self.0;
         let bytes = body.size().unwrap_or(0);
         match body {
+            ResponseBody::Full(body) if body.len() <= SMALL_BODY_BYTES => {
+                door.respond(request, head, body)
+            }
             ResponseBody::Full(body) => {
                 door.respond_shared(request, head, std::slice::from_mut(body))
             }

@@ -1,6 +1,8 @@
 //! `GET /v1/stream/{name}`: catch-up reads, and the responses that long-polls have in common with them. Live reads are
 //! in [`super::live`].
 
+use std::fmt::Write;
+
 use freshet_core::stream::{Answer, Chunk, Op, Read, Start};
 use freshet_core::{Offset, StreamName};
 use freshet_door::framing::{Head, Name};
@@ -191,5 +193,14 @@ fn entity_tag(chunk: &Chunk, more: Option<bool>) -> String {
         (false, false) => 'p',
     };
     let more = if more == Some(true) { "+" } else { "" };
-    format!("\"{}:{}:{}:{written:x}:{state}{more}\"", chunk.info.id, chunk.start, chunk.end())
+    let (id, mut tag) = (chunk.info.id, String::with_capacity(96));
+    // Every long-poll has a tag, so this avoids `Display` where it can, which is slower.
+    for (separator, number) in
+        [('"', id.node.0), ('.', id.serial), (':', chunk.start.0), (':', chunk.end().0)]
+    {
+        tag.push(separator);
+        tag.push_str(itoa::Buffer::new().format(number));
+    }
+    write!(tag, ":{written:x}:{state}{more}\"").expect("a string takes any text");
+    tag
 }

@@ -172,6 +172,7 @@ impl TurnWork {
             if self.tails.poll_ready(context).is_pending() {
                 return;
             }
+            chunks.reserve(CHUNKS_PER_ROUND);
             let must_read = self.tails.take_chunks(|waiting, chunk| {
                 chunks.push((waiting.index, chunk));
                 chunks.len() < CHUNKS_PER_ROUND

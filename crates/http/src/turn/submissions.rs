@@ -68,7 +68,8 @@ impl TurnWork {
                 }
             }
         }
-        let mut pauses = PauseCheck::default();
+        let (mut pauses, most) = (PauseCheck::default(), begun.len());
+
         for Begun { ticket: (_, ticket), has_waited_for_owner, window, .. } in begun.drain(..) {
             let Some(index) = self.find(ticket) else {
                 self.queue.end(window);
@@ -84,7 +85,7 @@ impl TurnWork {
             match call {
                 Ok(call) => {
                     let requester = self.requester_of(index, has_waited_for_owner, door.now());
-                    let submission = self.submission_for(requester);
+                    let submission = self.submission_for(requester, most);
                     submission.calls.push((ticket.into(), call));
                     submission.windows.push((index, window));
                 }
@@ -124,7 +125,7 @@ impl TurnWork {
     }
 
     /// The tenant's last submission, if that suits the requester. Joining an earlier one could reverse a line's order.
-    fn submission_for(&mut self, requester: Requester) -> &mut Submission {
+    fn submission_for(&mut self, requester: Requester, most_calls: usize) -> &mut Submission {
         let last = self.submissions.iter().rposition(|it| it.requester.tenant == requester.tenant);
         let suits = |&last: &usize| {
             let own = self.submissions[last].requester;
@@ -132,7 +133,10 @@ impl TurnWork {
             own.patience == requester.patience && apart <= Some(SUBMISSION_SPAN)
         };
         let index = last.filter(suits).unwrap_or_else(|| {
-            self.submissions.push(Submission { requester, calls: Vec::new(), windows: Vec::new() });
+            // A turn often has one tenant, whose calls are then never moved for want of room.
+            let room = if self.submissions.is_empty() { most_calls } else { 0 };
+            let (calls, windows) = (Vec::with_capacity(room), Vec::with_capacity(room));
+            self.submissions.push(Submission { requester, calls, windows });
             self.submissions.len() - 1
         });
         &mut self.submissions[index]
