@@ -143,7 +143,7 @@ class Claims(Script):
     async def long_poll(self):
         await self.send("PUT", "quiet")
         t0, answer = now(), await self.send("GET", "quiet", query=f"offset={offset(0)}&live=long-poll")
-        self.claim("a long-poll gets its 204 after 5 s", [answer.status, int(now() - t0)], [204, 5])
+        self.claim("a long-poll gets its 204 after 12 s", [answer.status, int(now() - t0)], [204, 12])
 
     async def lay_down(self):
         """State other than records, which `after_faults` looks for."""
