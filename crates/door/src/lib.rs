@@ -12,6 +12,7 @@
 //! | `turn` | One turn |
 //! | `door` | The state of connections and requests, and all that the application can do with them |
 //! | `ready` | The order in which connections are read |
+//! | `storm` | What becomes of that order when clients retry faster than they can be read |
 //! | `mailbox`, `handle` | How other tasks reach a door |
 //! | `memory` | What the pools of [admission control](freshet_admission) see of clients, and may evict |
 
@@ -27,6 +28,7 @@ pub mod priority;
 pub mod queue;
 mod ready;
 mod socket;
+mod storm;
 mod timers;
 mod timing;
 mod turn;

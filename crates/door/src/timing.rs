@@ -19,6 +19,18 @@ pub const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
 /// signature for a client that leaves is wasted.
 pub const HANDSHAKES_BACKLOGGED_AFTER: Duration = Duration::from_millis(250);
 
+// Storms of retries.
+
+/// The time over which a tenant's cancellations are compared with its requests.
+pub const CANCELLATIONS_WINDOW: Duration = Duration::from_secs(1);
+
+/// For how long a connection may be behind in a storm. It is well within the timeouts that cause one. A refusal that
+/// came sooner would only bring the retries sooner.
+pub const REFUSE_BACKLOG_AFTER: Duration = Duration::from_secs(1);
+
+/// It outlasts the timeout and the backoff of the clients, between which they give no sign.
+pub const STORM_OUTLASTS_ITS_SIGNS_BY: Duration = Duration::from_secs(5);
+
 // Accepting and closing connections.
 
 /// How long a client has for its TLS handshake. It allows for a few retransmissions on a bad

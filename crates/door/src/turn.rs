@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use freshet_admission::cost;
+use freshet_admission::{Tenant, cost};
 use freshet_host::Instant;
 use rustls::ServerConfig;
 
-use crate::door::{Delivery, Reading};
+use crate::door::{Delivery, Reading, Tally};
 use crate::framing::{Event, Workspace};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{ConnectionId, Mailbox};
 use crate::timing::{HANDSHAKE_SLICE, NOTE_KEPT_AWAY_EVERY};
 use crate::{Application, Door, RequestId};
 
@@ -23,6 +23,10 @@ const CONNECTION_COST: u32 = 1000;
 /// The cost of one read's system call, and that of decoding one request and handing it over.
 const READ_COST: u32 = 3;
 const REQUEST_COST: u32 = 2;
+/// Skipping refused requests costs this many times less than reading others.
+const SKIPPING_DISCOUNT: usize = 4;
+/// It may be another tenant that keeps the application behind, so a storm is read after this many turns in any case.
+const MOST_STORMLESS_TURNS: u32 = 4;
 
 /// A door with its application.
 pub(crate) struct Turns<A: Application> {
@@ -35,7 +39,8 @@ pub(crate) struct Turns<A: Application> {
     waker: Waker,
     /// Until then, handshakes give way to reads that are waiting.
     handshakes_yield_until: Instant,
-    next_note_of_handshakes: Instant,
+    /// The turns in a row in which the application has been too far behind for storms to be read.
+    stormless_turns: u32,
 }
 
 impl<A: Application> Turns<A> {
@@ -48,19 +53,20 @@ impl<A: Application> Turns<A> {
             buffer: vec![0; READ_BYTES].into(),
             workspace: Workspace::default(),
             handshakes_yield_until: Instant::default(),
-            next_note_of_handshakes: Instant::default(),
+            stormless_turns: 0,
         }
     }
 
     /// Returns how many requests and pieces of responses the turn had.
     pub fn take_turn(&mut self) -> u32 {
-        self.door.is_hurried = false;
+        let is_behind = std::mem::take(&mut self.door.is_hurried);
         self.door.mailbox.silence();
         self.door.read_clock();
         self.door.obey_orders();
         self.door.poll_sockets();
         self.deliver();
-        self.read_connections();
+        self.read_from(TURN_COST, |door| door.ready.pop());
+        self.read_storms(is_behind);
         self.shake_hands();
 
         self.door.read_clock();
@@ -82,27 +88,34 @@ impl<A: Application> Turns<A> {
         deliver(&mut self.door, &mut self.application);
     }
 
-    fn read_connections(&mut self) {
+    fn read_from(&mut self, budget: u32, pop: impl Fn(&mut Door) -> Option<ConnectionId>) {
         let mut spent = 0;
-        while spent < TURN_COST
-            && let Some(reading) = self.door.next_to_read()
+        while spent < budget
+            && let Some(reading) = self.door.next_to_read(&pop)
         {
             spent += self.read(reading);
+        }
+    }
+
+    fn read_storms(&mut self, is_application_behind: bool) {
+        let now = self.door.now();
+        self.read_from(TURN_COST, |door| door.storms.pop_overdue(now));
+        self.stormless_turns += 1;
+        if !is_application_behind || self.stormless_turns > MOST_STORMLESS_TURNS {
+            self.stormless_turns = 0;
+            self.read_from(CONNECTION_COST, |door| door.storms.pop_newest());
         }
     }
 
     /// A signature can take milliseconds. So handshakes get at most half of the time while other reads wait, and the
     /// sockets are polled between them, which shows whose clients have left.
     fn shake_hands(&mut self) {
-        if self.door.now() >= self.next_note_of_handshakes && self.door.note_overdue_handshakes() {
-            self.next_note_of_handshakes = self.door.now() + NOTE_KEPT_AWAY_EVERY / 2;
-        }
         if !self.door.ready.is_empty() && self.door.now() < self.handshakes_yield_until {
             return;
         }
         let mut spent = Duration::ZERO;
         while spent < HANDSHAKE_SLICE
-            && let Some(reading) = self.door.next_handshake()
+            && let Some(reading) = self.door.next_to_read(Door::pop_handshake)
         {
             let began = self.door.admission().host.now();
             self.read(reading);
@@ -115,19 +128,23 @@ impl<A: Application> Turns<A> {
     /// Reads a connection once, and handles what it has sent. Returns the cost of that.
     fn read(&mut self, Reading { id, tenant }: Reading) -> u32 {
         let count = self.door.read_socket(id.index, &mut self.buffer);
-        self.door.read_cost = READ_COST + cost::of_reading(count.unwrap_or(0));
+        let mut tally = Tally::default();
+        self.door.read_cost = READ_COST;
         if let Some(count) = count {
-            self.decode(id.index, count);
+            let is_refused = self.door.refuse_if_overdue(id.index, count);
+            self.door.read_cost +=
+                cost::of_reading(if is_refused { count / SKIPPING_DISCOUNT } else { count });
+            self.decode(id.index, tenant, count, &mut tally);
         }
-        self.door.end_reading(id.index);
+        self.door.end_reading(id.index, tally);
         self.door.ready.spend(tenant, self.door.read_cost);
         self.door.read_cost
     }
 
-    fn decode(&mut self, connection: u32, count: usize) {
+    fn decode(&mut self, connection: u32, tenant: Tenant, count: usize, tally: &mut Tally) {
         let Self { door, application, clients, buffer, workspace, .. } = self;
         let mut input = door.framing(connection).receive(workspace, &buffer[..count]);
-        while door.read_cost < CONNECTION_COST && door.may_decode(connection) {
+        while door.read_cost < CONNECTION_COST && door.may_decode(connection, tenant) {
             let Some(event) = door.framing(connection).next_event(&mut input) else { return };
             match event {
                 Event::Request { id, head, body } => {
@@ -138,6 +155,7 @@ impl<A: Application> Turns<A> {
                         clients[connection as usize].get_or_insert_with(|| application.connect());
                     let request = door.begin_request(connection, id, head);
                     door.read_cost += REQUEST_COST;
+                    tally.requests += 1;
                     application.head(door, client, request, head);
                     door.obey_new_handlers();
                     if let Some(bytes) = body {
@@ -151,6 +169,8 @@ impl<A: Application> Turns<A> {
                 }
                 Event::Reset(id) => {
                     if let Some(request) = door.request_of(connection, id) {
+                        tally.cancelled_reads += u32::from(door.is_read(request));
+                        door.read_cost += REQUEST_COST;
                         door.lose_request(request.index);
                     }
                 }

@@ -8,7 +8,7 @@ use freshet_admission::Tenant;
 use freshet_host::{Instant, Task};
 use http::Version;
 
-use super::{Delivery, Door};
+use super::Door;
 use crate::framing::{self, Head, Limits};
 use crate::mailbox::{ConnectionId, Newcomer, Order};
 use crate::memory::{Activity, ConnectionStatus, NEW_CONNECTION_BYTES};
@@ -16,7 +16,8 @@ use crate::socket::{BoundedWriter, Poller, Readiness, Socket};
 use crate::timers::Timer;
 use crate::timing::{
     ACCEPT_BACKLOG_LASTS, CLOSE_TIMEOUT, HANDSHAKES_BACKLOGGED_AFTER, IDLE_TIMEOUT, LINGER,
-    NOTE_KEPT_AWAY_EVERY, SHUTDOWN_GRACE, STALL_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
+    NOTE_KEPT_AWAY_EVERY, REFUSE_BACKLOG_AFTER, SHUTDOWN_GRACE, STALL_TIMEOUT,
+    TLS_HANDSHAKE_TIMEOUT,
 };
 use crate::{Arrival, RequestId};
 
@@ -39,6 +40,8 @@ const TURN_WRITE_BYTES: usize = 1 << 20;
 const LEAST_WRITE_BYTES: usize = 64 << 10;
 /// The most that is read and thrown away after a connection's last response.
 const LINGER_BYTES: usize = 256 << 10;
+/// A connection that has sent no more than this is too quiet to be refused in a storm.
+const QUIET_BYTES: usize = 4 << 10;
 /// More requests at once than this, none of which has a valid token, are a flood.
 const FLOOD_REQUESTS: u32 = 16;
 
@@ -64,6 +67,10 @@ pub(super) struct Connection {
     has_hung_up: bool,
     /// Since when the connection has waited to be read, while it is in a queue for that and during its read.
     queued_at: Option<Instant>,
+    /// Since when it has had unread input without a break.
+    behind_since: Option<Instant>,
+    /// Whether its further requests are [refused unread](crate::storm).
+    is_refused: bool,
     is_touched: bool,
     has_spoken: bool,
     has_written: bool,
@@ -105,6 +112,13 @@ enum Phase {
 pub(crate) struct Reading {
     pub id: ConnectionId,
     pub tenant: Tenant,
+}
+
+/// What one read has brought.
+#[derive(Default)]
+pub(crate) struct Tally {
+    pub requests: u32,
+    pub cancelled_reads: u32,
 }
 
 impl Connection {
@@ -153,6 +167,11 @@ impl Connection {
 
     fn is_anonymous(&self) -> bool {
         self.payer == Tenant::UNAUTHENTICATED
+    }
+
+    /// Whether a storm of its tenant holds it back.
+    fn heeds_storms(&self) -> bool {
+        !self.is_refused && self.framing.version() == Some(Version::HTTP_2)
     }
 
     /// Whether its next read costs a signature.
@@ -259,6 +278,8 @@ impl Door {
             is_readable: false,
             has_hung_up: false,
             queued_at: None,
+            behind_since: None,
+            is_refused: false,
             is_touched: false,
             has_spoken: false,
             has_written: false,
@@ -341,21 +362,31 @@ impl Door {
         }
         let has_input =
             connection.is_readable && connection.may_read_socket() || connection.has_events();
-        if !has_input || connection.queued_at.is_some() {
+        if connection.queued_at.is_some() {
+            return;
+        }
+        connection.behind_since = has_input.then(|| connection.behind_since.unwrap_or(self.now));
+        if !has_input {
             return;
         }
         connection.queued_at = Some(self.now);
         let id = ConnectionId { index, generation: connection.generation };
         if connection.awaits_signature() {
             self.handshakes.push_back((id, self.now));
+        } else if connection.heeds_storms() && self.storms.has_storm(connection.reader, self.now) {
+            self.storms.push(connection.reader, id, self.now);
         } else {
             self.ready.push(connection.reader, id);
         }
     }
 
-    pub(crate) fn next_to_read(&mut self) -> Option<Reading> {
+    /// The first connection that `pop` names and that is still there.
+    pub(crate) fn next_to_read(
+        &mut self,
+        pop: impl Fn(&mut Self) -> Option<ConnectionId>,
+    ) -> Option<Reading> {
         loop {
-            let id = self.ready.pop()?;
+            let id = pop(self)?;
             if let Some(connection) = self.connection(id) {
                 return Some(Reading { id, tenant: connection.reader });
             }
@@ -363,32 +394,41 @@ impl Door {
     }
 
     /// The connection that gets the next signature. That is the oldest, unless they have a backlog.
-    pub(crate) fn next_handshake(&mut self) -> Option<Reading> {
-        loop {
-            let &(oldest, since) = self.handshakes.front()?;
-            let is_backlogged = self.connection(oldest).is_some()
-                && self.now - since >= HANDSHAKES_BACKLOGGED_AFTER;
-            let (id, _) = if is_backlogged {
-                self.handshakes.pop_back()
-            } else {
-                self.handshakes.pop_front()
-            }?;
-            if let Some(connection) = self.connection(id) {
-                return Some(Reading { id, tenant: connection.reader });
-            }
+    pub(crate) fn pop_handshake(&mut self) -> Option<ConnectionId> {
+        let &(oldest, since) = self.handshakes.front()?;
+        let waited =
+            self.connection(oldest).is_some().then(|| self.now - since).unwrap_or_default();
+        if waited >= NOTE_KEPT_AWAY_EVERY / 2 {
+            self.note_kept_away();
         }
+        let is_backlogged = waited >= HANDSHAKES_BACKLOGGED_AFTER;
+        let popped =
+            if is_backlogged { self.handshakes.pop_back() } else { self.handshakes.pop_front() };
+        popped.map(|(id, _)| id)
     }
 
-    /// Whether a handshake has waited so long that its client counts as kept from its streams.
-    pub(crate) fn note_overdue_handshakes(&mut self) -> bool {
-        let is_overdue = self
-            .handshakes
-            .front()
-            .is_some_and(|&(_, since)| self.now - since >= NOTE_KEPT_AWAY_EVERY / 2);
-        if is_overdue {
-            self.deliveries.push_back(Delivery::KeptAway);
+    /// Refuses the requests that a read of `count` bytes has brought, and all later ones, if the connection has been
+    /// behind in a storm for too long. Returns whether its requests are refused.
+    pub(crate) fn refuse_if_overdue(&mut self, index: u32, count: usize) -> bool {
+        let (connection, now) = (&mut *self.connections[index as usize], self.now);
+        let is_overdue =
+            connection.behind_since.is_some_and(|since| now - since >= REFUSE_BACKLOG_AFTER);
+        if !is_overdue
+            || !connection.heeds_storms()
+            || !self.storms.has_storm(connection.reader, now)
+        {
+            return connection.is_refused;
         }
-        is_overdue
+        if count + connection.framing.undecoded_bytes() <= QUIET_BYTES
+            && (count > 0 || !connection.is_readable)
+        {
+            return false;
+        }
+        connection.is_refused = true;
+        connection.framing.close();
+        self.storms.note_refusal(connection.reader, now);
+        self.note_kept_away();
+        true
     }
 
     /// Reads the socket once, and returns how many bytes are to be decoded. `None` if nothing is.
@@ -429,15 +469,24 @@ impl Door {
         &mut self.connections[index as usize].framing
     }
 
-    /// Whether to go on decoding the connection's input.
-    pub(crate) fn may_decode(&self, index: u32) -> bool {
+    /// Whether to go on decoding the input of a connection that is being read in this tenant's turn. A new connection
+    /// stops at its first request if that shows it to be part of a storm.
+    pub(crate) fn may_decode(&self, index: u32, tenant: Tenant) -> bool {
         let connection = &self.connections[index as usize];
-        connection.pauses == 0 && connection.phase != Phase::Broken
+        let joins_storm =
+            || connection.heeds_storms() && self.storms.has_storm(connection.reader, self.now);
+        connection.pauses == 0
+            && connection.phase != Phase::Broken
+            && (connection.reader == tenant || !joins_storm())
     }
 
-    /// Ends the connection's read. If it has more, it goes to the end of its tenant's line.
-    pub(crate) fn end_reading(&mut self, index: u32) {
-        self.connections[index as usize].queued_at = None;
+    /// Ends the connection's read. If it has more, it lines up again.
+    pub(crate) fn end_reading(&mut self, index: u32, tally: Tally) {
+        let connection = &mut self.connections[index as usize];
+        let cancellations =
+            connection.framing.take_cancellations().saturating_sub(tally.cancelled_reads);
+        self.storms.count(connection.reader, tally.requests, cancellations, self.now);
+        connection.queued_at = None;
         self.queue_for_reading(index);
     }
 

@@ -18,7 +18,7 @@ use rustls::ServerConfig;
 use slab::Slab;
 
 use self::connection::Connection;
-pub(crate) use self::connection::Reading;
+pub(crate) use self::connection::{Reading, Tally};
 use self::handler::Handler;
 pub use self::handler::{Response, ResponseBody};
 use self::response::Unsent;
@@ -28,7 +28,9 @@ use crate::framing::{self, Date, Head, ResetReason};
 use crate::mailbox::{ConnectionId, Mailbox, Order};
 use crate::ready::ReadyConnections;
 use crate::socket::Poller;
+use crate::storm::Storms;
 use crate::timers::{Timer, Timers};
+use crate::timing::NOTE_KEPT_AWAY_EVERY;
 use crate::{Arrival, Body, BodyError, Notice, RequestHandle, RequestId};
 
 /// How often the `Date` header is made anew.
@@ -49,6 +51,7 @@ pub struct Door {
     generation: u32,
     timers: Timers,
     pub(crate) ready: ReadyConnections,
+    pub(crate) storms: Storms,
     /// The connections whose handshakes wait for a signature, oldest first, each with the time since when.
     handshakes: VecDeque<(ConnectionId, Instant)>,
     /// The connections to be settled at the end of this turn.
@@ -56,6 +59,8 @@ pub struct Door {
     deliveries: VecDeque<Delivery>,
     /// An empty list, to exchange for the mailbox's.
     spare_orders: Vec<Order>,
+    /// When the application may next hear that clients are kept away.
+    next_kept_away: Instant,
     /// Whether a handler has begun since the orders were last obeyed.
     has_new_handler: bool,
     /// The estimated [cost](freshet_admission::cost) of the read that is being decoded.
@@ -198,10 +203,12 @@ impl Door {
             generation: 0,
             timers: Timers::default(),
             ready: ReadyConnections::default(),
+            storms: Storms::default(),
             handshakes: VecDeque::new(),
             touched: Vec::new(),
             deliveries: VecDeque::new(),
             spare_orders: Vec::new(),
+            next_kept_away: now,
             has_new_handler: false,
             read_cost: 0,
             work: 0,
@@ -228,6 +235,7 @@ impl Door {
     /// Whether another turn would have work though nothing new happened.
     pub(crate) fn has_work_left(&self) -> bool {
         self.is_hurried
+            || self.storms.has_waiting()
             || !(self.ready.is_empty()
                 && self.handshakes.is_empty()
                 && self.touched.is_empty()
@@ -331,6 +339,11 @@ impl Door {
         self.requests.remove(index as usize);
     }
 
+    /// Whether the request has no body, like a live read. Its client may cancel that without having given up.
+    pub(crate) fn is_read(&self, request: RequestId) -> bool {
+        self.arrival(request).declared_bytes == Some(0)
+    }
+
     /// Ends a request that its answerer has not ended: it drops a handler, or tells the application.
     pub(crate) fn lose_request(&mut self, index: u32) {
         self.detach_request(index);
@@ -362,6 +375,14 @@ impl Door {
                 }
             }
             return Some(delivery);
+        }
+    }
+
+    /// Tells the application, unless it has just been told. What it is told covers the time until the next.
+    fn note_kept_away(&mut self) {
+        if self.now >= self.next_kept_away {
+            self.next_kept_away = self.now + NOTE_KEPT_AWAY_EVERY / 2;
+            self.deliveries.push_back(Delivery::KeptAway);
         }
     }
 

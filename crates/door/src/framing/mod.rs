@@ -317,6 +317,10 @@ impl Connection {
             }
     }
 
+    pub fn undecoded_bytes(&self) -> usize {
+        self.kept().len()
+    }
+
     /// Whether a part of a request's head has come. The caller limits how long that may last.
     pub fn is_inside_head(&self) -> bool {
         match &self.protocol {
@@ -406,12 +410,21 @@ impl Connection {
         }
     }
 
-    /// Takes no further request, and finishes when the open ones have been answered.
+    /// Takes no further request, and finishes when the open ones have been answered. HTTP/2 skips the others undecoded.
     pub fn close(&mut self) {
         match &mut self.protocol {
             Protocol::Http1(http1) => http1.close(),
             Protocol::Http2(http2) => http2.close(&mut self.output),
             Protocol::Unknown { .. } | Protocol::None => self.protocol = Protocol::None,
+        }
+    }
+
+    /// How many requests the client has cancelled over HTTP/2 since the last call, even after their responses.
+    pub fn take_cancellations(&mut self) -> u32 {
+        if let Protocol::Http2(http2) = &mut self.protocol {
+            std::mem::take(&mut http2.cancellations)
+        } else {
+            0
         }
     }
 

@@ -5,4 +5,5 @@ mod handshakes;
 mod lifetime;
 mod responses;
 mod rig;
+mod storms;
 mod uploads;

@@ -74,14 +74,14 @@ async fn the_application_hears_when_there_is_room_again_and_when_its_client_has_
     let rig = Rig::new(PLENTY);
     let mut body = rig.http2(1500).await.get("/pushed").await.unwrap().await.unwrap().into_body();
     sleep(SECOND).await;
-    assert_eq!(*rig.notices.lock(), []);
+    assert_eq!(rig.seen.lock().notices, []);
     body.data().await.unwrap().unwrap();
     body.flow_control().release_capacity(1000).unwrap();
     sleep(SECOND).await;
-    assert_eq!(*rig.notices.lock(), [Notice::Room]);
+    assert_eq!(rig.seen.lock().notices, [Notice::Room]);
     drop(body);
     sleep(SECOND).await;
-    assert_eq!(*rig.notices.lock(), [Notice::Room, Notice::Gone]);
+    assert_eq!(rig.seen.lock().notices, [Notice::Room, Notice::Gone]);
     assert_eq!(rig.admission.responses.memory().used(), 0);
 }
 
@@ -96,7 +96,7 @@ async fn a_deadline_comes_on_time_and_not_for_the_request_that_has_taken_a_cance
     let began = Instant::now();
     assert_eq!(client.get("/wait").await.unwrap().await.unwrap().status(), 204);
     assert!((10 * SECOND..10 * SECOND + MOMENT).contains(&began.elapsed()));
-    assert_eq!(*rig.notices.lock(), [Notice::Gone, Notice::Deadline]);
+    assert_eq!(rig.seen.lock().notices, [Notice::Gone, Notice::Deadline]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! A port with a small application, and clients for it.
 
 use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,15 +36,22 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub const MOMENT: Duration = Duration::from_millis(10);
 
 /// What the application has been told.
-pub type Notices = Arc<Mutex<Vec<Notice>>>;
+#[derive(Default)]
+pub struct Seen {
+    pub notices: Vec<Notice>,
+    pub bodies: usize,
+    pub was_kept_away: bool,
+    behind_for: Option<RequestId>,
+}
 
 /// | Path | Answer |
 /// |---|---|
 /// | `/upload` | 200 once it has the body, without a handler |
 /// | `/wait` | 204 after ten seconds, or at shutdown, without a handler |
+/// | `/behind` | None. The application has work left for as long as the request is open. |
 /// | `/pushed` | Pieces without end, without a handler |
 /// | Any other | That of [`handle`] |
-struct TestApplication(Notices);
+struct TestApplication(Arc<Mutex<Seen>>);
 
 fn status_for(body: &Result<Body<'_>, BodyError>) -> StatusCode {
     match body {
@@ -74,6 +82,7 @@ impl Application for TestApplication {
         match head.path() {
             "/upload" => door.receive_body(request, LIMIT_BYTES),
             "/wait" => door.set_deadline(request, door.now() + 10 * SECOND),
+            "/behind" => self.0.lock().behind_for = Some(request),
             "/pushed" => {
                 door.send_head(request, &ResponseHead::new(StatusCode::OK), None);
                 push(door, request);
@@ -83,11 +92,22 @@ impl Application for TestApplication {
     }
 
     fn body(&mut self, door: &mut Door, request: RequestId, body: Result<Body<'_>, BodyError>) {
+        self.0.lock().bodies += 1;
         door.respond(request, &ResponseHead::new(status_for(&body)), &[]);
     }
 
+    fn end_turn(&mut self, door: &mut Door, _: &mut Context<'_>) {
+        if self.0.lock().behind_for.is_some_and(|it| door.is_open(it)) {
+            door.hurry();
+        }
+    }
+
+    fn note_kept_away(&mut self, _: Duration) {
+        self.0.lock().was_kept_away = true;
+    }
+
     fn notice(&mut self, door: &mut Door, request: RequestId, notice: Notice) {
-        self.0.lock().push(notice);
+        self.0.lock().notices.push(notice);
         match notice {
             Notice::Room => push(door, request),
             Notice::Deadline | Notice::ShuttingDown => {
@@ -145,7 +165,7 @@ async fn handle(path: String, request: RequestHandle) -> Response {
 pub struct Rig {
     pub port: Port,
     pub admission: Arc<Admission>,
-    pub notices: Notices,
+    pub seen: Arc<Mutex<Seen>>,
 }
 
 impl Rig {
@@ -160,13 +180,10 @@ impl Rig {
     ) -> Self {
         let admission =
             Admission::new(&Host::new(RealMachine::on_current_runtime()), doors, memory);
-        let notices = Notices::default();
-        let port = Port::open(
-            admission.clone(),
-            tls,
-            (0..doors).map(|_| TestApplication(notices.clone())),
-        );
-        Self { port, admission, notices }
+        let seen = Arc::<Mutex<Seen>>::default();
+        let port =
+            Port::open(admission.clone(), tls, (0..doors).map(|_| TestApplication(seen.clone())));
+        Self { port, admission, seen }
     }
 
     /// A connection whose socket holds so many bytes, and a task that ends with the port's side of it.

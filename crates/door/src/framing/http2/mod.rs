@@ -82,6 +82,8 @@ pub struct Http2 {
     unblocked: VecDeque<u32>,
     reply_bytes: usize,
     tolerance: usize,
+    /// The client's resets since they were last taken, including those of streams that had been answered.
+    pub cancellations: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -194,6 +196,7 @@ impl Http2 {
             unblocked: VecDeque::new(),
             reply_bytes: 0,
             tolerance: MAX_TOLERANCE,
+            cancellations: 0,
         }
     }
 
@@ -301,12 +304,20 @@ impl Http2 {
             Incoming::Block { start, .. } => {
                 header.kind == frame::CONTINUATION && header.stream == start.stream
             }
+            _ if self.is_refused(header.stream) => true,
             _ => !matches!(header.kind, frame::CONTINUATION | frame::PUSH_PROMISE),
         };
         if !is_in_place {
             return Err(Fault(Code::Protocol, "a frame is out of place"));
         } else if header.length > MAX_PAYLOAD_BYTES {
             return Err(WRONG_SIZE);
+        } else if self.is_refused(header.stream) {
+            input.take_up_to(HEADER_BYTES as u64);
+            if header.kind == frame::DATA {
+                self.note_received(header.length, output);
+            }
+            self.skip(header.length - input.take_up_to(header.length as u64).len());
+            return Ok(None);
         } else if header.kind == frame::DATA {
             return self.on_data(header, input, output);
         }
@@ -369,6 +380,9 @@ impl Http2 {
         output: &mut Output,
     ) -> Outcome {
         let BlockStart { stream: id, is_last, depends_on_itself } = start;
+        if matches!(self.phase, Phase::Closing(_)) {
+            return self.on_trailers(id, is_last, output);
+        }
         let mut builder = HeadBuilder::new(head);
         self.decoder
             .decode(block, MAX_DECODED_BYTES, scratch, |field| builder.add(field))
@@ -378,11 +392,6 @@ impl Http2 {
         }
         self.last_stream = id;
         let refusal = match builder.finish() {
-            _ if matches!(self.phase, Phase::Closing(_)) => {
-                self.last_reset = id;
-                self.tolerate(1);
-                return Ok(None);
-            }
             _ if self.streams.len() >= self.limits.open_requests as usize => Code::RefusedStream,
             _ if depends_on_itself => Code::Protocol,
             Ok(()) if is_last && head.declared_bytes.is_some_and(|it| it > 0) => Code::Protocol,
@@ -565,7 +574,10 @@ impl Http2 {
             frame::PRIORITY if number == id => {
                 return Err(Fault(Code::Protocol, "a stream depends on itself"));
             }
-            frame::RST_STREAM => return Ok(self.remove(id)),
+            frame::RST_STREAM => {
+                self.cancellations = self.cancellations.saturating_add(1);
+                return Ok(self.remove(id));
+            }
             frame::SETTINGS if !header.has(flag::ACK) => self.on_settings(payload, output)?,
             frame::PING if !header.has(flag::ACK) => {
                 self.reply(kind, flag::ACK, 0, payload, output)
@@ -848,12 +860,21 @@ impl Http2 {
     pub fn close(&mut self, output: &mut Output) {
         if matches!(self.phase, Phase::Open | Phase::Dismissed) {
             self.phase = Phase::Closing(self.last_stream);
+            if matches!(self.incoming, Incoming::Block { start, .. } if self.is_refused(start.stream))
+            {
+                self.incoming = Incoming::Frame;
+            }
             self.go_away(self.last_stream, Code::NoError, "", output);
             let answered = self.streams.iter().filter(|(_, stream)| stream.is_answered());
             let mut answered = Vec::from_iter(answered.map(|(&id, _)| id));
             answered.sort_unstable();
             answered.into_iter().for_each(|id| self.settle(id, output));
         }
+    }
+
+    /// Whether the stream comes after the last that is served. Its frames are skipped, so HPACK's state is lost for good.
+    fn is_refused(&self, id: u32) -> bool {
+        matches!(self.phase, Phase::Closing(last) if id > last)
     }
 
     fn last_served(&self) -> u32 {
