@@ -24,6 +24,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. A restart of all 80 still takes 20 s.
 - [Sending a change again](sending-again.md): a relay may repeat a change unless the stream's name has been deleted since.
 - [Writers follow the load](writers.md): only as many nodes own shards as the load needs, and the others stand by.
+- [One rule for writers](one-rule-for-writers.md): the fewest writers that are each under half full, with PUTs that follow the load. A small load has one.
 - [Placement](placement.md): shards move and split by a pure function of the cluster map and the heartbeats.
 
 ## Streams and their storage

@@ -40,8 +40,10 @@ impl Coordinator {
             let map = context.map_watcher.wait_for(|map| map.coordinator() == Some(self.own)).await;
             self.save_map_if_due(&map, &mut last_saved).await;
             let writers = writers.get_or_insert_with(|| self.count_writers(&map));
-            self.follow_load(&map, writers, &mut pause);
-            if let Some(command) = self.next_placement(&map, writers.wanted(), &mut pause) {
+            let command = self
+                .follow_load(&map, writers, &mut pause)
+                .or_else(|| self.next_placement(&map, writers.wanted(), &mut pause));
+            if let Some(command) = command {
                 context.metadata.propose_and_wait(&command).await;
             }
             context.host.sleep(heartbeat_interval(&map)).await;
@@ -67,25 +69,38 @@ impl Coordinator {
         // A cluster's first node is the coordinator before its failure detector has seen any map.
         let heartbeats = self.failure_detector.heartbeats();
         self.expected_nodes.observe(map, &heartbeats, self.context.host.now());
-        WriterCount::new(self.expected_nodes.writers(), self.context.config.min_writers)
+        WriterCount::new(self.expected_nodes.writers())
     }
 
-    /// Adjusts the number of writers to the load.
-    fn follow_load(&self, map: &ClusterMap, writers: &mut WriterCount, pause: &mut BalancePause) {
-        let Some(writer_load) = self.context.config.writer_load else { return };
+    /// Adjusts the number of writers to the load. If it rises because they are overwhelmed, returns the command that
+    /// moves the new writers' shares all at once.
+    fn follow_load(
+        &self,
+        map: &ClusterMap,
+        writers: &mut WriterCount,
+        pause: &mut BalancePause,
+    ) -> Option<Command> {
         let now = self.context.host.now();
         let heartbeats = self.failure_detector.heartbeats();
-        let Some(demand) = Demand::measure(map, &heartbeats, writer_load) else { return };
+        let demand = Demand::measure(map, &heartbeats, self.context.config.writer_load?)?;
         let nodes = map.live().filter(|(_, member)| member.weight > 0).count();
-        let from = writers.wanted();
-        writers.update(now.0, demand, nodes);
+        let fewest = writers::fewest(map, self.context.config.min_writers);
+        let from = writers.wanted().max(fewest);
+        writers.update(now.0, demand, fewest, nodes);
         let to = writers.wanted();
         if to != from {
             tracing::info!(from, to, ?demand, "changing the number of writers");
         }
-        if to > from {
-            pause.lift_for_new_writers(now);
+        if to <= from {
+            return None;
         }
+        pause.lift_for_new_writers(now);
+        if !demand.writers.is_some_and(|writers| demand.overwhelms(writers)) {
+            return None;
+        }
+        let writers = writers::choose(map, &heartbeats, &fit_nodes(map, &heartbeats), to);
+        let changes = placement::moves_without_splits(map, &heartbeats, &writers);
+        (!changes.is_empty()).then_some(Command::ChangePlans(changes))
     }
 
     fn next_placement(
@@ -100,7 +115,7 @@ impl Coordinator {
             return Some(command);
         }
         let heartbeats = self.failure_detector.heartbeats();
-        let writers = self.context.config.writers(wanted);
+        let writers = self.context.config.writers(map, wanted);
         let mut changes = balancer::rebalance(map, &heartbeats, writers)?;
         let urgent = self.context.config.writer_load.map_or_else(Vec::new, |load| {
             let writers = writers::choose(map, &heartbeats, &fit_nodes(map, &heartbeats), writers);
@@ -115,7 +130,7 @@ impl Coordinator {
         let heartbeats = self.failure_detector.heartbeats();
         let wanted = self.expected_nodes.writers() * FAILOVER_SPREAD;
         let expected = self.expected_nodes.at(self.context.host.now()).min(wanted);
-        let writers = self.context.config.writers(wanted);
+        let writers = self.context.config.writers(map, wanted);
         balancer::place_after_mass_failure(map, &heartbeats, writers, expected)
     }
 

@@ -160,7 +160,7 @@ impl Controller {
         // Only the coordinator knows whether a node whose shards are all pinned counts as a writer.
         let unpinned = writers::count(&map);
         (unpinned..=map.owners().len().max(unpinned)).any(|writers| {
-            balancer::is_balanced(&map, &heartbeats, self.context.config.writers(writers))
+            balancer::is_balanced(&map, &heartbeats, self.context.config.writers(&map, writers))
         })
     }
 }

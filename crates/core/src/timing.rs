@@ -127,17 +127,26 @@ pub const RECOVERY_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 /// that follows a failover or a move is over by then.
 pub const ADD_WRITERS_AFTER: Duration = Duration::from_secs(3);
 
-/// How long the writers must have had a backlog before more are added, whatever their load. It is
-/// longer than new owners take to catch up after a failover.
-pub const ADD_WRITERS_AFTER_LAG: Duration = Duration::from_secs(10);
+/// The same for an only writer that is nearly full. It is two samples of the load.
+pub const HELP_ONLY_WRITER_AFTER: Duration = Duration::from_secs(1);
+
+/// The time constant of the moving average of the writers' strain. It evens out checkpoints and compactions.
+pub const STRAIN_AVERAGE_WINDOW: Duration = Duration::from_secs(10);
+
+/// How long the backlog of a failover is given to clear, before it counts as load.
+pub const FAILOVER_BACKLOG_CLEARS_WITHIN: Duration = Duration::from_secs(20);
+
+/// For how long after a move the writers' strain is not counted. With [`ADD_WRITERS_AFTER`], it is about
+/// as long as new owners take to catch up.
+pub const STRAIN_COUNTS_AFTER_MOVE: Duration = Duration::from_secs(6);
 
 /// How long fewer writers must have been enough before any is removed. One too many costs three cents
 /// for this time, and a move delays its streams.
 pub const REMOVE_WRITERS_AFTER: Duration = Duration::from_secs(120);
 
-/// How long writers that were added for a backlog are kept. Removing them may bring the backlog back,
-/// so that is tried rarely.
-pub const KEEP_WRITERS_AFTER_LAG: Duration = Duration::from_secs(3600);
+/// How long writers are kept that were needed again just after their removal. The demand may understate the work, so
+/// the next removal may fail too.
+pub const KEEP_RETURNED_WRITERS_FOR: Duration = Duration::from_secs(3600);
 
 // Relief.
 
@@ -148,7 +157,12 @@ pub const RELIEF_AFTER: Duration = Duration::from_secs(3);
 /// The pause between the first groups of clients that a node dismisses, in which the effect of the last one shows.
 pub const DISMISS_CLIENTS_EVERY: Duration = Duration::from_millis(1500);
 
-/// The longest such pause, while dismissing clients does not help. After a calm of this length, the pauses are short again.
+/// How long a writer must have been much busier than the others before it first gives up shards, which delays their
+/// streams. It has dismissed three groups of clients by then, which delays nobody.
+pub const GIVE_UP_SHARDS_AFTER: Duration =
+    RELIEF_AFTER.saturating_add(DISMISS_CLIENTS_EVERY.saturating_mul(3));
+
+/// The longest pause between dismissals, while they do not help. After a calm of this length, the pauses are short again.
 pub const LONGEST_DISMISSAL_PAUSE: Duration = Duration::from_secs(120);
 
 /// How long a node must have had room before it takes back one more part of its weight.

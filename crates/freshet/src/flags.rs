@@ -173,15 +173,17 @@ pub struct ServeFlags {
     /// that own shards are spread over the zones
     #[arg(long, env = "FRESHET_ZONE", value_name = "NAME")]
     zone: Option<String>,
-    /// The requests a second that a node should own before another is given shards. Only nodes with
-    /// shards write a log, which is most of the bill. With 0 all have shards. Give every node the
-    /// same [default: 20000 with one thread, and 40000 with more]
-    #[arg(long, env = "FRESHET_WRITER_LOAD", value_name = "N")]
-    writer_load: Option<u32>,
+    // The default bounds what a failover must load and replay. With large records it is 160 MB a second, which is
+    // about half of what one WAL takes. See `journal/one-rule-for-writers.md`.
+    /// The requests a second that a node should own before another is given shards. That happens
+    /// sooner if it is short of CPU or memory. Only nodes with shards write a log, which is most of
+    /// the bill. With 0 all have shards. Give every node the same
+    #[arg(long, env = "FRESHET_WRITER_LOAD", value_name = "N", default_value = "40000")]
+    writer_load: u32,
     /// The fewest nodes that own shards, however small the load is. With 3, a failure interrupts a
     /// third of the streams at most, and a small cluster's bill is up to three times as high. Give
     /// every node the same
-    #[arg(long, env = "FRESHET_MIN_WRITERS", value_name = "N", default_value = "3")]
+    #[arg(long, env = "FRESHET_MIN_WRITERS", value_name = "N", default_value = "1")]
     min_writers: NonZeroUsize,
     /// The largest record, from 1KiB to 8MiB. A larger JSON value is refused, and a larger body of
     /// text or bytes becomes several records. Give every node the same
@@ -190,7 +192,7 @@ pub struct ServeFlags {
     max_record_size: usize,
 
     /// Write-ahead batches a second while busy. More lowers latency and raises the store's bill
-    /// [default: 50, rising to 100 at 75000 appends a second; 100 with --log-store]
+    /// [default: from 20 to 100, as the load rises; 100 with --log-store]
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
     log_puts_per_s: Option<NonZeroU32>,
     // Gains 33 ms at the median and 23 at p99. Off because one forgotten write then loses records in
@@ -279,15 +281,13 @@ impl ServeFlags {
             log_stores: self.log_stores()?,
             zone: self.zone.clone().unwrap_or_default(),
             weight: self.weight,
-            writer_load: NonZeroU32::new(
-                self.writer_load.unwrap_or(default_writer_load(self.threads())),
-            ),
+            writer_load: NonZeroU32::new(self.writer_load),
             min_writers: self.min_writers.get(),
             threads: self.threads(),
             memory_bytes: memory_bytes.try_into()?,
             max_record_bytes: self.max_record_size,
             log_puts_per_s: self.log_puts_per_s.map_or(default_log_puts_per_s, NonZeroU32::get),
-            crowded_log_puts_per_s: self.log_puts_per_s.is_none().then_some(100),
+            log_puts_follow_load: self.log_puts_per_s.is_none() && self.log_store.is_empty(),
             log_single_copy: self.log_single_copy,
             slow_request: self.slow_request,
             checkpoint_every: self.checkpoint_every,
@@ -299,13 +299,6 @@ impl ServeFlags {
             ..NodeConfig::default()
         })
     }
-}
-
-/// Owning 20,000 requests a second takes about a third of a thread, which leaves room for the load to
-/// triple. Further threads do not raise it, since the time of a failover grows with a writer's load,
-/// and a few writers collapsed under stock clients: see `journal/writers.md`.
-fn default_writer_load(threads: usize) -> u32 {
-    20_000 * threads.min(2) as u32
 }
 
 fn period(text: &str) -> anyhow::Result<Duration> {

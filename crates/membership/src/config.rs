@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
+use freshet_core::cluster::{ClusterMap, writers};
 use freshet_storage::RetryingStore;
 use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
 use freshet_storage::lsm::compaction::{PackPolicy, SpillPolicy, Tiers};
@@ -43,7 +44,7 @@ pub struct NodeConfig {
     pub zone: String,
     /// This node's share of the cluster's load, relative to other nodes'. With 0 it owns no shards.
     pub weight: u16,
-    /// The requests a second that a writer should take before another is added. With `None`, every
+    /// The requests a second that a writer may take before another is added. With `None`, every
     /// node that has weight is a writer.
     pub writer_load: Option<NonZero<u32>>,
     /// The fewest writers, however small the load is. Unlike its flag, this defaults to three, which the tests of
@@ -57,8 +58,8 @@ pub struct NodeConfig {
     pub max_record_bytes: usize,
     /// The batches a second of a WAL that is never idle.
     pub log_puts_per_s: u32,
-    /// What that rate may rise to, while each batch still holds very many calls.
-    pub crowded_log_puts_per_s: Option<u32>,
+    /// Whether that rate only sizes the WAL's rings, and the batches [follow the load](writers::batches_per_s).
+    pub log_puts_follow_load: bool,
     /// Whether a WAL in one bucket acknowledges a batch that only one object holds. That saves about one
     /// interval between batches. It is off because a store that forgets one write then loses records
     /// without a report. Turn it on only where the store is trusted never to: see `journal/wal-rings.md`.
@@ -161,7 +162,7 @@ impl Default for NodeConfig {
             memory_bytes: 2 << 30,
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
             log_puts_per_s: 50,
-            crowded_log_puts_per_s: None,
+            log_puts_follow_load: false,
             log_single_copy: false,
             slow_request: DEFAULT_SLOW_REQUEST,
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
@@ -199,8 +200,8 @@ impl Default for Tuning {
 
 impl NodeConfig {
     /// The number of writers to place shards on, where the load calls for `wanted`.
-    pub fn writers(&self, wanted: usize) -> usize {
-        if self.writer_load.is_some() { wanted.max(self.min_writers) } else { usize::MAX }
+    pub fn writers(&self, map: &ClusterMap, wanted: usize) -> usize {
+        self.writer_load.map_or(usize::MAX, |_| wanted.max(writers::fewest(map, self.min_writers)))
     }
 
     /// A ring lasts a busy writer for five checkpoint intervals, or for half as long on a store so quick

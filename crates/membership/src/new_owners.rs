@@ -23,7 +23,7 @@ pub fn choose(context: &NodeContext, node: NodeEpoch, heartbeats: &Heartbeats) -
     let may_choose = !is_failed || !failover::is_mass_failure(map);
     let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
     let spread = if is_failed { writers::FAILOVER_SPREAD } else { 1 };
-    let count = context.config.writers(map.owners().len() * spread);
+    let count = context.config.writers(map, map.owners().len() * spread);
     let writers = writers::spread_over_zones(map, heartbeats, &fit, count);
     placement::choose_owners(map, heartbeats, &writers, 1, shards)
 }

@@ -22,6 +22,7 @@ mod tally;
 mod world;
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc;
@@ -55,6 +56,8 @@ pub enum Suite {
     Clocks,
     /// The same as `faults`, with clients that also page, claim, change settings and append with conditions.
     Extensions,
+    /// The same as `faults`, with the one writer and the rate of batches that a small load has by default.
+    OneWriter,
 }
 
 impl Suite {
@@ -79,6 +82,12 @@ impl Suite {
                 Plan { skew: Duration::from_secs(86_400), wrong_clocks, ..Plan::draw() }
             }
             Self::Extensions => Plan { extensions_percent: 40, ..Plan::draw() },
+            Self::OneWriter => {
+                let mut plan = Plan::draw();
+                plan.config.writer_load = NonZero::new(40_000);
+                (plan.config.min_writers, plan.config.log_puts_follow_load) = (1, true);
+                plan
+            }
             Self::Peak => peak::trouble::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
             Self::Mass => {
                 peak::mass::plan(MassFailure::ALL[seed as usize % MassFailure::ALL.len()])

@@ -27,6 +27,11 @@ fn pages_claims_conditions_and_changes_of_settings_keep_every_promise() {
 }
 
 #[test]
+fn a_cluster_with_one_writer_keeps_every_promise() {
+    keep_every_promise(Suite::OneWriter, 150);
+}
+
+#[test]
 fn a_cluster_at_peak_load_recovers_from_each_kind_of_trouble() {
     let total = keep_every_promise(Suite::Peak, 7);
     assert_eq!(total.quiet_loads.len(), 7);

@@ -105,12 +105,7 @@ pub fn plan_changes(
     let mut changes: Vec<_> =
         map.shards().iter().filter(has_unfit_target).map(|s| s.plan_change(None)).collect();
 
-    let mut unplanned = BTreeMap::<NodeEpoch, Vec<&Shard>>::new();
-    for shard in map.shards().iter().filter(|shard| shard.plan.is_none()) {
-        if let Some(owner) = shard.owner().filter(|owner| fit.contains(owner)) {
-            unplanned.entry(owner).or_default().push(shard);
-        }
-    }
+    let unplanned = unplanned_shards(map, fit);
     let to_its_pin = |shard: &&Shard| {
         let pin = shard.pin.filter(|pin| !shard.is_at_its_pin() && fit.contains(pin))?;
         Some(shard.plan_change(Some(Plan::Move(pin))))
@@ -135,6 +130,30 @@ pub fn plan_changes(
     }
     changes.extend(moves(&mut load_model, unplanned));
     changes
+}
+
+/// The shards without a plan, of each of the `fit` nodes.
+fn unplanned_shards<'a>(
+    map: &'a ClusterMap,
+    fit: &BTreeSet<NodeEpoch>,
+) -> BTreeMap<NodeEpoch, Vec<&'a Shard>> {
+    let mut unplanned = BTreeMap::<NodeEpoch, Vec<&Shard>>::new();
+    for shard in map.shards().iter().filter(|shard| shard.plan.is_none()) {
+        if let Some(owner) = shard.owner().filter(|owner| fit.contains(owner)) {
+            unplanned.entry(owner).or_default().push(shard);
+        }
+    }
+    unplanned
+}
+
+/// The moves that give new `writers` their shares of the shards as they are, for owners that need help at once.
+/// Splitting first would balance better, but takes seconds. The next [`plan_changes`] makes up for that.
+pub fn moves_without_splits(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    writers: &BTreeSet<NodeEpoch>,
+) -> Vec<PlanChange> {
+    moves(&mut LoadModel::new(map, heartbeats, writers), unplanned_shards(map, writers))
 }
 
 /// Whether `change` should be put off, because it is only for balance and a failover is under way

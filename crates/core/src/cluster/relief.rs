@@ -2,12 +2,12 @@
 //!
 //! The balancer takes nodes of equal weight to be equally fast. A node on a slow or crowded machine is not, and
 //! its queues would set the whole cluster's p99. So each node compares how [busy](NodeReport::busy_percent) it is
-//! with the median of its peers:
+//! with the median of its peers. A writer's peers are the other writers, since standbys are idler by design.
 //!
 //! | The node is | It |
 //! |---|---|
-//! | Nearly full, and most nodes have room | Asks some of its clients to connect again, which a load balancer sends elsewhere |
-//! | Nearly full, and most writers have room | Waives a part of its weight, so that the balancer takes shards from it |
+//! | Nearly full, and most peers have room | Asks some of its clients to connect again, which a load balancer sends elsewhere |
+//! | A writer, and still so after that | Waives a part of its weight, so that the balancer takes shards from it. If its machine is to blame and standbys have room, one of those takes its place. |
 //! | No busier than most writers | Takes that weight back, in small steps |
 //!
 //! Nothing happens while all nodes are full, since moving work would only add to it. Between the last two rows lies a
@@ -18,7 +18,8 @@ use std::time::Duration;
 use super::{ClusterMap, Heartbeats, NodeReport};
 use crate::NodeEpoch;
 use crate::timing::{
-    DISMISS_CLIENTS_EVERY, LONGEST_DISMISSAL_PAUSE, REGAIN_WEIGHT_EVERY, RELIEF_AFTER,
+    DISMISS_CLIENTS_EVERY, GIVE_UP_SHARDS_AFTER, LONGEST_DISMISSAL_PAUSE, REGAIN_WEIGHT_EVERY,
+    RELIEF_AFTER,
 };
 
 /// A node's weight is waived in this many parts.
@@ -28,10 +29,13 @@ pub const CLIENT_GROUPS: usize = 8;
 
 /// From this load on, a node's requests begin to queue.
 const NEARLY_FULL_PERCENT: u8 = 80;
-/// How much less busy the peers must be to count as having room.
+/// Peers have room if they are not nearly full, and are this much less busy.
 const ROOM_PERCENT: u8 = 20;
+/// They also do if they are idle for this many times as long. Near 100% a node works in ever larger batches, so a
+/// few points stand for much.
+const ROOM_FACTOR: f64 = 2.5;
 /// A node that is at most this busy takes its weight back, however idle its peers are.
-pub(super) const EASY_PERCENT: u8 = 50;
+const EASY_PERCENT: u8 = 50;
 
 /// Whether the node has waived over half of its weight. A standby then takes its place as a writer.
 pub fn is_slow(heartbeats: &Heartbeats, node: NodeEpoch) -> bool {
@@ -48,14 +52,16 @@ pub fn kept_parts(heartbeats: &Heartbeats, node: NodeEpoch) -> u8 {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Standing {
     pub busy_percent: u8,
-    /// The median of the other nodes, if there are any.
-    pub nodes_percent: Option<u8>,
+    /// The median of the other writers, or for a standby that of all other nodes, if there are any.
+    pub peers_percent: Option<u8>,
     /// The median of the other writers, if there are any.
     pub writers_percent: Option<u8>,
     pub shards: usize,
     /// Whether fewer shards may help. They do not if a hot stream is the cause, which would make its next owner as
     /// busy, nor if a third of the writers have waived weight already. A failover's backlog passes by itself.
     pub may_waive: bool,
+    /// Whether a standby would do better in the node's place: most have room, and the node's traffic is the usual.
+    pub is_replaceable: bool,
 }
 
 impl Standing {
@@ -65,25 +71,37 @@ impl Standing {
         let owners = map.owners();
         let peers = heartbeats.iter().filter(|&(&it, _)| it != node && map.takes_shards(it));
         let writers = peers.clone().filter(|(it, _)| owners.contains(it)).map(|(_, it)| &it.report);
+        let standbys = peers.clone().filter(|(it, _)| !owners.contains(it));
+        let standbys_percent = median(standbys.map(|(_, it)| it.report.busy_percent));
         let peers = peers.map(|(_, heartbeat)| &heartbeat.report);
         let usual_traffic = median(writers.clone().map(NodeReport::ops_per_s)).unwrap_or_default();
         let others_relieved = peers.clone().filter(|report| report.waived_parts > 0).count();
+        let writers_percent = median(writers.map(|report| report.busy_percent));
         Some(Self {
             busy_percent: own.busy_percent,
-            nodes_percent: median(peers.map(|report| report.busy_percent)),
-            writers_percent: median(writers.map(|report| report.busy_percent)),
+            peers_percent: match owners.contains(&node) {
+                true => writers_percent,
+                false => median(peers.map(|report| report.busy_percent)),
+            },
+            writers_percent,
             shards: map.shards_of(node).count(),
             may_waive: owners.contains(&node)
                 && own.ops_per_s() <= usual_traffic * 3 / 2
                 && (own.waived_parts > 0 || others_relieved * 3 < owners.len())
                 && !map.is_failing_over(),
+            is_replaceable: standbys_percent.is_some_and(|it| it <= EASY_PERCENT)
+                && own.ops_per_s() <= usual_traffic * 6 / 5,
         })
     }
 }
 
 /// Whether a node that is so busy is nearly full, while its peers have room.
-pub(super) fn is_far_busier(percent: u8, peers_percent: Option<u8>) -> bool {
-    percent >= NEARLY_FULL_PERCENT && peers_percent.is_some_and(|it| it <= percent - ROOM_PERCENT)
+fn is_far_busier(percent: u8, peers_percent: Option<u8>) -> bool {
+    let idle = |percent: u8| 100.0 - f64::from(percent);
+    let has_room =
+        |peers| peers <= percent - ROOM_PERCENT || idle(peers) >= idle(percent) * ROOM_FACTOR;
+    percent >= NEARLY_FULL_PERCENT
+        && peers_percent.is_some_and(|it| it <= NEARLY_FULL_PERCENT && has_room(it))
 }
 
 /// The upper median, so that one idle node of two does not pass for most.
@@ -98,10 +116,12 @@ pub(super) fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T
 pub struct Relief {
     waived_parts: u8,
     shards: usize,
-    /// Since when each row of the module's table has applied, and led to no step.
+    /// Since when the first and the last row of the module's table have applied, and led to no step.
     crowded: Spell,
-    strained: Spell,
     easy: Spell,
+    /// For how much longer the second row has applied than not. A starved node's readings dip now and then.
+    strained_for: Duration,
+    measured_at: Option<Duration>,
     /// How many groups of clients have been dismissed without a long calm between, and when the node was last crowded.
     dismissals: usize,
     last_crowded: Duration,
@@ -116,9 +136,19 @@ impl Relief {
             standing.may_waive && is_far_busier(standing.busy_percent, standing.writers_percent);
         let easy_percent = standing.writers_percent.unwrap_or(100).max(EASY_PERCENT);
         let is_easy = standing.busy_percent <= easy_percent;
-        if self.strained.has_lasted(now, is_steady && is_strained, RELIEF_AFTER) {
-            let kept = WEIGHT_PARTS - self.waived_parts;
-            self.waived_parts = WEIGHT_PARTS - (kept * 2 / 3).max(1);
+        let patience = if self.waived_parts == 0 { GIVE_UP_SHARDS_AFTER } else { RELIEF_AFTER };
+        let elapsed = now - self.measured_at.replace(now).unwrap_or(now);
+        // One reading after a pause of the process proves nothing.
+        let elapsed = elapsed.min(RELIEF_AFTER / 3);
+        self.strained_for = match (is_steady, is_strained) {
+            (false, _) => Duration::ZERO,
+            (true, true) => self.strained_for + elapsed,
+            (true, false) => self.strained_for.saturating_sub(elapsed),
+        };
+        if self.strained_for >= patience {
+            let most = if standing.is_replaceable { WEIGHT_PARTS / 2 - 1 } else { WEIGHT_PARTS };
+            let kept = ((WEIGHT_PARTS - self.waived_parts) * 2 / 3).clamp(1, most);
+            (self.waived_parts, self.strained_for) = (WEIGHT_PARTS - kept, Duration::ZERO);
         }
         if self.easy.has_lasted(now, is_easy, REGAIN_WEIGHT_EVERY) {
             self.waived_parts = self.waived_parts.saturating_sub(1);
@@ -131,7 +161,7 @@ impl Relief {
     /// Clients that know only this node come straight back. So each time that all groups have had their turn, the
     /// pace is halved.
     pub fn must_dismiss_clients(&mut self, now: Duration, standing: Standing) -> bool {
-        let is_crowded = is_far_busier(standing.busy_percent, standing.nodes_percent);
+        let is_crowded = is_far_busier(standing.busy_percent, standing.peers_percent);
         if now - self.last_crowded > LONGEST_DISMISSAL_PAUSE {
             self.dismissals = 0;
         }

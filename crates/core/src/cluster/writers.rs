@@ -1,8 +1,19 @@
 //! Writers: the nodes that own shards, and so write a log. The others are standbys, which only relay.
 //!
-//! A log costs the same number of PUTs however little it holds, so the bill follows the number of
-//! writers. The coordinator therefore keeps only as many as the load needs, much as an autoscaler
-//! would. Nothing marks a writer but its shards: a standby becomes one by being given some.
+//! A log costs the same number of PUTs however little it holds, so the bill follows the number of writers.
+//! The coordinator therefore keeps **the fewest writers that are each under half full**. Two zones of three
+//! can then take the third's shards, even where there is no standby.
+//!
+//! | A writer is half full when | Which is measured by |
+//! |---|---|
+//! | Owning takes half of the CPU that relaying leaves it | How much busier it is than the standbys |
+//! | Its indexes take half of their memory | Their size |
+//! | Its WAL takes `--writer-load` requests a second, where large ones count as several | Its shards' loads |
+//!
+//! A backlog shows a shortage that none of these has measured, so it counts as three quarters full.
+//! The same load sets the writers' [rate of PUTs](batches_per_s).
+//!
+//! Nothing marks a writer but its shards: a standby becomes one by being given some.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,10 +21,12 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use super::rendezvous::rendezvous_score;
-use super::{ClusterMap, Heartbeats, Shard, ShardLoad, relief};
+use super::{ClusterMap, ClusterVersion, Heartbeats, NodeReport, Plan, Shard, ShardLoad, relief};
 use crate::NodeEpoch;
 use crate::timing::{
-    ADD_WRITERS_AFTER, ADD_WRITERS_AFTER_LAG, KEEP_WRITERS_AFTER_LAG, REMOVE_WRITERS_AFTER,
+    ADD_WRITERS_AFTER, FAILOVER_BACKLOG_CLEARS_WITHIN, HELP_ONLY_WRITER_AFTER,
+    KEEP_RETURNED_WRITERS_FOR, REMOVE_WRITERS_AFTER, STRAIN_AVERAGE_WINDOW,
+    STRAIN_COUNTS_AFTER_MOVE,
 };
 
 /// A failover spreads shards over this many times the usual number of writers, so they go to several
@@ -21,25 +34,46 @@ use crate::timing::{
 /// delay. A writer has little to spare, so four are needed to clear a backlog in less time than it took
 /// to build up. The balancer gathers the shards again afterwards.
 pub const FAILOVER_SPREAD: usize = 4;
+/// How full a writer should be at most.
+const HALF: f64 = 0.5;
+/// From this fullness on, a writer cannot wait to see whether that lasts.
+const NEARLY_FULL: f64 = 0.7;
+/// How full a writer with a backlog is taken to be.
+const FULLNESS_WITH_BACKLOG: f64 = 0.75;
+/// A backlog counts from one in this many of `--writer-load`. Under a smaller load its cause is the store, which
+/// further writers would only send more requests.
+const BACKLOG_LOAD_DIVISOR: u64 = 8;
+/// The most of a writer's CPU that is put down to relaying. Beyond it the whole cluster is busy, and a standby's
+/// CPU is needed however little of it is left.
+const MOST_RELAYING_PERCENT: u8 = 50;
 /// A new number of writers leaves room for the load to grow by this factor. It is also the
 /// hysteresis between adding a writer and removing it again.
 const HEADROOM: f64 = 1.1;
-/// How much of its room for indexes a writer should fill. Two of three can then take the third's shards.
-const INDEX_PERCENT_OF_WRITER: f64 = 60.0;
+/// A busy CPU calls for at most this many times the writers that the requests need. Much of a
+/// writer's CPU goes to its links, whatever it owns. In a large cluster that alone can be half, and would ask for
+/// ever more writers. Only a backlog proves that they are needed.
+const MOST_CPU_PER_REQUEST: f64 = 2.0;
+/// That limit is never below this, which with the headroom is three writers.
+const MOST_CPU_OF_SMALL_LOAD: f64 = 2.7;
+/// Standbys whose CPU falls into one step of this size count as equally busy.
+const BUSY_PERCENT_STEP: u8 = 10;
+const ONE_IN_EACH_ZONE: usize = 3;
 
-/// What the writers report of their load, at one moment.
+/// How many half-full writers the load needs, at one moment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
-    /// The requests that all of them take just now, in units of what one should. If their indexes need
-    /// more writers than their requests do, it is that number.
+    /// By the requests just now, or by the indexes if those need more.
     pub latest: f64,
-    /// The same, averaged over some seconds.
+    /// The same, with the requests averaged over some seconds.
     pub average: f64,
-    /// Over a third of them have a backlog, or most are nearly full while the standbys have room, and no failover
-    /// explains it. So they cannot take what they should: the requests are costly, or the machines are slow.
-    pub is_lagging: bool,
-    /// Most of them are too busy to take on the shards of a writer that is removed.
-    pub is_busy: bool,
+    /// By the writers' CPU.
+    pub cpu: f64,
+    /// The same, or more where writers have a backlog.
+    pub strain: f64,
+    /// How many writers there are. `None` while shards are on their way to others.
+    pub writers: Option<usize>,
+    /// Whether a writer has failed, and its shards have yet to get other owners.
+    pub has_lost_writer: bool,
 }
 
 impl Demand {
@@ -55,29 +89,57 @@ impl Demand {
         owners.retain(|node| map.is_live(*node) || recovering.contains(node));
         let reports = owners.iter().filter_map(|node| Some(&heartbeats.get(node)?.report));
         let loads = reports.clone().flat_map(|report| &report.loads);
-        let index_percent: f64 = reports.clone().map(|it| f64::from(it.index_percent)).sum();
-        let in_writers = |ops_per_s: &dyn Fn(&ShardLoad) -> u32| {
+        let owned = map.shards().iter().filter_map(Shard::owner).filter(|it| owners.contains(it));
+        if loads.clone().count() != owned.count() {
+            return None;
+        }
+        let in_writers = |fullness: &dyn Fn(&NodeReport) -> f64| {
+            reports.clone().map(fullness).sum::<f64>() / HALF
+        };
+
+        let indexes = in_writers(&|report| f64::from(report.index_percent) / 100.0);
+        let or_requests = |ops_per_s: &dyn Fn(&ShardLoad) -> u32| {
             let ops_per_s: f64 = loads.clone().map(ops_per_s).map(f64::from).sum();
-            (ops_per_s / f64::from(writer_load.get())).max(index_percent / INDEX_PERCENT_OF_WRITER)
+            indexes.max(ops_per_s / f64::from(writer_load.get()))
         };
         // A sealed node's last sample never changes, so a burst in it would pass for a lasting load.
         let is_live = |shard| map.shard_of(shard).owner().is_some_and(|node| map.is_live(node));
         let latest =
-            in_writers(&|it| if is_live(it.shard) { it.latest_ops_per_s } else { it.ops_per_s });
-        let average = in_writers(&|it| it.ops_per_s);
-        let busy = relief::median(reports.clone().map(|report| report.busy_percent)).unwrap_or(0);
+            or_requests(&|it| if is_live(it.shard) { it.latest_ops_per_s } else { it.ops_per_s });
+
         let standbys =
             heartbeats.iter().filter(|(it, _)| map.takes_shards(**it) && !owners.contains(it));
-        let standbys = relief::median(standbys.map(|(_, it)| it.report.busy_percent));
-        let behind = reports.filter(|report| report.behind).count();
-        let owned = map.shards().iter().filter_map(Shard::owner).filter(|it| owners.contains(it));
-        (loads.count() == owned.count()).then(|| Self {
+        let relaying = relief::median(standbys.map(|(_, it)| it.report.busy_percent));
+        let relaying = relaying.unwrap_or(0).min(MOST_RELAYING_PERCENT);
+        let cpu = |report: &NodeReport| {
+            f64::from(report.busy_percent.saturating_sub(relaying)) / f64::from(100 - relaying)
+        };
+        let has_backlog = |report: &NodeReport| {
+            let ops_per_s: u64 = report.loads.iter().map(|it| u64::from(it.latest_ops_per_s)).sum();
+            report.behind && ops_per_s * BACKLOG_LOAD_DIVISOR >= writer_load.get().into()
+        };
+        let backlog = |report: &NodeReport| match has_backlog(report) {
+            true => cpu(report).max(FULLNESS_WITH_BACKLOG),
+            false => 0.0,
+        };
+        let most_cpu = (latest * MOST_CPU_PER_REQUEST).max(MOST_CPU_OF_SMALL_LOAD);
+        let cpu = in_writers(&cpu).min(most_cpu);
+
+        let is_moving = map.is_failing_over()
+            || map.shards().iter().any(|shard| matches!(shard.plan, Some(Plan::Move(_))));
+        Some(Self {
             latest,
-            average,
-            is_lagging: (behind * 3 > owners.len() || relief::is_far_busier(busy, standbys))
-                && !map.is_failing_over(),
-            is_busy: busy > relief::EASY_PERCENT,
+            average: or_requests(&|it| it.ops_per_s),
+            cpu,
+            strain: cpu.max(in_writers(&backlog)),
+            writers: (!is_moving).then(|| count(map)),
+            has_lost_writer: !recovering.is_disjoint(&owners),
         })
+    }
+
+    /// Whether so many `writers` are nearly full by their CPU or their requests, so that help cannot wait.
+    pub fn overwhelms(&self, writers: usize) -> bool {
+        self.cpu.max(self.latest) * HALF > writers as f64 * NEARLY_FULL
     }
 }
 
@@ -85,74 +147,127 @@ impl Demand {
 ///
 /// Times are readings of the coordinator's own clock. A new coordinator starts from the number of
 /// writers that it finds.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct WriterCount {
     wanted: usize,
-    fewest: usize,
     /// Since when the demand has been above `wanted`, and the lowest that it has been since.
     above: Option<(Duration, f64)>,
-    /// Since when fewer writers would have done, and the highest that the average has been since.
-    below: Option<(Duration, f64)>,
-    lagging_since: Option<Duration>,
-    /// The demand has proved to understate the work, so no writer is removed before this.
-    keep_until: Duration,
+    /// Since when fewer writers would have done, and the most that have been needed lately.
+    below: Option<(Duration, usize)>,
+    average_strain: f64,
+    updated_at: Option<Duration>,
+    /// A move is work too, and so are the cold loads that follow it. Before this time, the strain is put down to those.
+    strain_counts_from: Duration,
+    /// A failover's backlog arrives as a burst of requests. Until this time, only their average counts.
+    backlog_clears_at: Duration,
+    /// When writers were last removed, and how many there had been.
+    removed: Option<(Duration, usize)>,
+    /// Until when so many are kept, because a removal has had to be taken back.
+    kept: (Duration, usize),
 }
 
 impl WriterCount {
-    pub fn new(writers: usize, fewest: usize) -> Self {
-        let wanted = writers.max(fewest);
-        Self {
-            wanted,
-            fewest,
-            above: None,
-            below: None,
-            lagging_since: None,
-            keep_until: Duration::ZERO,
-        }
+    pub fn new(writers: usize) -> Self {
+        Self { wanted: writers, ..Self::default() }
     }
 
     pub fn wanted(&self) -> usize {
         self.wanted
     }
 
-    /// Takes in one measurement. The count is never raised above the number of `nodes`.
-    pub fn update(&mut self, now: Duration, demand: Demand, nodes: usize) {
-        let Demand { latest, average, .. } = demand;
-        let (since, lowest) = self.above.unwrap_or((now, latest));
-        self.above =
-            (writers_for(latest, nodes) > self.wanted).then_some((since, lowest.min(latest)));
-        // Single samples scatter by more than the headroom, and one would keep a writer for ever.
-        let (since, highest) = self.below.unwrap_or((now, average));
-        let has_spare = writers_for(average * HEADROOM, nodes).max(self.fewest) < self.wanted
-            && !demand.is_lagging
-            && !demand.is_busy;
-        self.below = has_spare.then_some((since, highest.max(average)));
-        self.lagging_since = demand.is_lagging.then(|| self.lagging_since.unwrap_or(now));
+    /// Takes in one measurement. The count is never raised above the number of `nodes`, except to the `fewest`.
+    pub fn update(&mut self, now: Duration, demand: Demand, fewest: usize, nodes: usize) {
+        self.wanted = self.wanted.max(fewest);
+        let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
+        if demand.has_lost_writer {
+            self.backlog_clears_at = now + FAILOVER_BACKLOG_CLEARS_WITHIN;
+        }
+        let latest = match now < self.backlog_clears_at {
+            true => demand.latest.min(demand.average),
+            false => demand.latest.max(self.proven_strain(now, elapsed, demand)),
+        };
+        let writers_for = |demand: f64| writers_for(demand, nodes).max(fewest);
 
-        if let Some((_, lowest)) = self.above.filter(|&(since, _)| now - since >= ADD_WRITERS_AFTER)
-        {
-            self.set(writers_for(lowest * HEADROOM, nodes).max(self.wanted));
-        } else if self.lagging_since.is_some_and(|since| now - since >= ADD_WRITERS_AFTER_LAG) {
-            self.keep_until = now + KEEP_WRITERS_AFTER_LAG;
-            self.set((self.wanted * 3).div_ceil(2).min(nodes).max(self.wanted));
-        } else if let Some((since, highest)) = self.below
-            && now - since >= REMOVE_WRITERS_AFTER
-            && now >= self.keep_until
-        {
-            // At most half go at once, in case the demand understates the work.
-            self.set(writers_for(highest * HEADROOM, nodes).max(self.wanted.div_ceil(2)));
+        let (since, lowest) = self.above.unwrap_or((now, latest));
+        self.above = (writers_for(latest) > self.wanted).then_some((since, lowest.min(latest)));
+        // An only writer saves money at the price of all slack, so it gets help sooner, and from each zone.
+        let (patience, least) = match self.wanted == 1 && demand.overwhelms(1) {
+            true => (HELP_ONLY_WRITER_AFTER, ONE_IN_EACH_ZONE),
+            false => (ADD_WRITERS_AFTER, self.wanted),
+        };
+        if let Some((_, lowest)) = self.above.filter(|&(since, _)| now - since >= patience) {
+            let too_few = self.removed.take().filter(|&(at, _)| now - at < REMOVE_WRITERS_AFTER);
+            if let Some((_, before)) = too_few {
+                self.kept = (now + KEEP_RETURNED_WRITERS_FOR, before);
+            }
+            let least = least.max(too_few.map_or(0, |(_, before)| before));
+            return self.set(now, writers_for(lowest * HEADROOM).max(least.min(nodes)));
+        }
+
+        // Single samples scatter by more than the headroom, and one would keep a writer for ever.
+        let kept = if now < self.kept.0 { self.kept.1 } else { 0 };
+        let enough = writers_for(demand.average.max(self.average_strain) * HEADROOM).max(kept);
+        let (since, most) = self.below.unwrap_or((now, enough));
+        // The averages may still be falling in the first half of the wait.
+        let most = if now - since < REMOVE_WRITERS_AFTER / 2 { enough } else { most.max(enough) };
+        let is_at_rest = now >= self.strain_counts_from.max(self.backlog_clears_at);
+        self.below = (is_at_rest && enough < self.wanted).then_some((since, most));
+        if self.below.is_some() && now - since >= REMOVE_WRITERS_AFTER {
+            self.removed = Some((now, self.wanted));
+            // About half go at once at most, in case the demand understates the work.
+            self.set(now, most.max(self.wanted / 2));
         }
     }
 
-    fn set(&mut self, wanted: usize) {
-        *self = Self { keep_until: self.keep_until, ..Self::new(wanted, self.fewest) };
+    /// Adds the demand's strain to the average. Returns that strain if it has lasted or is severe, and otherwise zero.
+    fn proven_strain(&mut self, now: Duration, elapsed: Duration, demand: Demand) -> f64 {
+        // Surplus writers are about to give their shards up, as after a failover.
+        if demand.writers.is_none_or(|writers| writers > self.wanted) {
+            self.strain_counts_from = now + STRAIN_COUNTS_AFTER_MOVE;
+        }
+        if now < self.strain_counts_from {
+            return 0.0;
+        }
+        let weight = elapsed.div_duration_f64(STRAIN_AVERAGE_WINDOW).min(1.0);
+        self.average_strain += (demand.strain - self.average_strain) * weight;
+        let is_proven = self.average_strain > self.wanted as f64 || demand.overwhelms(self.wanted);
+        if is_proven { demand.strain } else { 0.0 }
+    }
+
+    fn set(&mut self, now: Duration, wanted: usize) {
+        (self.wanted, self.above, self.below) = (wanted, None, None);
+        self.strain_counts_from = now + STRAIN_COUNTS_AFTER_MOVE;
     }
 }
 
-/// The writers that `load` needs, of so many `nodes`. If that is over half of them the cluster is busy,
-/// and all are used: a standby would save little, and leave the load uneven.
-fn writers_for(load: f64, nodes: usize) -> usize {
-    if load * 2.0 > nodes as f64 { nodes } else { load.ceil() as usize }
+/// The writers for a `demand`, of so many `nodes`. One that needs over half of them gets them all: too few standbys
+/// would be left to take a zone's place, and they would be called on in the midst of the first trouble.
+fn writers_for(demand: f64, nodes: usize) -> usize {
+    if demand * 2.0 > nodes as f64 { nodes } else { demand.ceil() as usize }
+}
+
+/// The fewest writers that the cluster may have, if the operator has asked for `min_writers`.
+///
+/// A node of release 0.3.0 calls its cluster balanced only with three, and an upgrade waits for that word.
+pub fn fewest(map: &ClusterMap, min_writers: usize) -> usize {
+    let is_upgrading = map.live().any(|(_, member)| member.versions.newest < ClusterVersion::V3);
+    min_writers.max(if is_upgrading { ONE_IN_EACH_ZONE } else { 1 })
+}
+
+/// How many batches a second each of so many `writers` should cut, if each takes so many calls a second, and
+/// bytes. Each batch is one PUT.
+///
+/// | The cluster's calls a second | A writer's batches a second |
+/// |---|---|
+/// | Up to 4,000 | 20, with which a delivery's p99 is a quarter of a second on S3 |
+/// | From 10,000 | 50, beyond which a batch buys little time. More than three writers share 150, and keep 25 each. |
+/// | Any | At least one for every 750 of its calls, up to 100. At S3's price, a million calls then cost two thirds of a cent. |
+pub fn batches_per_s(writers: usize, calls_per_s: f64, bytes_per_s: f64) -> u32 {
+    let writers = writers.max(1) as f64;
+    // Large records make large batches, which are slow to upload. So each kilobyte counts as a call.
+    let cluster_load = calls_per_s.max(bytes_per_s / 1024.0) * writers;
+    let share = (150.0 / writers).clamp(25.0, 50.0);
+    (cluster_load / 200.0).clamp(20.0, share).max(calls_per_s / 750.0).min(100.0).round() as u32
 }
 
 /// How many writers there will be once the planned moves are done.
@@ -174,7 +289,8 @@ pub fn choose(
 }
 
 /// Takes `count` of the `candidates`, from each zone in turn, and within a zone those with the most
-/// shards first. So the choice stays the same while shards move to carry it out. Slow nodes come last.
+/// shards first. So the choice stays the same while shards move to carry it out. Among standbys the
+/// idler ones come first, and slow nodes come last.
 pub fn spread_over_zones(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
@@ -185,7 +301,14 @@ pub fn spread_over_zones(
     let has_weight = |node: &&NodeEpoch| map.members.get(node).is_some_and(|it| it.weight > 0);
     let mut ranked = Vec::from_iter(candidates.iter().filter(has_weight).copied());
     ranked.sort_by_cached_key(|&node| {
-        (relief::is_slow(heartbeats, node), Reverse(held.get(&node)), rendezvous_score(node, 0))
+        let standby = heartbeats.get(&node).filter(|_| !held.contains_key(&node));
+        let busy = standby.map(|heartbeat| heartbeat.report.busy_percent / BUSY_PERCENT_STEP);
+        (
+            relief::is_slow(heartbeats, node),
+            Reverse(held.get(&node)),
+            busy,
+            rendezvous_score(node, 0),
+        )
     });
     let mut taken_from = BTreeMap::<&str, usize>::new();
     let mut by_round = Vec::from_iter(ranked.into_iter().map(|node| {

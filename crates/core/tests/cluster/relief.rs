@@ -101,8 +101,8 @@ fn a_hot_stream_is_not_passed_from_node_to_node() {
 
 #[test]
 fn clients_are_dismissed_only_if_peers_have_room_and_ever_more_seldom_if_they_come_back() {
-    let dismissals = |nodes_percent| {
-        let standing = Standing { busy_percent: 100, nodes_percent, ..Standing::default() };
+    let dismissals = |peers_percent| {
+        let standing = Standing { busy_percent: 100, peers_percent, ..Standing::default() };
         let mut relief = Relief::default();
         let is_due = |&at: &u64| relief.must_dismiss_clients(Duration::from_secs(at), standing);
         Vec::from_iter((0..3600).filter(is_due))
@@ -111,4 +111,62 @@ fn clients_are_dismissed_only_if_peers_have_room_and_ever_more_seldom_if_they_co
     let times = dismissals(Some(60));
     assert!(times[0] >= 3 && times[CLIENT_GROUPS - 1] < 20, "{times:?}");
     assert!(times.iter().filter(|&&at| at >= 3000).count() <= 5, "{times:?}");
+}
+
+#[test]
+fn writers_that_are_alike_dismiss_nobody_however_idle_the_standbys_are() {
+    for writers in [1, 6] {
+        let fleet = Machines::new(20, writers).fleet;
+        let mut heartbeats = fleet.heartbeats();
+        for heartbeat in heartbeats.values_mut() {
+            heartbeat.report.busy_percent = if heartbeat.report.loads.is_empty() { 20 } else { 90 };
+        }
+        for &node in heartbeats.keys() {
+            let standing = Standing::of(&fleet.map, &heartbeats, node).unwrap();
+            let mut relief = Relief::default();
+            let mut times = (0..60).map(Duration::from_secs);
+            assert!(!times.any(|now| relief.must_dismiss_clients(now, standing)), "{standing:?}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_writer_dismisses_clients_before_it_gives_up_shards() {
+    let (peers_percent, writers_percent) = (Some(50), Some(50));
+    let standing = Standing {
+        busy_percent: 100,
+        peers_percent,
+        writers_percent,
+        shards: 9,
+        may_waive: true,
+        is_replaceable: false,
+    };
+    let (mut relief, mut dismissals) = (Relief::default(), 0);
+    let has_waived = (0..100).map(|tick| Duration::from_millis(250) * tick).any(|now| {
+        dismissals += usize::from(relief.must_dismiss_clients(now, standing));
+        relief.waive(now, standing) > 0
+    });
+    assert!(has_waived && dismissals >= 3, "{dismissals} dismissals");
+}
+
+/// The readings are those of writers on 80 virtual machines, of which a few had lost a third of their CPU to neighbours.
+#[test]
+fn a_starved_writer_is_replaced_in_one_step_and_one_with_peaks_is_left_alone() {
+    let waived_after_twenty_seconds = |readings: [u8; 8]| {
+        let mut relief = Relief::default();
+        let waive = |(tick, busy_percent)| {
+            let (writers_percent, may_waive, is_replaceable) = (Some(71), true, true);
+            let standing = Standing {
+                busy_percent,
+                writers_percent,
+                may_waive,
+                is_replaceable,
+                ..Standing::default()
+            };
+            relief.waive(Duration::from_millis(250) * tick, standing)
+        };
+        (0..80).zip(readings.into_iter().cycle()).map(waive).find(|&waived| waived > 0)
+    };
+    assert_eq!(waived_after_twenty_seconds([94, 89, 93, 96, 91, 92, 86, 89]), Some(5));
+    assert_eq!(waived_after_twenty_seconds([80, 85, 89, 82, 82, 86, 83, 91]), None);
 }

@@ -6,82 +6,163 @@ use std::time::Duration;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::writers::{self, Demand, WriterCount};
-use freshet_core::cluster::{Command, Job, JobEvent, Member};
+use freshet_core::cluster::{
+    ClusterVersion, Command, Job, JobEvent, Member, NodeReport, SupportedVersions,
+};
 
 use crate::fleet::{Fleet, gap, member};
 
-/// A [`WriterCount`] in a cluster of 80 nodes, which is told the demand once a second.
+/// A [`WriterCount`] in a cluster of 80 nodes, which is told the demand once a second and moves shards in no time.
 struct Scaler {
     count: WriterCount,
     now: Duration,
+    /// The seconds at which the count has changed.
+    changes: Vec<u64>,
 }
 
 impl Scaler {
     fn new(writers: usize) -> Self {
-        Self { count: WriterCount::new(writers, 3), now: Duration::ZERO }
+        Self { count: WriterCount::new(writers), now: Duration::ZERO, changes: Vec::new() }
     }
 
-    /// Keeps up the demand for so many seconds, and returns the count after that.
-    fn run(&mut self, seconds: u64, writers: f64, is_lagging: bool) -> usize {
+    /// Keeps up a `demand`, which may depend on the number of writers, and returns the count after so many `seconds`.
+    fn run_with(&mut self, seconds: u64, demand: impl Fn(usize) -> Demand) -> usize {
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
-            self.count.update(
-                self.now,
-                Demand { latest: writers, average: writers, is_lagging, is_busy: false },
-                80,
-            );
+            let writers = self.count.wanted();
+            self.count.update(self.now, demand(writers), 1, 80);
+            self.changes.extend((self.count.wanted() != writers).then_some(self.now.as_secs()));
         }
         self.count.wanted()
     }
+
+    /// The same with requests for so many writers.
+    fn run(&mut self, seconds: u64, requests: f64) -> usize {
+        let demand = Demand { latest: requests, average: requests, ..Demand::default() };
+        self.run_with(seconds, |writers| Demand { writers: Some(writers), ..demand })
+    }
+
+    /// The same with few requests, which take the CPU of so many writers.
+    fn compute(&mut self, seconds: u64, needed: f64) -> usize {
+        self.run_with(seconds, |writers| {
+            let cpu = needed.min(2.0 * writers as f64);
+            Demand { cpu, strain: cpu, writers: Some(writers), ..Demand::default() }
+        })
+    }
+}
+
+fn backlog(writers: usize) -> Demand {
+    Demand { strain: 1.5 * writers as f64, writers: Some(writers), ..Demand::default() }
 }
 
 #[test]
 fn a_load_that_triples_is_followed_in_seconds_and_a_burst_is_not() {
     let mut scaler = Scaler::new(3);
-    assert_eq!(scaler.run(2, 30.0, false), 3);
-    assert_eq!(scaler.run(10, 2.7, false), 3);
-    assert_eq!(scaler.run(4, 8.0, false), 9);
-    assert_eq!(scaler.run(4, 41.0, false), 80);
+    assert_eq!(scaler.run(2, 30.0), 3);
+    assert_eq!(scaler.run(10, 2.7), 3);
+    assert_eq!(scaler.run(4, 8.0), 9);
+    assert_eq!(scaler.run(4, 41.0), 80);
 }
 
 #[test]
 fn a_load_that_wavers_around_a_threshold_changes_the_count_once() {
     let mut scaler = Scaler::new(8);
     for seconds in [5, 50, 500, 5000] {
-        assert_eq!(scaler.run(seconds, 8.1, false), 9);
-        assert_eq!(scaler.run(seconds, 7.6, false), 9);
+        assert_eq!(scaler.run(seconds, 8.1), 9);
+        assert_eq!(scaler.run(seconds, 7.6), 9);
     }
 }
 
 #[test]
 fn writers_are_removed_after_minutes_and_by_halves() {
     let mut scaler = Scaler::new(20);
-    assert_eq!(scaler.run(100, 0.0, false), 20);
-    assert_eq!(scaler.run(30, 0.0, false), 10);
-    assert_eq!(scaler.run(1000, 0.0, false), 3);
+    assert_eq!(scaler.run(100, 0.0), 20);
+    assert_eq!(scaler.run(30, 0.0), 10);
+    assert_eq!(scaler.run(1000, 0.0), 1);
 }
 
 #[test]
 fn noise_in_single_samples_keeps_no_writer() {
-    let mut count = WriterCount::new(13, 3);
-    for second in 0..130 {
-        let latest = if second % 5 == 0 { 12.0 } else { 7.0 };
-        count.update(
-            Duration::from_secs(second),
-            Demand { latest, average: 8.0, ..Demand::default() },
-            80,
-        );
+    let mut scaler = Scaler::new(13);
+    for _ in 0..26 {
+        for (seconds, noisy) in [(4, 7.0), (1, 12.0)] {
+            let demand = Demand {
+                latest: noisy,
+                average: 8.0,
+                cpu: noisy,
+                strain: noisy,
+                ..Demand::default()
+            };
+            scaler.run_with(seconds, |writers| Demand { writers: Some(writers), ..demand });
+        }
     }
-    assert_eq!(count.wanted(), 9);
+    assert!((9..=10).contains(&scaler.count.wanted()), "{:?}", scaler.count);
 }
 
 #[test]
-fn writers_that_lag_get_help_whatever_their_load_and_keep_it_for_an_hour() {
+fn a_writer_whose_cpu_is_full_gets_help_in_seconds_and_one_that_is_over_half_full_once_that_lasts()
+{
+    let mut scaler = Scaler::new(1);
+    assert_eq!(scaler.compute(600, 0.9), 1);
+    assert_eq!(scaler.compute(2, 10.0), 3);
+    assert_eq!(scaler.compute(30, 10.0), 11);
+    assert_eq!(scaler.compute(3600, 10.0), 11);
+
+    assert_eq!(scaler.compute(4, 13.0), 11);
+    assert_eq!(scaler.compute(20, 13.0), 15);
+    assert_eq!(scaler.compute(600, 0.5), 1);
+}
+
+#[test]
+fn the_strain_of_moves_and_of_a_failovers_many_owners_adds_no_writer() {
     let mut scaler = Scaler::new(4);
-    assert_eq!(scaler.run(9, 1.0, true), 4);
-    assert_eq!(scaler.run(2, 1.0, true), 6);
-    assert_eq!(scaler.run(3500, 1.0, false), 6);
-    assert_eq!(scaler.run(200, 1.0, false), 3);
+    let full = Demand { cpu: 8.0, strain: 8.0, ..Demand::default() };
+    for writers in [None, Some(16)] {
+        assert_eq!(scaler.run_with(60, |_| Demand { writers, ..full }), 4);
+        assert_eq!(scaler.run_with(8, |_| Demand { writers: Some(4), ..full }), 4);
+    }
+    assert_eq!(scaler.run_with(2, |_| Demand { writers: Some(4), ..full }), 9);
+}
+
+#[test]
+fn a_failovers_backlog_adds_no_writer_unless_it_lasts() {
+    let mut scaler = Scaler::new(4);
+    let burst = Demand { latest: 10.0, average: 3.9, cpu: 8.0, ..backlog(4) };
+    assert_eq!(scaler.run_with(2, |_| Demand { has_lost_writer: true, ..burst }), 4);
+    assert_eq!(scaler.run_with(20, |_| burst), 4);
+    assert_eq!(scaler.run_with(4, |_| burst), 11);
+}
+
+#[test]
+fn writers_that_a_passing_backlog_has_added_go_within_minutes() {
+    let mut scaler = Scaler::new(4);
+    assert_eq!(scaler.run_with(9, backlog), 4);
+    assert_eq!(scaler.run_with(7, backlog), 7);
+    assert_eq!(scaler.run(150, 3.5), 4);
+}
+
+#[test]
+fn writers_whose_removal_brings_a_backlog_back_are_kept_for_an_hour() {
+    let mut scaler = Scaler::new(6);
+    let demand = |writers| match writers {
+        ..4 => backlog(writers),
+        _ => Demand { writers: Some(writers), ..Demand::default() },
+    };
+    scaler.run_with(3600, demand);
+    scaler.changes.clear();
+    assert!(scaler.run_with(3 * 3600, demand) >= 4);
+    assert!(scaler.changes.len() <= 2 * 3, "{:?}", scaler.changes);
+}
+
+#[test]
+fn the_clusters_puts_follow_its_load_and_not_its_writers() {
+    let puts = |writers: u32, calls_per_s: f64| {
+        writers * writers::batches_per_s(writers as usize, calls_per_s / f64::from(writers), 0.0)
+    };
+    assert_eq!([1.0, 1_000.0, 10_000.0, 30_000.0].map(|load| puts(1, load)), [20, 20, 50, 50]);
+    assert_eq!([puts(3, 1_000.0), puts(3, 10_000.0), puts(3, 100_000.0)], [60, 150, 150]);
+    assert!((4..=13).all(|writers| (325..340).contains(&puts(writers, 250_000.0))));
+    assert_eq!(writers::batches_per_s(1, 20.0, 20e6), 50);
 }
 
 /// Twelve nodes at rest, of which 1 to 4 are in zone `a`, 5 to 8 in `b`, and 9 to 12 in `c`.
@@ -162,25 +243,65 @@ fn a_writer_that_drains_is_replaced_from_its_zone() {
     assert_eq!(zones(&fleet, &fleet.map.owners()), "abc");
 }
 
+/// The demand on six writers of nine nodes, whose reports are changed by `edit`. It is told whether one is a standby's.
+fn demand_of_six(ops_per_s: f64, edit: impl Fn(&mut NodeReport, bool)) -> Demand {
+    let mut fleet = Fleet { writers: Some(6), even_ops_per_s: ops_per_s, ..Fleet::default() };
+    fleet.join([1; 9]);
+    fleet.settle();
+    let mut heartbeats = fleet.heartbeats();
+    for heartbeat in heartbeats.values_mut() {
+        let is_standby = heartbeat.report.loads.is_empty();
+        edit(&mut heartbeat.report, is_standby);
+    }
+    Demand::measure(&fleet.map, &heartbeats, NonZero::new(40_000).unwrap()).unwrap()
+}
+
+fn busy_demand(ops_per_s: f64, writers_percent: u8, standbys_percent: u8) -> Demand {
+    demand_of_six(ops_per_s, |report, is_standby| {
+        report.busy_percent = if is_standby { standbys_percent } else { writers_percent };
+    })
+}
+
 #[test]
-fn writers_are_added_while_they_are_nearly_full_and_kept_while_they_are_busy() {
-    let writers_after_minutes = |writers_percent, standbys_percent| {
-        let mut fleet = Fleet { writers: Some(6), ..Fleet::default() };
-        fleet.join([1; 9]);
-        fleet.settle();
+fn cpu_that_no_requests_explain_adds_no_writers() {
+    let strain = |ops_per_s| busy_demand(ops_per_s, 80, 30).strain.round();
+    assert_eq!([0.0, 80_000.0, 200_000.0].map(strain), [3.0, 4.0, 9.0]);
+}
+
+#[test]
+fn the_idlest_standby_becomes_a_writer() {
+    let fleet = three_zones(1);
+    for idle in &fleet.fit() - &fleet.map.owners() {
         let mut heartbeats = fleet.heartbeats();
-        for heartbeat in heartbeats.values_mut() {
-            let is_standby = heartbeat.report.loads.is_empty();
-            heartbeat.report.busy_percent =
-                if is_standby { standbys_percent } else { writers_percent };
+        for (node, heartbeat) in &mut heartbeats {
+            heartbeat.report.busy_percent = if *node == idle { 28 } else { 41 };
         }
-        let demand = Demand::measure(&fleet.map, &heartbeats, NonZero::new(100).unwrap()).unwrap();
-        let mut count = WriterCount::new(6, 3);
-        (0..200).for_each(|second| count.update(Duration::from_secs(second), demand, 9));
-        count.wanted()
+        assert!(writers::choose(&fleet.map, &heartbeats, &fleet.fit(), 4).contains(&idle));
+    }
+}
+
+#[test]
+fn owning_may_take_half_of_the_cpu_that_relaying_leaves() {
+    let writers_needed = |writers_percent, standbys_percent| {
+        busy_demand(200_000.0, writers_percent, standbys_percent).cpu.round() as usize
     };
-    assert_eq!(writers_after_minutes(85, 40), 9);
-    assert_eq!(writers_after_minutes(85, 80), 6);
-    assert_eq!(writers_after_minutes(65, 40), 6);
-    assert_eq!(writers_after_minutes(30, 20), 3);
+    assert_eq!([writers_needed(50, 0), writers_needed(70, 40), writers_needed(85, 40)], [6, 6, 9]);
+    assert_eq!([writers_needed(40, 20), writers_needed(85, 80)], [3, 8]);
+}
+
+#[test]
+fn a_backlog_under_a_small_load_is_put_down_to_the_store() {
+    let strain = |ops_per_s| demand_of_six(ops_per_s, |report, _| report.behind = true).strain;
+    assert_eq!([strain(6_000.0), strain(60_000.0)], [0.0, 9.0]);
+}
+
+#[test]
+fn there_are_three_writers_while_a_node_of_the_last_release_is_a_member() {
+    let mut fleet = Fleet::default();
+    let versions = SupportedVersions { oldest: ClusterVersion(1), newest: ClusterVersion::V2 };
+    fleet.map.apply(Command::Join(Member { versions, ..member(1) }));
+    fleet.join([1; 2]);
+    assert_eq!(writers::fewest(&fleet.map, 1), 3);
+    fleet.map.apply(Command::Seal(NodeEpoch(1)));
+    assert_eq!((fleet.map.live().count(), writers::fewest(&fleet.map, 1)), (2, 1));
 }

@@ -15,6 +15,9 @@ pub const USUAL_STORE_BASELINE: Duration = Duration::from_millis(40);
 /// empty batch to carry it. On a busy node the next batch carries it anyway. This is beyond the
 /// latency of a healthy store's PUTs, so that few batches are hedged.
 pub const WAL_HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// A store with this baseline is a disk or a nearby server. Its PUTs are cheap or free, and the wait for a batch is most
+/// of an append's time. So a small load gets no fewer batches there.
+pub const QUICK_STORE_BASELINE: Duration = Duration::from_millis(12);
 /// How long after its last batch an idle writer cuts an empty one, which states the durable prefix.
 pub const WAL_IDLE_BATCH_AFTER: Duration = Duration::from_millis(250);
 /// For how long a busy writer has keys chosen beyond its window. Blanks that take longer hold it up.

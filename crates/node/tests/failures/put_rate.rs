@@ -14,8 +14,7 @@ const APPENDS_PER_S: u32 = 100;
 #[tokio::test(start_paused = true)]
 async fn after_its_first_lap_a_busy_writer_keeps_to_its_given_rate_of_puts() {
     let mut rig = Rig::new();
-    rig.config =
-        NodeConfig { log_puts_per_s: 10, crowded_log_puts_per_s: None, ..NodeConfig::default() };
+    rig.config = NodeConfig { log_puts_per_s: 10, ..NodeConfig::default() };
     let store = ShortStore::install(&mut rig);
     let node = &rig.start(1).await[0];
     create(node, &name(0)).await;

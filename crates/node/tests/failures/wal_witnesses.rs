@@ -1,5 +1,6 @@
 //! The store forgets all of a writer's last writes, so that only the database or a peer can tell of them.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,6 +98,28 @@ async fn a_peer_tells_of_what_a_writer_without_the_database_has_acknowledged() {
     drop(writer);
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
     assert_reported(&peers[0], &stream).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_writer_has_the_database_and_its_standbys_for_witnesses() {
+    for has_database in [true, false] {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        (rig.config.writer_load, rig.config.min_writers) = (NonZero::new(40_000), 1);
+        let (writer, faults) = rig.start_faulty().await;
+        let standbys = rig.start(2).await;
+        assert_eq!(Vec::from_iter(writer.map().owners()), [writer.epoch().unwrap()]);
+        let stream = name_at(&writer);
+        create(&writer, &stream).await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+        let mark = WalMark::now(&*rig.store, writer.epoch().unwrap()).await;
+
+        let _cut_off = (!has_database).then(|| (faults.hold("sql"), faults.hold("put progress/")));
+        append(&writer, &stream, 0, "paid").await;
+        drop(writer);
+        mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
+        assert_reported(&standbys[0], &stream).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

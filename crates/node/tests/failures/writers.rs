@@ -8,6 +8,7 @@ use freshet_core::cluster::Command;
 use freshet_core::stream::{Append, Create, Op};
 use freshet_host::Event;
 use freshet_node::Node;
+use freshet_rig::short_store::ShortStore;
 use freshet_rig::{Rig, create, name};
 use futures::future::{join, join_all};
 
@@ -17,6 +18,13 @@ const STREAMS: usize = 200;
 fn rig() -> Rig {
     let mut rig = Rig::new();
     rig.config.writer_load = NonZero::new(100);
+    rig
+}
+
+/// The same with the server's defaults for a small load.
+fn rig_with_one_writer() -> Rig {
+    let mut rig = rig();
+    (rig.config.min_writers, rig.config.log_puts_follow_load) = (1, true);
     rig
 }
 
@@ -53,6 +61,47 @@ async fn writers_are_added_as_the_load_triples_and_removed_once_it_has_gone() {
 
     rig.host.sleep(Duration::from_secs(260)).await;
     assert_eq!(count_writers(&nodes[0]), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_load_has_one_writer_and_twenty_puts_a_second() {
+    let mut rig = rig_with_one_writer();
+    let store = ShortStore::install(&mut rig);
+    let nodes = rig.start(3).await;
+    let first = nodes[0].map().owners();
+    for stream in 0..STREAMS {
+        create(&nodes[1], &name(stream)).await;
+    }
+    load(&rig, &nodes[1], 50, 60).await;
+
+    let before = store.traffic.lock().log_puts;
+    let longest = load(&rig, &nodes[1], 50, 20).await;
+    let puts_per_s = (store.traffic.lock().log_puts - before) / 20;
+    assert!((18..=21).contains(&puts_per_s), "{puts_per_s} PUTs a second");
+    assert!(longest < Duration::from_millis(400), "an append took {longest:?}");
+    assert_eq!((first.len(), nodes[0].map().owners()), (1, first));
+    assert_eq!(rig.host.count(Event::ShardReleased), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_writer_gets_help_in_a_surge_at_once_and_is_alone_again_afterwards() {
+    let rig = rig_with_one_writer();
+    let nodes = rig.start(3).await;
+    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    load(&rig, &nodes[1], 10, 10).await;
+    assert_eq!(count_writers(&nodes[0]), 1);
+
+    let began = rig.host.now();
+    let help = async {
+        rig.until("three writers", async || count_writers(&nodes[0]) == 3).await;
+        rig.host.now() - began
+    };
+    let (longest, took) = join(load(&rig, &nodes[1], 280, 10), help).await;
+    assert!(longest < Duration::from_secs(2), "an append took {longest:?}");
+    assert!(took < Duration::from_millis(2800), "help came after {took:?}");
+
+    rig.host.sleep(Duration::from_secs(280)).await;
+    assert_eq!(count_writers(&nodes[0]), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -59,5 +59,5 @@ async fn an_idle_cluster_has_as_many_writers_as_its_indexes_need() {
     create_all(&rig, &nodes[0], 0..27 * STREAMS_PER_PERCENT).await;
     rig.host.sleep(Duration::from_secs(200)).await;
     let writers = nodes[0].map().owners().len();
-    assert!((4..=5).contains(&writers), "{writers} writers");
+    assert!((5..=6).contains(&writers), "{writers} writers");
 }

@@ -1,32 +1,35 @@
-//! How many batches a second a writer's traffic is worth.
-//!
-//! A PUT costs the same however little it holds, and more PUTs make appends quicker. So a writer
-//! exceeds its usual rate only as far as each PUT is still shared by very many calls.
+//! Measures a writer's traffic, from which [`batches_per_s`] says how many batches that is worth.
 
 use std::time::Duration;
 
+use freshet_core::cluster::writers::batches_per_s;
 use freshet_host::Instant;
 use freshet_membership::config::NodeConfig;
-use freshet_membership::timing::owner::WAL_MAX_INTERVAL;
-
-/// The calls that must share each PUT above the usual rate. At S3's price, a million of them then
-/// cost two thirds of a cent.
-const CALLS_PER_PUT: f64 = 750.0;
+use freshet_membership::timing::owner::{QUICK_STORE_BASELINE, WAL_MAX_INTERVAL};
 
 pub(super) struct CutRate {
     usual_per_s: u32,
-    most_per_s: u32,
+    follows_load: bool,
     per_s: u32,
     counted_since: Instant,
-    /// The calls in the batches that have been cut since then.
+    /// The calls in the batches that have been cut since then, and the bytes of their entries.
     calls: usize,
+    bytes: usize,
 }
 
 impl CutRate {
+    /// A new writer begins at the usual rate, since it may have a failover's backlog to clear.
     pub fn new(config: &NodeConfig, now: Instant) -> Self {
         let usual_per_s = config.log_puts_per_s.max(1);
-        let most_per_s = config.crowded_log_puts_per_s.unwrap_or_default().max(usual_per_s);
-        Self { usual_per_s, most_per_s, per_s: usual_per_s, counted_since: now, calls: 0 }
+        let follows_load = config.log_puts_follow_load;
+        Self {
+            usual_per_s,
+            follows_load,
+            per_s: usual_per_s,
+            counted_since: now,
+            calls: 0,
+            bytes: 0,
+        }
     }
 
     /// The mean time between two batches.
@@ -34,14 +37,21 @@ impl CutRate {
         WAL_MAX_INTERVAL / self.per_s
     }
 
-    pub fn note_cut(&mut self, now: Instant, calls: usize) {
+    pub fn note_cut(&mut self, calls: usize, bytes: usize) {
         self.calls += calls;
+        self.bytes += bytes;
+    }
+
+    /// Sets the rate anew, about once a second. `baseline` is the latency of the store's quicker PUTs.
+    pub fn adjust(&mut self, now: Instant, baseline: Duration, writers: impl FnOnce() -> usize) {
         let elapsed = now - self.counted_since;
-        if elapsed >= WAL_MAX_INTERVAL {
-            let earned = self.calls as f64 / CALLS_PER_PUT / elapsed.as_secs_f64();
-            self.per_s = (earned as u32).clamp(self.usual_per_s, self.most_per_s);
-            (self.counted_since, self.calls) = (now, 0);
+        if !self.follows_load || elapsed < WAL_MAX_INTERVAL {
+            return;
         }
+        let per_s = |count: usize| count as f64 / elapsed.as_secs_f64();
+        let least = if baseline <= QUICK_STORE_BASELINE { self.usual_per_s } else { 1 };
+        self.per_s = batches_per_s(writers(), per_s(self.calls), per_s(self.bytes)).max(least);
+        (self.counted_since, self.calls, self.bytes) = (now, 0, 0);
     }
 }
 
@@ -49,25 +59,27 @@ impl CutRate {
 mod tests {
     use super::*;
 
-    /// The rate of batches after three seconds of each of the `loads` in turn.
-    fn rates<const N: usize>(crowded_log_puts_per_s: Option<u32>, loads: [u32; N]) -> [u32; N] {
+    /// The rate of an only writer's batches after three seconds of each of the `loads` in turn.
+    fn rates<const N: usize>(follows_load: bool, baseline_ms: u64, loads: [u32; N]) -> [u32; N] {
         let mut now = Instant::default();
-        let config = NodeConfig { crowded_log_puts_per_s, ..NodeConfig::default() };
+        let config = NodeConfig { log_puts_follow_load: follows_load, ..NodeConfig::default() };
         let mut rate = CutRate::new(&config, now);
         loads.map(|calls_per_s| {
             let end = now + Duration::from_secs(3);
             while now < end {
                 now = now + rate.interval();
-                rate.note_cut(now, calls_per_s.div_ceil(rate.per_s) as usize);
+                rate.note_cut(calls_per_s.div_ceil(rate.per_s) as usize, 0);
+                rate.adjust(now, Duration::from_millis(baseline_ms), || 1);
             }
             rate.per_s
         })
     }
 
     #[test]
-    fn only_a_crowd_of_calls_buys_more_batches_and_never_more_than_a_given_rate() {
-        let loads = [3_000, 30_000, 60_100, 1_000_000, 3_000];
-        assert_eq!(rates(Some(100), loads), [50, 50, 80, 100, 50]);
-        assert_eq!(rates(None, loads), [50; 5]);
+    fn batches_follow_the_load_unless_a_rate_is_given_or_the_store_is_quick() {
+        let loads = [50, 6_000, 30_000, 60_000, 1_000_000, 3_000];
+        assert_eq!(rates(true, 40, loads), [20, 30, 50, 80, 100, 20]);
+        assert_eq!(rates(true, 10, loads), [50, 50, 50, 80, 100, 50]);
+        assert_eq!(rates(false, 40, loads), [50; 6]);
     }
 }

@@ -308,7 +308,8 @@ impl WalWriter<'_> {
             host.note(Event::BatchHedged);
         }
         self.last_cut = now;
-        self.rate.note_cut(now, batch.answers.iter().map(HeldAnswers::count).sum());
+        self.rate.note_cut(batch.answers.iter().map(HeldAnswers::count).sum(), batch.entry_bytes);
+        self.rate.adjust(now, conditions.capacity.baseline, || self.context.map().owners().len());
         self.is_last_batch_lone = !is_awaited && now >= self.crowded_until;
         // A batch that is too large for spare copies is sent again each time that its age doubles.
         let is_overdue = |since: Instant| {

@@ -21,6 +21,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use freshet_fake_s3::LogStores;
+use freshet_harness::FEWEST_WRITERS;
 use serde::Serialize;
 
 pub use self::peak::{
@@ -46,6 +47,9 @@ pub struct Chaos {
     /// Keep the write-ahead log in this many fast buckets, and not in the main store.
     #[arg(long, global = true, value_name = "N", default_value = "0", value_parser = LogStores::count_parser())]
     log_stores: usize,
+    /// The nodes' --min-writers. With 1, a fault hits the only writer. Scenarios at peak load take it after `--`.
+    #[arg(long, global = true, value_name = "N", default_value_t = FEWEST_WRITERS)]
+    min_writers: usize,
 }
 
 #[derive(Debug, Subcommand)]
@@ -62,7 +66,7 @@ enum What {
 
 impl Chaos {
     pub async fn run(self) -> Result<()> {
-        let Self { what, size, json, logs, log_stores } = self;
+        let Self { what, size, json, logs, log_stores, min_writers } = self;
         let log_stores = LogStores { log_stores, ..LogStores::default() };
         let logs = logs.as_deref();
         let mut verdicts = Verdicts { json, failed: Vec::new() };
@@ -77,7 +81,7 @@ impl Chaos {
             }
         };
         for scenario in scenarios {
-            let report = scenario.run(size, log_stores, logs).await?;
+            let report = scenario.run(size, log_stores, min_writers, logs).await?;
             verdicts.tell(&report, &report.scenario, report.has_passed())?;
         }
         for mut scenario in peak_scenarios {

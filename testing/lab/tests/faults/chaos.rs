@@ -1,23 +1,25 @@
 //! Every chaos scenario at its small size: real processes, real faults, and a checked history.
 
 use freshet_fake_s3::LogStores;
+use freshet_harness::FEWEST_WRITERS;
 use freshet_lab::chaos::{Scenario, Size};
 
-async fn passes(scenario: Scenario) {
-    let report = scenario.run(Size::Small, LogStores::default(), None).await.unwrap();
+async fn passes(scenario: Scenario, min_writers: usize) {
+    let report = scenario.run(Size::Small, LogStores::default(), min_writers, None).await.unwrap();
     assert!(report.has_passed(), "{report}");
 }
 
 macro_rules! scenarios {
-    ($($promise:ident: $scenario:expr,)*) => {$(
+    ($min_writers:expr; $($promise:ident: $scenario:expr,)*) => {$(
         #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
         async fn $promise() {
-            passes($scenario).await;
+            passes($scenario, $min_writers).await;
         }
     )*};
 }
 
 scenarios! {
+    FEWEST_WRITERS;
     a_killed_node_loses_nothing: Scenario::Kill,
     a_node_that_wakes_from_a_pause_tells_no_lies: Scenario::Zombie,
     a_recovery_outlives_its_sealer: Scenario::SealerDies,
@@ -35,4 +37,10 @@ scenarios! {
     a_bad_store_gives_right_answers_or_clear_errors: Scenario::BadStore,
     overload_is_refused_within_the_memory_budget: Scenario::Overload,
     a_mix_of_faults_breaks_no_promise: Scenario::Random(Default::default()),
+}
+
+scenarios! {
+    1;
+    the_kill_of_the_only_writer_loses_nothing: Scenario::Kill,
+    a_rolling_restart_with_one_writer_shows_clients_no_error: Scenario::RollingRestart,
 }

@@ -43,6 +43,11 @@ async fn writers_follow_a_load_that_triples_and_no_stream_is_away_for_two_second
     passes(PeakScenario::Surge { writer_load: None, options: PeakOptions::default() }).await;
 }
 
+#[tokio::test]
+async fn the_kill_of_the_only_writer_and_a_surge_lose_nothing_and_get_nobody_else_sealed() {
+    passes(PeakScenario::SmallCluster { surge_to: None, options: PeakOptions::default() }).await;
+}
+
 fn short_store(variant: ShortStoreVariant) -> PeakScenario {
     PeakScenario::ShortStore { variant: Some(variant), options: PeakOptions::default() }
 }

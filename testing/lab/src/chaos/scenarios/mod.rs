@@ -109,6 +109,7 @@ impl Scenario {
         self,
         size: Size,
         mut log_stores: LogStores,
+        min_writers: usize,
         logs: Option<&Path>,
     ) -> Result<Report> {
         if let Self::ZoneLoss = self {
@@ -121,6 +122,7 @@ impl Scenario {
                 Self::RollingUpgrade | Self::MixedReleases | Self::LastRelease => 3,
                 _ => 4,
             },
+            min_writers: Some(min_writers),
             server: matches!(self, Self::LastRelease).then(programs::last_release).transpose()?,
             log_stores,
             node_flags: self.node_flags(size).split(' ').map(str::to_owned).collect(),

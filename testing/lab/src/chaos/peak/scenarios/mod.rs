@@ -7,6 +7,7 @@ mod many_nodes;
 mod neighbour;
 mod resize;
 mod short_store;
+mod small_cluster;
 mod surge;
 
 use std::path::Path;
@@ -53,6 +54,14 @@ pub enum PeakScenario {
         #[command(flatten)]
         options: PeakOptions,
     },
+    /// Three nodes have one writer for 100 appends a second. It is killed, and then the load surges.
+    SmallCluster {
+        /// The appends a second of the surge [default: 100,000 at the full size]
+        #[arg(long, value_name = "N")]
+        surge_to: Option<u32>,
+        #[command(flatten)]
+        options: PeakOptions,
+    },
     /// 80 nodes lose a zone, are all restarted, or lose their database.
     ManyNodes {
         /// [default: each in turn]
@@ -82,6 +91,7 @@ impl PeakScenario {
             Self::ShortStore { variant: None, options: options() },
             Self::Resize(options()),
             Self::Surge { writer_load: None, options: options() },
+            Self::SmallCluster { surge_to: None, options: options() },
             Self::ManyNodes { variant: None, options: options() },
             Self::DatabaseFailover(options()),
             Self::NoisyNeighbour { floods: Vec::new(), options: options() },
@@ -96,6 +106,7 @@ impl PeakScenario {
             | Self::FailureAtPeak { options, .. }
             | Self::ShortStore { options, .. }
             | Self::Surge { options, .. }
+            | Self::SmallCluster { options, .. }
             | Self::ManyNodes { options, .. }
             | Self::NoisyNeighbour { options, .. } => options,
         }
@@ -155,6 +166,11 @@ impl PeakScenario {
                 let nodes = Nodes::Unpinned(surge::nodes(size));
                 let stage = Stage::new("surge", size, nodes, &options, logs)?;
                 tell(stage.run(async move |stage| surge::run(stage, writer_load).await).await?)
+            }
+            Self::SmallCluster { surge_to, options } => {
+                let nodes = Nodes::Unpinned(small_cluster::NODES);
+                let stage = Stage::new("small-cluster", size, nodes, &options, logs)?;
+                tell(stage.run(async move |stage| small_cluster::run(stage, surge_to).await).await?)
             }
             Self::Resize(options) => {
                 let nodes = Nodes::Unpinned(resize::nodes(size));
