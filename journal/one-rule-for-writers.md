@@ -1,0 +1,54 @@
+# One rule for writers
+
+**Status:** kept. It replaces the rules of [Writers follow the load](writers.md), and changes [relief](slow-nodes.md).
+
+## The problem
+
+Three nodes cost $1,171 a month at 50 appends a second and $2,042 at 1,000, because three writers each cut 50 batches a second. And 80 nodes had 23 writers where their
+requests asked for 8, at $16,000. Four rules added writers: requests, indexes, a backlog, and being far busier than the standbys. The last two kept them for an hour, and none
+was removed while they were over half busy. Relief compared a writer with all nodes, most of which are standbys, and dismissed clients 98 times in 90 s.
+
+## The rule
+
+[`writers.rs`](../crates/core/src/cluster/writers.rs) keeps the fewest writers that are each under half full. Each resource gives a fullness, and the sum over the writers, divided by a half, is the number.
+
+- **CPU is what owning takes of the room that relaying leaves.** The standbys' median stands for relaying. A writer's whole CPU would ask for writers that cannot help, since no move relieves it of its clients.
+- **`--writer-load` stays, as the WAL's limit.** It bounds what a failover loads and replays, and with large records it is 160 MB a second. It no longer depends on the threads, since CPU is measured.
+- **No field was added to the heartbeat,** so a coordinator of either release reads all that it needs. While a node of 0.3.0 is a member there are three writers, since it calls nothing less balanced.
+- **Writers that a backlog has added go after two minutes.** Only if that removal has to be taken back do they stay for an hour.
+
+## The PUTs
+
+Each writer computes its rate from its own calls and the number of writers, so nothing is sent between nodes.
+
+| Option | Why not |
+|---|---|
+| A rate by the writer's own load alone | One writer at 10,000 a second needs 50 PUTs for today's p99. Twenty writers at 12,500 each would then cost $13,000. |
+| The cluster's PUTs as the root of its load, which minimises the bill plus the waits | Three writers at 30,000 a second would get 29 each, so the p99 would rise with the load. |
+| **The cluster's load sets 20 to 50, and more than three writers share 150, with 25 each at least and one for 750 calls** | Kept. At 250,000 a second that is 333 PUTs for any number of writers from 4 to 13. |
+
+The rise to 100 for very busy writers is kept. It is the same one PUT for 750 calls, and so costs nothing beyond that budget.
+A store that answers within 12 ms keeps 50 batches a second: a wait of 50 ms would be nearly all of an append's time there, and its PUTs are free or cheap.
+
+## What we got wrong
+
+| First version | What showed it | Now |
+|---|---|---|
+| Only half full, without "a load that needs over half of the nodes gets them all" | 2 of 70 fresh seeds of `--suite peak` failed, against none before. In both, the last standby became a writer in the midst of the trouble, and its moves fell into the recovery. | That clause is back, as the room to lose a zone. |
+| CPU may ask for any number of writers | On 80 machines, 23 writers were 71% busy and the standbys 29%. That is 59% full, and asks for 30. But nine writers had used only a fifth more CPU each: most of it goes to 79 links, whatever a writer owns. The count would have run away to all nodes. | CPU asks for at most twice what the requests do. Only a backlog goes further. |
+| New writers get their shards after the splits, a quarter at a time | In a surge on one writer, the splits took 3.5 s and the moves 4.3 s more. | Overwhelmed writers move the new ones' shares at once and unsplit. An only writer waits 1 s, not 3, and gets two more. |
+| The wait before a removal grows with each one that is taken back | In a model, a harmless removal reset it, and the count changed 22 times in three hours. | The number before a failed removal is kept for an hour: six changes at most. |
+| A starved writer waives a third after an unbroken spell 20 points above its peers | On 80 machines such writers read 86 to 97% against their peers' 71, so the spell kept breaking. With a third fewer shards they still read 87. | The time above counts against the time below, 2.5 times less idle time is enough, and a standby takes the whole place. |
+
+The bound on CPU and the last row rest on the logs of one run on 80 machines, with the earlier rules.
+
+## A ring's first lap: not shortened
+
+A ring has 1,382 keys, and each needs a blank once. That doubles the PUTs for 69 s at 20 batches a second, and happens once an hour: $6 a month, or 2% of the bill at 50 appends a second.
+So the month's bill is not doubled, but a measurement in the first minute is.
+
+| Option | Why not |
+|---|---|
+| Fewer batches in the first lap | At 10 a second the p99 is 359 ms. |
+| A smaller ring for all | A WAL has one size for life, and the only writer is the one that grows. A lap of 400 slots lasts 4 s at 100 batches a second, which is less than a checkpoint and its marker. Each overrun begins a new ring, so a busy writer would pay double for good. |
+| A ring that grows in its first lap | Its keys so far stay the same, and statements already merge by the larger size. But a sealer that searches beyond the chosen slots would have a third place to look, and the map must learn of the size before a trim point passes it. That needs the model first, and saves $5 a month. |
