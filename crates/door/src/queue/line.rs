@@ -28,8 +28,9 @@ pub(super) struct Line<T> {
     pub passed_until: Option<Instant>,
     requests: VecDeque<Waiting<T>>,
     has_counters: bool,
-    /// The lowest counter that has been cancelled or refused, and has not come again.
-    vacancy: Option<u64>,
+    /// The lowest and the highest counter that have been cancelled or refused, and have not come again. All between
+    /// them that are not here count as missing too.
+    vacancy: Option<(u64, u64)>,
     /// How many more requests begin in the present turn. A turn is for those that were there when it began, so that
     /// a line which never runs empty cannot keep its lane for ever.
     turn_left: usize,
@@ -64,10 +65,10 @@ impl<T> Line<T> {
     }
 
     pub fn standing_of(&self, counter: u64) -> Standing {
-        if self.requests.back().is_some_and(|last| last.counter > counter) {
-            Standing::Awaited
-        } else if self.vacancy.is_some_and(|vacant| vacant < counter) {
+        if self.vacancy.is_some_and(|(lowest, _)| lowest < counter) {
             Standing::BehindVacancy
+        } else if self.requests.back().is_some_and(|last| last.counter > counter) {
+            Standing::Awaited
         } else {
             Standing::Last
         }
@@ -78,12 +79,22 @@ impl<T> Line<T> {
     }
 
     pub fn insert(&mut self, request: Waiting<T>) {
-        self.vacancy.take_if(|vacant| request.counter <= *vacant);
         if self.requests.capacity() == 0 {
             self.requests.reserve_exact(1);
         }
         let index = self.requests.partition_point(|it| it.counter <= request.counter);
+        let counter = request.counter;
         self.requests.insert(index, request);
+        if let Some((_, highest)) = self.vacancy.filter(|&(lowest, _)| lowest == counter) {
+            let mut filled = counter;
+            for later in self.requests.range(index..) {
+                if later.counter - filled > 1 {
+                    break;
+                }
+                filled = later.counter;
+            }
+            self.vacancy = (filled < highest).then(|| (filled + 1, highest));
+        }
     }
 
     pub fn remove(&mut self, counter: u64, serial: u64) -> Option<Waiting<T>> {
@@ -96,7 +107,8 @@ impl<T> Line<T> {
     pub fn leave_vacancy(&mut self, counter: u64) {
         let has_retry = self.requests.binary_search_by_key(&counter, |it| it.counter).is_ok();
         if self.has_counters && !has_retry {
-            self.vacancy = Some(counter.min(self.vacancy.unwrap_or(counter)));
+            let (lowest, highest) = self.vacancy.unwrap_or((counter, counter));
+            self.vacancy = Some((lowest.min(counter), highest.max(counter)));
         }
     }
 
@@ -110,7 +122,9 @@ impl<T> Line<T> {
 
     /// The first request, unless it is behind the vacancy.
     pub fn next(&self) -> Option<&Waiting<T>> {
-        self.requests.front().filter(|it| self.vacancy.is_none_or(|vacant| it.counter < vacant))
+        self.requests
+            .front()
+            .filter(|it| self.vacancy.is_none_or(|(lowest, _)| it.counter < lowest))
     }
 
     /// Takes [`Self::next`], and says whether that ends the line's turn.

@@ -75,6 +75,21 @@ fn a_line_waits_only_so_long_for_a_refused_request() {
 }
 
 #[test]
+fn a_line_waits_for_each_of_its_refused_requests_in_whatever_order_they_come_back() {
+    let mut queue = Queue::new(WIDE);
+    (0..4).for_each(|counter| queue.note_refusal(entry(1, counter)));
+    let mut come_back = |counter, ms| {
+        queue.push(entry(1, counter), counter, at(ms));
+        take(&mut queue, 9, at(ms + 100))
+    };
+    assert_eq!(come_back(3, 0), []);
+    assert_eq!(come_back(0, 100), [0]);
+    assert_eq!(come_back(2, 200), []);
+    assert_eq!(come_back(1, 300), [1, 2, 3]);
+    assert_eq!(come_back(5, 400), [5]);
+}
+
+#[test]
 fn a_full_window_holds_up_no_other_owner_or_tenant_and_no_request_for_ever() {
     let mut queue = Queue::new(LIMITS);
     (0..6).for_each(|line| _ = queue.push(entry(line, 0), "paused", at(0)));

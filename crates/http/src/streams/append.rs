@@ -2,7 +2,7 @@
 
 use freshet_core::StreamName;
 use freshet_core::batch::Invalid;
-use freshet_core::stream::{Ack, Append, Expiry, Op, Terms};
+use freshet_core::stream::{Ack, Append, Expiry, Op, Stamp, Terms};
 use freshet_door::framing::Name;
 use http::StatusCode;
 
@@ -59,6 +59,10 @@ impl AppendRequest {
         access.may_append_with(name, &append)?;
         let terms = Terms { last_deletion: fields.last_deletion()?, ..Terms::requiring(if_next) };
         Ok(Self { append, has_content_type, terms })
+    }
+
+    pub fn stamp(&self) -> Option<&Stamp> {
+        self.append.stamp.as_ref()
     }
 
     /// The call that appends the body's records.

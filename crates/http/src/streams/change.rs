@@ -1,7 +1,7 @@
 //! The requests that store records: appends, and creates that are no forks. A [turn](crate::turn) makes their calls.
 
 use freshet_core::StreamTag;
-use freshet_core::stream::{Answer, Op, Outcome, Terms};
+use freshet_core::stream::{Answer, Op, Outcome, Stamp, Terms};
 
 use super::append::{AppendRequest, acknowledge};
 use super::create::{self, CreateRequest};
@@ -21,6 +21,10 @@ pub enum ChangeReply {
 }
 
 impl ChangeRequest {
+    pub fn stamp(&self) -> Option<&Stamp> {
+        if let Self::Append(append) = self { append.stamp() } else { None }
+    }
+
     /// Splits the body into records of at most `record_bytes`, and makes the call.
     pub fn with_body(
         self,

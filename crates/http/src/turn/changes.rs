@@ -2,7 +2,7 @@
 
 use freshet_admission::{MemoryPermit, Priority, cost};
 use freshet_core::Bodies;
-use freshet_core::stream::{Op, Refusal, Shortage, Stamp, Terms};
+use freshet_core::stream::{Op, Refusal, Shortage, Terms};
 use freshet_door::{Body, BodyError, Door, RequestId};
 use freshet_node::{Answered, UnsentCall};
 
@@ -35,15 +35,11 @@ impl Change {
         cost::REQUEST + cost::of_storing(self.body_bytes)
     }
 
-    pub fn stamp(&self) -> Option<&Stamp> {
-        if let Some((Op::Append(append), _)) = &self.call { append.stamp.as_ref() } else { None }
-    }
-
     pub fn need(&self) -> Need {
-        match self.gap {
-            Some(_) => Need::Predecessor,
-            None if self.body_bytes <= ADMITTED_BODY_BYTES => Need::Memory,
-            None => Need::Nothing,
+        match self.gap.as_ref().map(|answered| &answered.outcome) {
+            Some(&Err(Refusal::ProducerGap { expected, .. })) => Need::Predecessor { expected },
+            _ if self.body_bytes <= ADMITTED_BODY_BYTES => Need::Memory,
+            _ => Need::NoVacancy,
         }
     }
 }
@@ -69,6 +65,9 @@ impl TurnWork {
 
     pub fn take_body(&mut self, door: &mut Door, id: RequestId, body: Result<Body<'_>, BodyError>) {
         let index = id.index();
+        if let (Err(BodyError::NoMemory), Some(request)) = (&body, &self.requests[index]) {
+            self.queue.note_refusal(self.entry_of(request, 0));
+        }
         if let Err(error) =
             body.map_err(ApiError::from).and_then(|body| self.make_call(index, &body))
         {
@@ -116,7 +115,7 @@ impl TurnWork {
     ) -> Result<UnsentCall, ApiError> {
         let request = self.requests[index].as_mut().expect("only open requests are worked on");
         let Work::Change(change) = &mut request.work else { unreachable!("it has been queued") };
-        let call = if change.stamp().is_some() { change.call.clone() } else { change.call.take() };
+        let call = if request.counter.is_some() { change.call.clone() } else { change.call.take() };
         let (op, terms) = call.expect("only a producer's append begins twice");
         request.envelope.access.check_unexpired()?;
         pauses.refuse_if_held(&self.node, request.envelope.received_at, &op, &terms)?;

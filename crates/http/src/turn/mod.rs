@@ -82,6 +82,9 @@ struct Request {
     /// `None` unless the request is charged to an account.
     meter: Option<RequestMeter>,
     name: StreamName,
+    /// Its line in the queue, and its producer's counter.
+    line: u64,
+    counter: Option<u64>,
     /// Counts the requests that its connection has in the queue.
     queued: QueuedCount,
     wait: Wait,
@@ -255,7 +258,23 @@ impl TurnWork {
         }
         self.next_serial = self.next_serial.wrapping_add(1);
         let (serial, queued) = (self.next_serial, queued.share());
-        let request = Request { id, serial, envelope, meter, name, queued, wait: Wait::Door, work };
+        let stamp = if let Work::Unread(change) = &work { change.stamp() } else { None };
+        let producer = stamp.map(|stamp| (&stamp.producer, stamp.epoch));
+        let line =
+            self.queue.line_of((envelope.requester.tenant, &name, envelope.is_read, producer));
+        let counter = stamp.map(|stamp| stamp.counter);
+        let request = Request {
+            id,
+            serial,
+            envelope,
+            meter,
+            name,
+            line,
+            counter,
+            queued,
+            wait: Wait::Door,
+            work,
+        };
         let earlier = self.requests[id.index()].replace(request.into());
         assert!(earlier.is_none(), "the door reuses an index only after its request has ended");
     }

@@ -75,8 +75,12 @@ pub(super) enum Need {
     Nothing,
     /// Room in the pool for requests.
     Memory,
-    /// An earlier request of its producer in the queue. The owner has refused it for a gap.
-    Predecessor,
+    /// The request has its memory. While that is scarce, it may not hold it behind a vacancy.
+    NoVacancy,
+    /// An earlier request of its producer in the queue. The owner has refused it, and `expected` another counter.
+    Predecessor {
+        expected: u64,
+    },
 }
 
 /// Why a request has got no place.
@@ -91,6 +95,7 @@ pub(super) struct QueueMember {
     door: usize,
     arrivals: Vec<Arrival>,
     cancelled: Vec<Place>,
+    refused: Vec<Entry>,
     ended: Vec<WindowPlace>,
     /// An empty buffer for the requests that begin in the next turn.
     pub spare: Vec<Begun<(usize, Ticket)>>,
@@ -126,12 +131,13 @@ impl PortQueue {
     pub(super) fn join(self: &Arc<Self>) -> QueueMember {
         let doors = &mut self.state.lock().doors;
         doors.push(PassedTickets::default());
-        let (arrivals, cancelled, ended) = Default::default();
+        let (arrivals, cancelled, refused, ended) = Default::default();
         QueueMember {
             port: self.clone(),
             door: doors.len() - 1,
             arrivals,
             cancelled,
+            refused,
             ended,
             spare: Vec::new(),
             alarm: None,
@@ -166,13 +172,21 @@ impl QueueMember {
         self.cancelled.push(place);
     }
 
+    /// Notes a request that has been refused for memory before it could arrive.
+    pub fn note_refusal(&mut self, entry: Entry) {
+        self.refused.push(entry);
+    }
+
     pub fn end(&mut self, window: WindowPlace) {
         self.ended.push(window);
     }
 
     /// Whether the queue has yet to be told of something.
     pub fn has_news(&self) -> bool {
-        !(self.arrivals.is_empty() && self.cancelled.is_empty() && self.ended.is_empty())
+        !(self.arrivals.is_empty()
+            && self.cancelled.is_empty()
+            && self.refused.is_empty()
+            && self.ended.is_empty())
     }
 
     /// Tells the queue what has happened, and takes the requests that are to begin in this turn.
@@ -182,31 +196,35 @@ impl QueueMember {
         let QueueState { queue, doors, retry_after } = &mut *state;
         self.ended.drain(..).for_each(|window| queue.end(window));
         self.cancelled.drain(..).for_each(|place| _ = queue.cancel(place));
+        self.refused.drain(..).for_each(|entry| queue.note_refusal(entry));
         for Arrival { ticket, entry, need } in self.arrivals.drain(..) {
             let admits = |priority| self.port.admission.requests.admits(entry.tenant, priority);
-            let has_memory = || {
-                admits(AMPLE)
-                    || admits(URGENT)
-                        && match queue.standing(&entry) {
-                            Standing::Awaited => true,
-                            Standing::BehindVacancy => false,
-                            Standing::Last => {
-                                queue.len() < SHORT_QUEUE
-                                    || admits(WAITING) && !queue.is_window_full(&entry)
-                            }
-                        }
+            let is_refused = match need {
+                Need::Nothing | Need::Predecessor { .. } => false,
+                Need::Memory | Need::NoVacancy if admits(AMPLE) => false,
+                Need::NoVacancy => queue.standing(&entry) == Standing::BehindVacancy,
+                Need::Memory => match queue.standing(&entry) {
+                    Standing::BehindVacancy => true,
+                    Standing::Last if queue.len() >= SHORT_QUEUE => {
+                        !admits(WAITING) || queue.is_window_full(&entry)
+                    }
+                    Standing::Last | Standing::Awaited => !admits(URGENT),
+                },
             };
             let place = match need {
-                Need::Memory if !has_memory() => {
+                _ if is_refused => {
                     queue.note_refusal(entry);
                     Err(NoPlace::QueueFull { retry_after_s: retry_after.refuse(entry.line) })
                 }
-                Need::Predecessor if !queue.has_predecessor_of(&entry) => {
+                Need::Predecessor { expected } if !queue.has_predecessor_of(&entry) => {
+                    // Otherwise the producer's later appends would fill the memory that the missing one needs.
+                    if !admits(AMPLE) {
+                        queue.note_refusal(Entry { counter: Some(expected), ..entry });
+                        queue.note_refusal(entry);
+                    }
                     Err(NoPlace::NoPredecessor)
                 }
-                Need::Nothing | Need::Memory | Need::Predecessor => {
-                    Ok(queue.push(entry, (self.door, ticket), now))
-                }
+                _ => Ok(queue.push(entry, (self.door, ticket), now)),
             };
             placed.push((ticket, place));
         }

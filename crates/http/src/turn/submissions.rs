@@ -3,14 +3,13 @@
 use std::task::Context;
 
 use freshet_admission::Patience;
-use freshet_core::stream::Stamp;
 use freshet_door::Door;
 use freshet_door::queue::{Begun, Entry, WindowPlace};
 use freshet_host::Instant;
 use freshet_node::{Requester, UnsentCall};
 
 use super::port_queue::{Arrival, Need, NoPlace, QueueNews};
-use super::{Ticket, TurnWork, Wait, Work};
+use super::{Request, Ticket, TurnWork, Wait, Work};
 use crate::error::ApiError;
 use crate::held::PauseCheck;
 use crate::timing::{CPU_WAIT_BEFORE_DEADLINE, SUBMISSION_SPAN};
@@ -23,27 +22,25 @@ pub(super) struct Submission {
 }
 
 impl TurnWork {
-    /// Has the request join the queue at the end of the turn.
-    pub(super) fn enqueue(&mut self, index: usize) {
-        let request = self.requests[index].as_mut().expect("only open requests are worked on");
-        let (cost, stamp, need) = match &request.work {
-            Work::Change(change) => (change.cost(), change.stamp(), change.need()),
-            _ => (freshet_admission::cost::REQUEST, None, Need::Nothing),
-        };
+    /// What the queue must know of a request, which has yet to be counted for its connection.
+    pub(super) fn entry_of(&self, request: &Request, cost: u32) -> Entry {
         let (tenant, is_read) = (request.envelope.requester.tenant, request.envelope.is_read);
-        let producer = stamp.map(|Stamp { producer, epoch, .. }| (producer, epoch));
         // Readers have a lane of their own at each owner, so that they get their turns beside a flood of appends.
         let owner = self.node.owner_of(&request.name).map_or(0, |owner| owner.0 + 1) << 1
             | u64::from(is_read);
-        let entry = Entry {
-            tenant,
-            owner,
-            line: self.queue.line_of((tenant, &request.name, is_read, producer)),
-            counter: stamp.map(|stamp| stamp.counter),
-            is_quiet: request.queued.enter(),
-            cost,
+        Entry { tenant, owner, line: request.line, counter: request.counter, is_quiet: false, cost }
+    }
+
+    /// Has the request join the queue at the end of the turn.
+    pub(super) fn enqueue(&mut self, index: usize) {
+        let request = self.requests[index].as_ref().expect("only open requests are worked on");
+        let (cost, need) = match &request.work {
+            Work::Change(change) => (change.cost(), change.need()),
+            _ => (freshet_admission::cost::REQUEST, Need::Nothing),
         };
-        self.queue.arrive(Arrival { ticket: request.ticket(), entry, need });
+        let (ticket, entry) = (request.ticket(), self.entry_of(request, cost));
+        let entry = Entry { is_quiet: self.request(index).queued.enter(), ..entry };
+        self.queue.arrive(Arrival { ticket, entry, need });
     }
 
     /// Puts the turn's arrivals into the queue, and submits the requests whose turn has come.
@@ -55,7 +52,10 @@ impl TurnWork {
         self.queue.retain_arrivals(is_open);
         let QueueNews { placed, mut begun, is_turn_full } =
             self.queue.exchange(door.now(), context);
-        if is_turn_full {
+        // Reading more would only lead to more refusals.
+        let has_refused =
+            placed.iter().any(|(_, place)| matches!(place, Err(NoPlace::QueueFull { .. })));
+        if is_turn_full || has_refused {
             door.hurry();
         }
         for (ticket, place) in placed {
