@@ -16,7 +16,7 @@ use hyper::Request;
 use serde_json::json;
 use tokio::net::TcpStream;
 
-use crate::http::{batch, json_of, send};
+use crate::http::{batch, json_of, post, send};
 use crate::revocation::{keyring_and_issuer, serve_both_ports};
 
 /// A seed is also the time of day in nanoseconds.
@@ -90,9 +90,64 @@ async fn keeps_streams_through(faults: &[(Fault, Duration)], is_batched: bool) -
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_shortage_of_cpu() {
+    let fault = [(Fault::Overload, SECOND * 80)];
+    keeps_streams_through(&fault, false).await;
+    assert!(keeps_streams_through(&fault, true).await >= SECOND);
+}
+
+/// The node's queue has no memory for 80 s. Another client ignores its refusals, so the wait grows to its longest.
+#[tokio::test(start_paused = true)]
 async fn a_ttl_outlasts_the_pause_that_an_overloaded_node_asks_for() {
-    let longest_wait = keeps_streams_through(&[(Fault::Overload, SECOND * 80)], false).await;
-    assert!(longest_wait > TTL * 2, "the longest pause was only {longest_wait:?}");
+    let Cluster { rig, nodes: [owner, relay], .. } = &Cluster::start().await;
+    let (host, ttl, names) = (&rig.host, SECOND * 2, Vec::from_iter((0..4).map(name)));
+    let try_append = async |name: &StreamName| {
+        let response = post(relay, &format!("/v1/stream/{name}"), json!([1])).await;
+        let wait = response
+            .headers()
+            .get("retry-after")
+            .map(|it| SECOND * it.to_str().unwrap().parse().unwrap());
+        assert!(
+            wait.is_some() || response.status().is_success(),
+            "{name} gets {}",
+            response.status()
+        );
+        wait
+    };
+    create_with_ttl(relay, &name(4), SECOND * 3600).await;
+    join_all(names.iter().map(|name| create_with_ttl(relay, name, ttl))).await;
+    let (is_over, longest_wait) = (Cell::new(false), Cell::new(Duration::ZERO));
+    let client = async |name| {
+        loop {
+            let (was_over, wait) = (is_over.get(), try_append(name).await);
+            if was_over && wait.is_none() {
+                return;
+            }
+            longest_wait.update(|it| it.max(wait.unwrap_or_default()));
+            host.sleep(wait.unwrap_or(ttl / 4)).await;
+        }
+    };
+    let overload = async {
+        host.sleep(Duration::from_millis(host.random() % 20_000)).await;
+        let pool = &relay.admission().requests;
+        let _hoard = pool.charge(Tenant::DEFAULT, pool.memory().limit());
+        for _ in 0..800 {
+            try_append(&name(4)).await;
+            host.sleep(SECOND / 10).await;
+        }
+        is_over.set(true);
+    };
+    future::join(join_all(names.iter().map(client)), overload).await;
+    let longest_wait = longest_wait.get();
+    assert!(
+        longest_wait > ttl * 2 && longest_wait <= SECOND * 10,
+        "the longest pause was {longest_wait:?}"
+    );
+
+    host.sleep(GRACE).await;
+    for name in &names {
+        assert!(!exists(owner, name).await, "{name} has outlasted its last client");
+    }
 }
 
 #[tokio::test(start_paused = true)]
