@@ -1,4 +1,4 @@
-//! What the store is short of: bandwidth, write rates, and prompt listings and deletions.
+//! What the store is short of: bandwidth, request rates, and prompt listings and deletions.
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::stats::top_prefix;
 
-/// A prefix that has been idle takes this much of its write rate at once.
+/// A prefix that has been idle takes this much of its rate at once.
 const BURST: Duration = Duration::from_millis(250);
 
 /// The default is a store without limits.
@@ -27,6 +27,9 @@ pub struct Limits {
     /// Count each key of a bulk delete towards that rate, as S3 does. The rest get SlowDown one by one.
     #[arg(long)]
     pub deletes_are_writes: bool,
+    /// GETs and HEADs a second under each top-level prefix, such as 5500 on S3. The rest get 503 SlowDown.
+    #[arg(long, value_name = "RATE")]
+    pub prefix_reads_per_s: Option<u32>,
     /// PUTs a second to each key, such as 1 on GCS and R2. The rest get 429.
     #[arg(long, value_name = "RATE")]
     pub key_writes_per_s: Option<u32>,
@@ -78,15 +81,15 @@ impl FromStr for SlowSpells {
     }
 }
 
-/// The write rate of each prefix, held to its limit by the generic cell rate algorithm.
+/// The rate of each prefix's writes, or of its reads, held to its limit by the generic cell rate algorithm.
 #[derive(Default)]
 pub(super) struct PrefixRates {
-    /// When each prefix will have paid for the writes that it has taken.
+    /// When each prefix will have paid for the requests that it has taken.
     paid_at: HashMap<String, Instant>,
 }
 
 impl PrefixRates {
-    /// Counts a write to `key`, unless its prefix has had more than `per_s` of late.
+    /// Counts a request for `key`, unless its prefix has had more than `per_s` of late.
     pub fn admit(&mut self, key: &str, per_s: u32) -> bool {
         let now = Instant::now();
         let paid_at = self.paid_at.entry(top_prefix(key).to_owned()).or_insert(now);

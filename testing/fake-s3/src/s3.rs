@@ -66,7 +66,7 @@ impl Api {
             written
                 .is_some_and(|at| at.elapsed().unwrap_or_default() * per_s < Duration::from_secs(1))
         };
-        let prefix_is_hot = |per_s| !self.0.prefix_rates.lock().admit(key, per_s);
+        let prefix_is_hot = |per_s| !self.0.prefix_writes.lock().admit(key, per_s);
         let mut refusal = s3_error!(SlowDown, "too many writes");
         if limits.key_writes_per_s.is_some_and(key_is_hot) {
             refusal.set_status_code(StatusCode::TOO_MANY_REQUESTS);
@@ -81,7 +81,7 @@ impl Api {
     fn refusal_to_delete(&self, key: &str) -> Option<&'static str> {
         let Conditions { faults, limits, .. } = self.conditions();
         let rate = limits.prefix_writes_per_s.filter(|_| limits.deletes_are_writes);
-        if rate.is_some_and(|per_s| !self.0.prefix_rates.lock().admit(key, per_s)) {
+        if rate.is_some_and(|per_s| !self.0.prefix_writes.lock().admit(key, per_s)) {
             return Some("SlowDown");
         }
         happens(faults.delete_failure_rate).then_some("InternalError")
@@ -92,6 +92,12 @@ impl Api {
     }
 
     async fn read(&self, bucket: String, key: String) -> S3Result<super::bucket::Object> {
+        let rate = self.conditions().limits.prefix_reads_per_s;
+        if rate.is_some_and(|per_s| !self.0.prefix_reads.lock().admit(&key, per_s)) {
+            self.0.stats.lock().reads_throttled += 1;
+            let refuse = |_: &mut Bucket| Err(s3_error!(SlowDown, "too many reads"));
+            return self.perform(bucket, Duration::ZERO, refuse).await;
+        }
         let find = move |bucket: &mut Bucket| bucket.get(&key).cloned().ok_or(s3_error!(NoSuchKey));
         self.perform(bucket, Duration::ZERO, find).await
     }

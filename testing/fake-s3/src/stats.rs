@@ -15,6 +15,9 @@ pub struct Stats {
     #[serde(default)]
     pub wal_read_backs: u64,
     pub head: u64,
+    /// The GETs and HEADs that were refused for going beyond a prefix's rate.
+    #[serde(default)]
+    pub reads_throttled: u64,
     pub list: u64,
     pub delete: u64,
     pub bytes_in: u64,
@@ -77,6 +80,7 @@ impl Stats {
             get: self.get + other.get,
             wal_read_backs: self.wal_read_backs + other.wal_read_backs,
             head: self.head + other.head,
+            reads_throttled: self.reads_throttled + other.reads_throttled,
             list: self.list + other.list,
             delete: self.delete + other.delete,
             bytes_in: self.bytes_in + other.bytes_in,

@@ -219,6 +219,18 @@ async fn writes_beyond_the_rate_of_a_key_or_a_prefix_are_refused_and_counted() {
 }
 
 #[tokio::test]
+async fn reads_beyond_the_rate_of_a_prefix_are_refused_and_counted() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    control.set_limits(Limits { prefix_reads_per_s: Some(0), ..Limits::default() }).await.unwrap();
+    create(&s3, "runs/1", BODY).await.unwrap();
+    assert!(read(&s3, "runs/1").await.unwrap_err().to_string().contains("503"));
+    assert!(s3.head(&"runs/1".into()).await.unwrap_err().to_string().contains("503"));
+    control.set_limits(Limits::default()).await.unwrap();
+    read(&s3, "runs/1").await.unwrap();
+    assert_eq!(control.stats().await.unwrap().reads_throttled, 2);
+}
+
+#[tokio::test]
 async fn bandwidth_and_delays_hold_up_only_the_requests_that_they_name() {
     let (s3, control) = start(Conditions::perfect()).await;
     let takes_a_tenth = async |limits, request: BoxFuture<'_, bool>| {
