@@ -3,9 +3,10 @@
 
 use std::collections::BTreeSet;
 
+use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::fit_nodes;
 use freshet_core::cluster::{
-    ClusterMap, Command, Heartbeats, NewOwner, Plan, PlanChange, failover, placement, writers,
+    ClusterMap, Command, Heartbeats, NewOwner, Plan, PlanChange, placement, writers,
 };
 use freshet_host::Instant;
 use freshet_membership::timing::control::{
@@ -25,10 +26,8 @@ pub(super) fn place_after_mass_failure(
     heartbeats: &Heartbeats,
     writers: usize,
     expected_writers: usize,
+    awaiting_heirs: &BTreeSet<NodeEpoch>,
 ) -> Option<Command> {
-    if !failover::is_mass_failure(map) {
-        return None;
-    }
     let fit = fit_nodes(map, heartbeats);
     let writers = writers::spread_over_zones(map, heartbeats, &fit, writers);
     if map.free_shards().next().is_some() {
@@ -41,7 +40,7 @@ pub(super) fn place_after_mass_failure(
         );
         return (!new_owners.is_empty()).then_some(Command::Assign(new_owners));
     }
-    let sealed = BTreeSet::from_iter(map.to_recover());
+    let sealed = BTreeSet::from_iter(map.to_recover().filter(|it| !awaiting_heirs.contains(it)));
     let unplaced = map.shards().iter().filter(|shard| {
         shard.owner().is_some_and(|owner| sealed.contains(&owner))
             && !shard.is_moving_to_one_of(&fit)

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use freshet_core::cluster::failover::is_mass_failure;
 use freshet_core::cluster::failure_detector::{fit_nodes, heartbeat_interval};
 use freshet_core::cluster::writers::{self, Demand, FAILOVER_SPREAD, WriterCount};
 use freshet_core::cluster::{ClusterMap, Command, placement};
@@ -128,10 +129,21 @@ impl Coordinator {
 
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
         let heartbeats = self.failure_detector.heartbeats();
+        let (now, stopped) = (self.context.host.now(), self.expected_nodes.stopped());
+        let heirs = stopped.announce_heirs(map, &heartbeats);
+        if !heirs.is_empty() {
+            return Some(Command::ChangePlans(heirs));
+        }
+        let awaiting_heirs = self.expected_nodes.awaiting_heirs(map, now);
+        // The heirs that have not come by now are not expected, and their writers' shards go to the others.
+        let is_overdue = awaiting_heirs.is_empty() && !stopped.without_heirs(map).is_empty();
+        if !is_overdue && !is_mass_failure(map) {
+            return None;
+        }
         let wanted = self.expected_nodes.writers() * FAILOVER_SPREAD;
-        let expected = self.expected_nodes.at(self.context.host.now()).min(wanted);
+        let expected = if is_overdue { 1 } else { self.expected_nodes.at(now).min(wanted) };
         let writers = self.context.config.writers(map, wanted);
-        balancer::place_after_mass_failure(map, &heartbeats, writers, expected)
+        balancer::place_after_mass_failure(map, &heartbeats, writers, expected, &awaiting_heirs)
     }
 
     /// On the next oldest nodes, assigns the shards that the coordinator has left free, since the

@@ -1,14 +1,18 @@
 //! How many nodes the work of a failover should be shared among.
 //!
 //! After a mass failure that includes nodes that are still restarting. The estimate starts from the
-//! cluster's size before the failure, and [falls with time](expected_nodes).
+//! cluster's size before the failure, and [falls with time](expected_nodes). For as long, the writers of a
+//! busy cluster [wait for their heirs](freshet_core::cluster::restart).
+
+use std::collections::BTreeSet;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failover::expected_nodes;
 use freshet_core::cluster::failure_detector::cluster_size;
+use freshet_core::cluster::restart::StoppedNodes;
 use freshet_core::cluster::writers::FAILOVER_SPREAD;
 use freshet_core::cluster::{ClusterMap, Heartbeats};
-use freshet_core::timing::NEXT_RESTART_EXPECTED_WITHIN;
+use freshet_core::timing::{NEXT_RESTART_EXPECTED_WITHIN, RESTARTS_EXPECTED_WITHIN};
 use freshet_host::Instant;
 use parking_lot::Mutex;
 
@@ -27,6 +31,9 @@ struct ClusterSize {
     failing_over_since: Option<Instant>,
     /// The youngest member, and when it was first seen.
     last_join: (NodeEpoch, Instant),
+    stopped: StoppedNodes,
+    /// When the heartbeats were first read.
+    first_read: Option<Instant>,
 }
 
 impl ExpectedNodes {
@@ -48,6 +55,30 @@ impl ExpectedNodes {
             size.last_join = (youngest, now);
         }
         size.failing_over_since = is_failing_over.then(|| size.failing_over_since.unwrap_or(now));
+    }
+
+    /// Takes in what the latest heartbeats show.
+    pub fn note_stopped(&self, stopped: StoppedNodes, now: Instant) {
+        let mut size = self.0.lock();
+        size.stopped = stopped;
+        size.first_read.get_or_insert(now);
+    }
+
+    pub fn stopped(&self) -> StoppedNodes {
+        self.0.lock().stopped.clone()
+    }
+
+    /// The stopped writers whose heirs may still be starting.
+    pub fn awaiting_heirs(&self, map: &ClusterMap, now: Instant) -> BTreeSet<NodeEpoch> {
+        let size = self.0.lock();
+        let is_early = |start: Instant| {
+            now - start < RESTARTS_EXPECTED_WITHIN
+                && now - start.max(size.last_join.1) < NEXT_RESTART_EXPECTED_WITHIN
+        };
+        match size.first_read.is_some_and(is_early) {
+            true => size.stopped.without_heirs(map),
+            false => BTreeSet::new(),
+        }
     }
 
     pub fn at(&self, now: Instant) -> usize {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use freshet_core::cluster::failover::{
     MAX_CONCURRENT_RECOVERIES, is_turn_to_recover, share_of_recoveries,
 };
+use freshet_core::cluster::restart::StoppedNodes;
 use freshet_core::cluster::{ClusterMap, Heartbeats, Job};
 use freshet_core::timing::SEAL_RATE_WINDOW;
 use freshet_core::{LogPosition, NodeEpoch};
@@ -70,6 +71,12 @@ impl Failover {
         });
     }
 
+    /// Takes in the `heartbeats` of a read that began at `read_at`.
+    pub fn note_heartbeats(&self, map: &ClusterMap, heartbeats: &Heartbeats, read_at: Instant) {
+        let stopped = StoppedNodes::find(map, heartbeats, read_at - self.context.started_at);
+        self.expected_nodes.note_stopped(stopped, read_at);
+    }
+
     /// How many nodes have been sealed, by any node, within the [`SEAL_RATE_WINDOW`].
     pub fn count_recent_seals(&mut self, now: Instant) -> usize {
         self.recent_seals.retain(|&at| now - at < SEAL_RATE_WINDOW);
@@ -110,6 +117,12 @@ impl Failover {
         let share = share_of_recoveries(map, self.expected_nodes.at(now));
         let mut room = share.saturating_sub(recent).min(MAX_CONCURRENT_RECOVERIES - begun.count());
 
+        let stopped = self.expected_nodes.stopped();
+        let awaiting_heirs = self.expected_nodes.awaiting_heirs(map, now);
+        if !awaiting_heirs.is_empty() {
+            self.context.map_watcher.refresh_soon();
+        }
+
         // Writers go first, since no stream waits for a standby.
         let owners = map.owners();
         let mut waiting =
@@ -117,11 +130,16 @@ impl Failover {
         waiting.sort_by_key(|(node, _)| !owners.contains(node));
         for (&node, sealed) in waiting {
             let attempts = map.jobs().live_attempts(Job::Recovery(node));
-            if attempts != sealed.attempts || !map.jobs().allows_attempt(Job::Recovery(node)) {
+            let goes_first =
+                stopped.heir_of(map, node).map_or(sealed.is_sealed_here, |heir| heir == self.own);
+            if attempts != sealed.attempts
+                || awaiting_heirs.contains(&node)
+                || !map.jobs().allows_attempt(Job::Recovery(node))
+            {
                 sealed.attempts = attempts;
                 sealed.unchanged_since = now;
             } else if room > 0
-                && (sealed.is_sealed_here && attempts == 0
+                && (goes_first && attempts == 0
                     || is_turn_to_recover(map, self.own, node, now - sealed.unchanged_since))
             {
                 room -= 1;

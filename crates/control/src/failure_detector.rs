@@ -128,6 +128,7 @@ impl FailureDetector {
         let Some(heartbeats) = self.read_heartbeats().await else { return };
         self.store_probe.note_heartbeats(&heartbeats);
         let map = context.map();
+        failover.note_heartbeats(&map, &heartbeats);
         self.relay.isolation.set_blamed(is_blamed_for_partition(&map, &heartbeats, self.own));
         let observer = self.observe(&map, &heartbeats, failover);
         let mut sealed = Vec::new();

@@ -145,12 +145,13 @@ impl Controller {
     /// Whether this node has only just started, and most of its cluster has not yet. A load balancer
     /// would send such a node all of the cluster's clients, and their connections would stay there.
     pub fn has_started_before_cluster(&self) -> bool {
-        let uptime = self.context.host.now() - self.started_at;
+        let now = self.context.host.now();
         let map = self.context.map();
         let heartbeats = self.heartbeats();
         let size = cluster_size(&map, &heartbeats).max(self.expected_nodes.nodes());
-        let expected = expected_nodes(size, uptime);
+        let expected = expected_nodes(size, now - self.started_at);
         expected > 1 && count_heartbeating(&map, &heartbeats) < expected
+            || !self.expected_nodes.awaiting_heirs(&map, now).is_empty()
     }
 
     /// Whether every node is fit, and no shard is waiting to be placed, moved or split.

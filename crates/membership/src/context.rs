@@ -33,6 +33,7 @@ use crate::testimony::Testimonies;
 pub struct NodeContext {
     pub config: NodeConfig,
     pub host: Host,
+    pub started_at: Instant,
     pub admission: Arc<Admission>,
     pub bucket: RetryingStore,
     pub log_stores: Arc<LogStores>,
@@ -86,7 +87,7 @@ impl NodeContext {
         config: NodeConfig,
         if_empty: IfEmpty,
     ) -> Result<Arc<Self>, Fatal> {
-        let fatal = FatalSignal::default();
+        let (started_at, fatal) = (host.now(), FatalSignal::default());
         let map_watcher = Arc::new(MapWatcher::new(host.clone(), database.clone(), fatal.clone()));
         let metadata = Arc::new(MetadataClient::new(
             host.clone(),
@@ -142,6 +143,7 @@ impl NodeContext {
             ),
             config,
             host,
+            started_at,
             bucket,
             log_stores,
             metadata,

@@ -6,6 +6,7 @@
 //!
 //! - [`failure_detector`] decides which nodes to seal;
 //! - [`failover`] decides which node recovers a sealed node's WAL;
+//! - [`restart`] decides who gets the shards after a restart of all nodes;
 //! - [`writers`] decides how many nodes own shards, and which;
 //! - [`placement`] decides where shards go, and which are split;
 //! - [`relief`] decides what a node gives up when it is much busier than its peers.
@@ -25,6 +26,7 @@ mod ref_repair;
 pub mod relief;
 mod rendezvous;
 mod report;
+pub mod restart;
 mod rings;
 mod shard;
 mod shard_table;

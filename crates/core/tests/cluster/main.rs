@@ -6,5 +6,6 @@ mod fleet;
 mod placement;
 mod quarantine;
 mod relief;
+mod restart;
 mod versions;
 mod writers;

@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_core::StreamName;
 use freshet_core::cluster::{ClusterMap, Job};
 use freshet_core::stream::{Create, Op};
 use freshet_host::Event;
 use freshet_node::{Node, NodeConfig};
 use freshet_rig::faults::Faults;
 use freshet_rig::{Rig, append, create, name, name_at, owns, stamped};
-use futures::future::join_all;
+use futures::future::{join, join_all};
+
+use crate::late_failovers::time_until_served;
 
 /// Starts a node whose calls can be held up, and does not wait for balance.
 async fn start_faulty(rig: &Rig) -> (Node, Arc<Faults>) {
@@ -120,6 +123,52 @@ async fn the_first_node_of_a_restart_shares_its_shards_although_it_is_behind() {
         biased;
         () = keep_behind(&rig, &first, &faults) => {}
         () = join => {}
+    }
+}
+
+/// Kills four writers that take about 4,000 appends a second. Returns their streams, and the map that they had.
+async fn kill_busy_cluster(rig: &Rig) -> (Vec<StreamName>, Arc<ClusterMap>) {
+    let (nodes, streams) = (rig.start(4).await, Vec::from_iter((0..400).map(name)));
+    join_all(streams.iter().map(|stream| create(&nodes[0], stream))).await;
+    for counter in 0..15 {
+        let appends = streams.iter().map(|stream| append(&nodes[0], stream, counter, "x"));
+        join(join_all(appends), rig.host.sleep(Duration::from_millis(100))).await;
+    }
+    let map = nodes[0].map();
+    drop(nodes);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    (streams, map)
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restart_of_a_busy_cluster_each_node_takes_one_wal_and_no_shard_moves() {
+    let rig = Rig::new();
+    let (streams, before) = kill_busy_cluster(&rig).await;
+    let (releases, mut nodes) = (rig.host.count(Event::ShardReleased), Vec::new());
+    for _ in 0..3 {
+        nodes.push(rig.try_start().await.unwrap());
+        rig.host.sleep(Duration::from_secs(1)).await;
+        assert!(!nodes[0].is_ready(), "it would get the clients of the nodes that follow");
+    }
+    nodes.push(rig.try_start().await.unwrap());
+    assert!(time_until_served(&nodes[0], &streams, 15).await < Duration::from_secs(1));
+    rig.until("balance", async || nodes.iter().all(|it| it.is_balanced() && it.is_ready())).await;
+
+    let after = nodes[0].map();
+    let readings = before.shards().iter().map(|it| (it.owner(), after.shard_of(it.id()).owner()));
+    assert_eq!((BTreeSet::from_iter(readings).len(), after.owners().len()), (4, 4));
+    assert_eq!(rig.host.count(Event::ShardReleased), releases);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_shards_of_busy_nodes_that_do_not_come_back_go_to_those_that_have() {
+    for returning in 1..4 {
+        let rig = Rig::new();
+        let (streams, _) = kill_busy_cluster(&rig).await;
+        let nodes = join_all((0..returning).map(async |_| rig.try_start().await.unwrap())).await;
+        let took = time_until_served(&nodes[0], &streams, 15).await;
+        assert!(took < Duration::from_secs(4), "{took:?} with {returning} nodes");
+        assert!(nodes.iter().all(Node::is_ready));
     }
 }
 

@@ -1,0 +1,119 @@
+//! Who gets the shards after a restart of all nodes.
+//!
+//! The shards were balanced when the cluster stopped. So all shards of a former writer go to one node, its
+//! *heir*. Each WAL is then read once, the first node to start takes no more than any other, and nothing has to
+//! move afterwards.
+//!
+//! The coordinator announces each heir as the planned owner of the shards. A writer's recovery waits for that,
+//! for a few seconds at most. Until its recovery, the writer's address, zone and last heartbeat are still there
+//! to choose by.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::failure_detector::fit_nodes;
+use super::{ClusterMap, Heartbeats, Member, Plan, PlanChange, Shard};
+use crate::NodeEpoch;
+
+/// A cluster with fewer requests a second waits for no heir. One node can take them all, and hand its shards
+/// on at leisure.
+const FEWEST_OPS_PER_S_TO_WAIT: f64 = 1000.0;
+
+/// The members of a busy cluster that had fallen silent before this process started.
+#[derive(Clone, Debug, Default)]
+pub struct StoppedNodes(BTreeSet<NodeEpoch>);
+
+impl StoppedNodes {
+    /// `uptime` is that of this process when it read the `heartbeats`.
+    pub fn find(map: &ClusterMap, heartbeats: &Heartbeats, uptime: Duration) -> Self {
+        let stopped = heartbeats.iter().filter(|(_, heartbeat)| heartbeat.age > uptime);
+        let (mut ops_per_s, mut share) = (0.0, 0.0);
+        for load in stopped.clone().flat_map(|(_, heartbeat)| &heartbeat.report.loads) {
+            ops_per_s += f64::from(load.ops_per_s.max(load.latest_ops_per_s));
+            share += map.shard_of(load.shard).range.share();
+        }
+        // The writers that have been recovered have no heartbeats, so the others stand for them.
+        let was_busy = ops_per_s > FEWEST_OPS_PER_S_TO_WAIT * share;
+        Self(stopped.map(|(&node, _)| node).filter(|_| was_busy).collect())
+    }
+
+    /// The stopped writers with a shard that is not planned to move to a running node. One whose recovery waits
+    /// for an operator is left out.
+    pub fn without_heirs(&self, map: &ClusterMap) -> BTreeSet<NodeEpoch> {
+        if self.0.is_empty() {
+            return BTreeSet::new();
+        }
+        let recoverable = BTreeSet::from_iter(map.to_recover());
+        let unplaced = map.shards().iter().filter(|it| self.0.contains(&self.holder(it)));
+        let owners = unplaced.filter_map(Shard::owner);
+        owners.filter(|node| map.is_live(*node) || recoverable.contains(node)).collect()
+    }
+
+    /// The node that is to get the first shard of a stopped `writer`, and that had best recover it.
+    pub fn heir_of(&self, map: &ClusterMap, writer: NodeEpoch) -> Option<NodeEpoch> {
+        let shard = self.0.contains(&writer).then(|| map.shards_of(writer).next())??;
+        Some(self.holder(shard)).filter(|&holder| holder != writer)
+    }
+
+    /// The node that has the shard, or will have. A move to a stopped node was planned before the stop.
+    fn holder(&self, shard: &Shard) -> NodeEpoch {
+        let destination = shard.destination().filter(|node| !self.0.contains(node));
+        destination.or(shard.owner()).unwrap_or_default()
+    }
+
+    /// The plans that give sealed writers their heirs, among the fit nodes that have no shards.
+    ///
+    /// | An heir is | Because |
+    /// |---|---|
+    /// | The node at the writer's address | It is the same machine, and clients' routes stay right. |
+    /// | Else a node of its zone | The writers stay spread over the zones. |
+    /// | Else a node of a zone with fewer writers | They are then spread no worse. |
+    pub fn announce_heirs(&self, map: &ClusterMap, heartbeats: &Heartbeats) -> Vec<PlanChange> {
+        let mut waiting = self.without_heirs(map);
+        if waiting.is_empty() {
+            return Vec::new();
+        }
+        let member = |node: &NodeEpoch| &*map.members[node];
+        let holders = map.shards().iter().filter(|it| it.owner().is_some());
+        let holders = BTreeSet::from_iter(holders.map(|shard| self.holder(shard)));
+        let mut writers_in = BTreeMap::<&str, usize>::new();
+        holders.iter().for_each(|node| *writers_in.entry(&member(node).zone).or_default() += 1);
+        let fit = fit_nodes(map, heartbeats);
+        let mut empty = Vec::from_iter(fit.difference(&holders).filter(|it| member(it).weight > 0));
+
+        let mut changes = Vec::new();
+        for closeness in [Closeness::Address, Closeness::Zone, Closeness::EmptierZone] {
+            waiting.retain(|node| {
+                let writer = member(node);
+                let suits = |heir: &&NodeEpoch| closeness.suits(member(heir), writer, &writers_in);
+                let Some(place) = empty.iter().position(suits) else { return true };
+                let heir = empty.remove(place);
+                *writers_in.entry(&writer.zone).or_default() -= 1;
+                *writers_in.entry(&member(heir).zone).or_default() += 1;
+                // A writer that is not sealed yet only keeps its heir from the others.
+                let shards = map.shards_of(*node).filter(|_| writer.sealed);
+                changes.extend(shards.map(|shard| shard.plan_change(Some(Plan::Move(*heir)))));
+                false
+            });
+        }
+        changes
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Closeness {
+    Address,
+    Zone,
+    EmptierZone,
+}
+
+impl Closeness {
+    fn suits(self, heir: &Member, writer: &Member, writers_in: &BTreeMap<&str, usize>) -> bool {
+        let writers = |it: &Member| writers_in.get(it.zone.as_str()).copied().unwrap_or(0);
+        match self {
+            Self::Address => heir.peer_address == writer.peer_address,
+            Self::Zone => heir.weight >= writer.weight && heir.zone == writer.zone,
+            Self::EmptierZone => heir.weight >= writer.weight && writers(heir) < writers(writer),
+        }
+    }
+}

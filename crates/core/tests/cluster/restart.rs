@@ -1,0 +1,60 @@
+//! The choice of heirs after a restart of all nodes.
+
+use std::time::Duration;
+
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::restart::StoppedNodes;
+use freshet_core::cluster::{Command, Member};
+
+use crate::fleet::{Fleet, member};
+
+const UPTIME: Duration = Duration::from_secs(1);
+
+/// An address is a zone's letter and a digit.
+fn join(fleet: &mut Fleet, addresses: &[&str]) {
+    for address in addresses {
+        let (peer_address, zone) = (address.to_string(), address[..1].to_owned());
+        fleet.map.apply(Command::Join(Member { peer_address, zone, ..member(1) }));
+    }
+}
+
+/// The address of each former writer's heir, or `-`, once the nodes at the `started` addresses have joined.
+fn heirs(ops_per_s: f64, writers: &[&str], started: &[&str]) -> Vec<String> {
+    let mut fleet = Fleet { even_ops_per_s: ops_per_s, ..Fleet::default() };
+    join(&mut fleet, writers);
+    fleet.settle();
+    let mut last_heartbeats = fleet.heartbeats();
+    let writers = Vec::from_iter(last_heartbeats.keys().copied());
+    last_heartbeats.values_mut().for_each(|heartbeat| heartbeat.age = UPTIME * 2);
+    writers.iter().for_each(|&writer| fleet.map.apply(Command::Seal(writer)));
+    join(&mut fleet, started);
+    let mut heartbeats = fleet.heartbeats();
+    heartbeats.append(&mut last_heartbeats);
+
+    let stopped = StoppedNodes::find(&fleet.map, &heartbeats, UPTIME);
+    fleet.map.apply(Command::ChangePlans(stopped.announce_heirs(&fleet.map, &heartbeats)));
+    assert_eq!(stopped.announce_heirs(&fleet.map, &heartbeats), []);
+    let address = |&writer: &NodeEpoch| {
+        let Some(heir) = stopped.heir_of(&fleet.map, writer) else { return "-".to_owned() };
+        assert!(fleet.map.shards_of(writer).all(|shard| shard.destination() == Some(heir)));
+        fleet.map.members[&heir].peer_address.clone()
+    };
+    writers.iter().map(address).collect()
+}
+
+#[test]
+fn a_node_inherits_from_the_writer_that_had_its_address() {
+    assert_eq!(heirs(5e3, &["a1", "a2", "a3"], &["a3", "a2"]), ["-", "a2", "a3"]);
+}
+
+#[test]
+fn other_heirs_leave_the_writers_spread_over_the_zones() {
+    assert_eq!(heirs(5e3, &["a1", "b1", "c1"], &["b7", "b8", "c9"]), ["-", "b7", "c9"]);
+    assert_eq!(heirs(5e3, &["a1", "a2", "b1"], &["c7", "c8", "b9"]), ["c7", "-", "b9"]);
+    assert_eq!(heirs(5e3, &["a1"], &["b7"]), ["b7"]);
+}
+
+#[test]
+fn the_writers_of_a_quiet_cluster_need_no_heirs() {
+    assert_eq!(heirs(500.0, &["a1", "a2"], &["a1", "a2"]), ["-", "-"]);
+}
