@@ -2,16 +2,18 @@
 //! itself, and seals the suspects. The rules that name the suspects are in
 //! [`freshet_core::cluster::failure_detector`].
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
+use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::{
     Observer, SealCause, dead_after_refusals, heartbeat_interval, is_blamed_for_partition,
-    late_nodes, suspects,
+    late_nodes, partly_isolated, suspects,
 };
 use freshet_core::cluster::{ClusterMap, Heartbeats, NodeReport};
-use freshet_core::timing::late_after;
+use freshet_core::timing::{ISOLATION_FORGOTTEN_AFTER, PARTIAL_ISOLATION_TIMEOUT, late_after};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::control::{
@@ -39,6 +41,8 @@ pub(super) struct FailureDetector {
     heartbeats: Mutex<Arc<Heartbeats>>,
     /// When that read began.
     read_at: Mutex<Instant>,
+    /// When each node was first and last seen to be [partly isolated](partly_isolated).
+    isolations: Mutex<BTreeMap<NodeEpoch, Range<Instant>>>,
 }
 
 impl FailureDetector {
@@ -58,6 +62,7 @@ impl FailureDetector {
             store_probe,
             heartbeats: Mutex::default(),
             read_at,
+            isolations: Mutex::default(),
         }
     }
 
@@ -128,7 +133,7 @@ impl FailureDetector {
         let Some(heartbeats) = self.read_heartbeats().await else { return };
         self.store_probe.note_heartbeats(&heartbeats);
         let map = context.map();
-        failover.note_heartbeats(&map, &heartbeats);
+        failover.note_heartbeats(&map, &heartbeats, *self.read_at.lock());
         self.relay.isolation.set_blamed(is_blamed_for_partition(&map, &heartbeats, self.own));
         let observer = self.observe(&map, &heartbeats, failover);
         let mut sealed = Vec::new();
@@ -138,8 +143,11 @@ impl FailureDetector {
             }
             let Ok(is_sealed_here) = context.metadata.seal(node).await else { break };
             if is_sealed_here {
-                let NodeReport { stalled, log_lag, .. } = heartbeats[&node].report;
-                tracing::warn!(%node, ?cause, ?stalled, ?log_lag, "sealed a node");
+                let NodeReport { stalled, log_lag, ref unreachable, .. } = heartbeats[&node].report;
+                let misses = unreachable.len();
+                let missed_by =
+                    heartbeats.values().filter(|it| it.report.unreachable.contains(&node)).count();
+                tracing::warn!(%node, ?cause, ?stalled, ?log_lag, misses, missed_by, "sealed a node");
                 context.host.note(match cause {
                     SealCause::Dead => Event::SealedDead,
                     SealCause::Silent => Event::SealedSilent,
@@ -196,8 +204,28 @@ impl FailureDetector {
             stuck_wal_readable: self.store_probe.stuck_wal.readable_for(now),
             refused: peers.refused(),
             maybe_alive: late.into_iter().filter(|&other| !peers.seems_gone(other)).collect(),
+            briefly_isolated: self.briefly_isolated(map, heartbeats, now),
             recent_seals: failover.count_recent_seals(now),
         }
+    }
+
+    fn briefly_isolated(
+        &self,
+        map: &ClusterMap,
+        heartbeats: &Heartbeats,
+        now: Instant,
+    ) -> BTreeSet<NodeEpoch> {
+        let mut isolations = self.isolations.lock();
+        isolations.retain(|_, seen| {
+            now - seen.end < ISOLATION_FORGOTTEN_AFTER + self.context.metadata.heartbeat_allowance()
+        });
+        let mut nodes = partly_isolated(map, heartbeats);
+        nodes.retain(|&node| {
+            let seen = isolations.entry(node).or_insert(now..now);
+            seen.end = now;
+            now - seen.start < PARTIAL_ISOLATION_TIMEOUT
+        });
+        nodes
     }
 
     /// Nodes whose heartbeats are late are passed over. After a restart of all, the oldest members are

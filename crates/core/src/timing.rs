@@ -99,6 +99,13 @@ pub const STUCK_WAL_CATCHES_UP_WITHIN: Duration = Duration::from_millis(1800);
 /// The wait lets a brief outage of the store or the database pass without seals.
 pub const WIDESPREAD_TROUBLE_TIMEOUT: Duration = Duration::from_millis(4800);
 
+/// How long a node that reaches most of its peers must be cut from the others before it is sealed. TCP has sent a lost
+/// request for a connection twice more by then.
+pub const PARTIAL_ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A gap of this length in the reports of such a cut begins that time anew. One late heartbeat leaves a shorter gap.
+pub const ISOLATION_FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+
 /// The window of the rate limit on seals of living nodes: a third of the cluster in this time. The
 /// survivors have that long to take up the load before more is added.
 pub const SEAL_RATE_WINDOW: Duration = Duration::from_secs(5);

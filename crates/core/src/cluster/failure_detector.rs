@@ -61,6 +61,8 @@ pub struct Observer {
     pub refused: BTreeSet<NodeEpoch>,
     /// Nodes whose heartbeats are late, but that have not failed a probe.
     pub maybe_alive: BTreeSet<NodeEpoch>,
+    /// Nodes that have been [partly isolated](partly_isolated) for less than [`timing::PARTIAL_ISOLATION_TIMEOUT`].
+    pub briefly_isolated: BTreeSet<NodeEpoch>,
     /// How many nodes have been sealed, by any node, within [`timing::SEAL_RATE_WINDOW`].
     pub recent_seals: usize,
 }
@@ -150,7 +152,8 @@ impl<'a> ClusterHealth<'a> {
         };
         let troubled = map.members.iter().filter(|(node, m)| m.sealed || is_troubled(node));
         let is_widespread = troubled.count() > (map.members.len() / 2).min(2);
-        Self { map, heartbeats, observer, isolated: most_isolated(map, heartbeats), is_widespread }
+        let isolated = most_isolated(map, heartbeats, &observer.briefly_isolated);
+        Self { map, heartbeats, observer, isolated, is_widespread }
     }
 
     fn silence(&self, heartbeat: &Heartbeat) -> Duration {
@@ -300,10 +303,26 @@ pub fn is_blamed_for_partition(map: &ClusterMap, heartbeats: &Heartbeats, node: 
     partition_blame(map, heartbeats).contains_key(&node)
 }
 
-/// The node that is blamed for the most broken pairs, among nodes that own shards.
-fn most_isolated(map: &ClusterMap, heartbeats: &Heartbeats) -> Option<NodeEpoch> {
+/// The nodes that are blamed for a partition, although they reach over half of their peers.
+///
+/// Among thousands of busy connections, some lose a few packets in a row, and are silent until TCP sends those
+/// again. That looks like a partition for a second or two. It keeps few clients from the node, and a seal would
+/// keep all of them away for longer.
+pub fn partly_isolated(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeSet<NodeEpoch> {
+    let peers = map.live().count().saturating_sub(1);
+    let blamed = partition_blame(map, heartbeats).into_iter();
+    blamed.filter(|&(_, pairs)| 2 * pairs < peers).map(|(node, _)| node).collect()
+}
+
+/// The node that is blamed for the most broken pairs, among nodes that own shards and are not `spared`.
+fn most_isolated(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    spared: &BTreeSet<NodeEpoch>,
+) -> Option<NodeEpoch> {
     let mut partition_blame = partition_blame(map, heartbeats);
-    partition_blame.retain(|&node, _| map.shards_of(node).next().is_some());
+    partition_blame
+        .retain(|node, _| !spared.contains(node) && map.shards_of(*node).next().is_some());
     partition_blame.into_iter().max_by_key(|&(_, count)| count).map(|(node, _)| node)
 }
 
@@ -349,7 +368,8 @@ fn complaining_pairs(
 ///
 /// No majority helps a node that has lost every owner and cannot take shards itself. Sealing the owners for
 /// its sake would leave the shards with nobody. An idle node tests the store only once it begins to lose the
-/// owners, so its report proves nothing until it lists them all as unreachable.
+/// owners, so its report proves nothing until it lists them all as unreachable. A standby that has lost the store too
+/// gives way to any owner, since the fault is most likely its own.
 fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
     let broken = complaining_pairs(map, heartbeats, |report| &report.unreachable);
     let doubted = complaining_pairs(map, heartbeats, |report| &report.doubted);
@@ -358,8 +378,8 @@ fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEp
     let owners = if broken.is_empty() { BTreeSet::new() } else { map.owners() };
     let live = map.live().count();
     let is_worse_off = |writer, standby| counts[&writer] > counts[&standby].max(live / 2);
-    let can_own =
-        |node| map.takes_shards(node) && heartbeats[&node].report.stalled < STORE_STALL_TIMEOUT / 2;
+    let has_store = |node| heartbeats[&node].report.stalled < STORE_STALL_TIMEOUT / 2;
+    let can_own = |node| map.takes_shards(node) && has_store(node);
     let living_owners = || owners.iter().filter(|&&owner| is_alive(map, heartbeats, owner));
     let has_lost_every_owner = |node: NodeEpoch| {
         let mut pairs = living_owners().map(|&owner| (node.min(owner), node.max(owner)));
@@ -368,7 +388,10 @@ fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEp
     let has_tested_store =
         |node| living_owners().all(|owner| heartbeats[&node].report.unreachable.contains(owner));
     let gives_way_to = |node, other| {
-        (!can_own(node) || !has_tested_store(node)) && can_own(other) && has_lost_every_owner(node)
+        !has_store(node) && !owners.contains(&node) && owners.contains(&other)
+            || (!can_own(node) || !has_tested_store(node))
+                && can_own(other)
+                && has_lost_every_owner(node)
     };
     let blame = |&(older, younger): &Pair| {
         let blames_older = match (owners.contains(&older), owners.contains(&younger)) {

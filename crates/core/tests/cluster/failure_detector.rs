@@ -328,3 +328,18 @@ fn writers_that_most_nodes_cannot_reach_are_sealed_even_if_they_reach_each_other
     assert_eq!(scene.unfit(), writers);
     assert!(matches!(scene.suspects()[..], [(_, SealCause::Isolated)]));
 }
+
+#[test]
+fn standbys_that_have_lost_the_store_get_no_writer_sealed_whichever_others_they_reach() {
+    for (writers_lost, writers_stall_ms) in [(3, 700), (2, 0)] {
+        let (mut scene, writers, standbys) = Scene::with_standbys();
+        for &writer in &writers[..writers_lost] {
+            scene.node(writer).report.stalled = Duration::from_millis(writers_stall_ms);
+            for &standby in &standbys {
+                scene.node(standby).report.stalled = Duration::from_secs(2);
+                scene.cannot_reach(standby, writer);
+            }
+        }
+        assert_eq!(scene.suspects(), [], "bug 464");
+    }
+}

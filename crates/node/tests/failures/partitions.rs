@@ -187,6 +187,25 @@ async fn a_majority_of_standbys_that_loses_the_writers_and_the_store_gets_no_wri
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_silent_link_among_many_gets_a_writer_sealed_only_if_it_stays_silent() {
+    let mut rig = Rig::new();
+    let [writers, _standbys] = start_writers_and_standbys(&mut rig).await;
+    let epochs = || Vec::from_iter(writers.iter().map(|(node, _)| node.epoch()));
+    let (before, map) = (epochs(), writers[0].0.map());
+    let ends = [0, 1].map(|writer| map.members[&before[writer].unwrap()].peer_address.as_str());
+
+    rig.split.cut_link(ends);
+    rig.host.sleep(Duration::from_secs(3)).await;
+    rig.split.heal();
+    rig.host.sleep(Duration::from_secs(5)).await;
+    assert_eq!(epochs(), before, "bug 558");
+
+    rig.split.cut_link(ends);
+    rig.host.sleep(Duration::from_secs(6)).await;
+    assert_ne!(epochs(), before);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_majority_of_standbys_that_loses_the_writers_and_the_database_sends_its_clients_elsewhere()
  {
     let mut rig = Rig::new();
