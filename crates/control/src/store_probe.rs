@@ -11,6 +11,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::cluster::Heartbeats;
@@ -47,6 +48,9 @@ pub(super) struct StoreProbe {
     /// The same, if they showed that this node should probe the store's bandwidth.
     lags_seen_at: Mutex<Option<Instant>>,
     large_probes: ProbeSeries,
+    /// Whether every writer that reports a stall is stuck in its WAL, and so has lost more than the runs. The probes
+    /// then read no run, since the runs may be slow for all nodes while the rest of the store is well.
+    leaves_out_runs: AtomicBool,
     pub stuck_wal: StuckWalProbe,
 }
 
@@ -90,12 +94,19 @@ impl StoreProbe {
             lags_seen_at: Mutex::default(),
             answered_probes: ProbeSeries::default(),
             large_probes: ProbeSeries::default(),
+            leaves_out_runs: AtomicBool::new(false),
         }
     }
 
     pub fn note_heartbeats(&self, heartbeats: &Heartbeats) {
         let has_stall = heartbeats.values().any(|heartbeat| heartbeat.report.may_be_stalled());
         *self.stall_seen_at.lock() = has_stall.then_some(self.context.host.now());
+        let reports = heartbeats.values().map(|heartbeat| &heartbeat.report);
+        let mut stalled =
+            reports.filter(|it| it.may_be_stalled() && !it.loads.is_empty()).peekable();
+        let are_all_stuck =
+            stalled.peek().is_some() && stalled.all(|it| it.log_lag * 2 >= it.stalled);
+        self.leaves_out_runs.store(are_all_stuck, Relaxed);
         let is_prober = has_stall && self.is_costly_prober(heartbeats);
         let lagging = heartbeats.values().filter(|it| it.report.is_lagging()).count();
         *self.lags_seen_at.lock() = (is_prober && lagging > 1).then_some(self.context.host.now());
@@ -220,8 +231,9 @@ impl StoreProbe {
     async fn probe_within(&self, timeout: Duration) -> bool {
         let NodeContext { host, bucket, .. } = &*self.context;
         let log_buckets = self.owner.wal.buckets.until_probed();
-        let probes =
-            join4(bucket.probe(), bucket.probe_reads(), bucket.probe_reads_of_runs(), log_buckets);
+        let runs =
+            async { self.leaves_out_runs.load(Relaxed) || bucket.probe_reads_of_runs().await };
+        let probes = join4(bucket.probe(), bucket.probe_reads(), runs, log_buckets);
         host.timeout(timeout, probes).await == Some((true, true, true, ()))
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::stream::{Op, Start};
-use freshet_rig::{Rig, append, create, name, name_at};
+use freshet_rig::{Rig, append, create, name, name_at, stamped};
 use futures::future::{join, join_all};
 
 const COLD_STREAMS: usize = 30;
@@ -45,4 +45,22 @@ async fn reads_of_runs_that_are_slow_at_random_for_all_nodes_seal_nobody() {
     }));
     join(cold_reads, warm_appends).await;
     assert_eq!(epochs(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_reads_of_runs_do_not_delay_the_seal_of_a_writer_that_has_lost_the_store() {
+    let rig = Rig::new();
+    let nodes = [rig.start_faulty().await, rig.start_faulty().await, rig.start_faulty().await];
+    let [(relay, _), _, (writer, faults)] = &nodes;
+    let (stream, epoch) = (name_at(writer), writer.epoch().unwrap());
+    create(writer, &stream).await;
+    for (_, faults) in &nodes {
+        faults.delay_reads_unevenly("runs/", Duration::from_secs(6), &rig.host);
+    }
+
+    let (_cut, began) = (["get", "put", "list"].map(|calls| faults.hold(calls)), rig.host.now());
+    let _append = writer.call(stream, stamped(0, "x"));
+    rig.until("the seal", async || !relay.map().is_live(epoch)).await;
+    let took = rig.host.now() - began;
+    assert!(took < Duration::from_secs(3), "bug 519: {took:?}");
 }
