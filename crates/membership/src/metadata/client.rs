@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,8 +48,10 @@ pub struct MetadataClient {
 #[derive(Default)]
 struct HeartbeatQueue {
     connection: tokio::sync::Mutex<()>,
-    /// Reads take this first, so that a heartbeat has only one ahead of it.
-    reading: tokio::sync::Mutex<()>,
+    /// The number of the last read that was answered, and its rows. Reads take this first, so that a heartbeat has
+    /// only one ahead of it.
+    last_read: tokio::sync::Mutex<(u64, Vec<HeartbeatRow>)>,
+    reads_begun: AtomicU64,
 }
 
 impl HeartbeatQueue {
@@ -292,13 +295,19 @@ impl MetadataClient {
 
     /// Reads every node's latest heartbeat. The query shares a connection with this node's own
     /// heartbeats, so it always runs on the control pool, where a busy caller cannot hold them up.
+    /// One query serves every caller that asked before it began.
     pub async fn read_heartbeat_rows(&self) -> Answered<Vec<HeartbeatRow>> {
         let host = self.host.clone();
         let database = self.database.clone();
         let queue = self.heartbeat_queue.clone();
+        let earlier_reads = queue.reads_begun.load(SeqCst);
         let query = async move {
-            let _reading = queue.reading.lock().await;
-            queue.call(&host, database.read_heartbeats()).await.map(|(rows, _)| rows)
+            let mut last_read = queue.last_read.lock().await;
+            if last_read.0 <= earlier_reads {
+                let number = queue.reads_begun.fetch_add(1, SeqCst) + 1;
+                *last_read = (number, queue.call(&host, database.read_heartbeats()).await?.0);
+            }
+            Ok(last_read.1.clone())
         };
         self.host.spawn(ThreadPool::Control, query).await
     }

@@ -133,6 +133,12 @@ async fn time_failover_with_database_that_takes(round_trip: Duration) -> Duratio
     took
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_failover_is_in_time_while_each_call_to_the_database_takes_half_a_second() {
+    let took = time_failover_with_database_that_takes(Duration::from_millis(500)).await;
+    assert!(took < Duration::from_secs(10), "bug 129: {took:?}");
+}
+
 /// Reads that timed out in their queue broke this bound in only a few seeds of a hundred.
 #[test]
 fn a_failover_takes_a_bounded_number_of_round_trips_to_a_slow_database() {
