@@ -32,6 +32,7 @@ pub struct Heartbeater {
     /// The latest measurement of the shards' loads.
     loads: Mutex<Vec<ShardLoad>>,
     index_percent: Mutex<u16>,
+    wal_bytes: Mutex<u64>,
     /// When the owner was last seen to be working off a backlog.
     last_behind: Mutex<Option<Instant>>,
     /// The report's `busy_percent` and `waived_parts`.
@@ -56,6 +57,7 @@ impl Heartbeater {
             round_trips: Mutex::default(),
             loads: Mutex::default(),
             index_percent: Mutex::default(),
+            wal_bytes: Mutex::default(),
             last_behind: Mutex::default(),
             strain: Mutex::default(),
         }
@@ -144,6 +146,7 @@ impl Heartbeater {
             latencies: self.context.latencies.lock().clone(),
             index_percent: *self.index_percent.lock(),
             witnesses,
+            wal_bytes: *self.wal_bytes.lock(),
         };
         // If this heartbeat is the last, the recovery must still learn when the shards were last served.
         report.time = time - self.owner.shards.unstored_outage().saturating_sub(report.out_for());
@@ -236,6 +239,8 @@ impl Heartbeater {
             *self.loads.lock() = loads;
             let index_percent = self.owner.shards.index_percent();
             *self.index_percent.lock() = index_percent;
+            let wal_bytes = self.owner.wal.backlog().map_or(0, |(_, bytes)| bytes as u64);
+            *self.wal_bytes.lock() = wal_bytes;
             if self.owner.is_behind() {
                 *self.last_behind.lock() = Some(self.context.host.now());
             }

@@ -144,6 +144,14 @@ impl<'a> LoadModel<'a> {
         has_room
     }
 
+    /// Adds the shard's load to the lightest of these `nodes`, and returns that node.
+    pub fn place_among(&mut self, shard: &Shard, nodes: &[NodeEpoch]) -> Option<NodeEpoch> {
+        let level = |node| self.nodes[node].level();
+        let node = *nodes.iter().min_by(|a, b| level(a).total_cmp(&level(b)))?;
+        self.add(node, self.load_of(shard));
+        Some(node)
+    }
+
     /// Adds the shard's load to the lightest candidate, and returns that node.
     pub fn place(&mut self, shard: &Shard) -> Option<NodeEpoch> {
         let load = self.load_of(shard);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::num::NonZero;
 
 use super::load_model::{LoadModel, NodeLoad};
-use super::{ClusterMap, Heartbeats, NewOwner, Plan, PlanChange, Shard};
+use super::{ClusterMap, Heartbeats, NewOwner, NodeReport, Plan, PlanChange, Shard};
 use crate::NodeEpoch;
 
 /// A shard is split when its load passes this fraction of a node's fair load, which leaves each
@@ -29,12 +29,19 @@ const MOVING_TRAFFIC_DIVISOR: u64 = 24;
 /// Shards with this many requests a second in all may always move together, since so few delayed
 /// requests do not matter.
 const MIN_MOVING_OPS_PER_S: u64 = 100;
+/// A WAL may have so many new owners that they read this many bytes of entries together, whatever its writer's load.
+/// With the copies in its objects, that takes a store of 10 MB/s six seconds.
+const REPLAYED_BYTES_IN_ALL: u64 = 16 << 20;
+/// It may have one new owner for each so many percent of its writer's CPU, however long it is. Nodes that are half
+/// busy can each take on that much, and the backlog too.
+const BUSY_PERCENT_PER_READER: u8 = 8;
 
 /// Chooses a new owner for each of `shards` among the `fit` nodes that have weight. A shard goes to
 /// its planned destination if it can, since that node has warmed its caches for it.
 ///
 /// Each new owner of a failed node's shards reads all of that node's WAL. So if there are several WALs, the
-/// shards of each stay together, as far as that gives no node more than its share.
+/// shards of each stay together, as far as that gives no node more than its share. And a long WAL has no more
+/// new owners than its writer's load needs.
 ///
 /// While fewer nodes are fit than [`expected`](super::failover::expected_nodes), each is filled
 /// only to its share among that many, and the shards of the lightest WALs get no owner yet.
@@ -63,23 +70,33 @@ pub fn choose_owners<'a>(
     load_model.shortlist(MIN_CANDIDATES.max(2 * shards.len()), key);
     let full = load_model.level_among(expected);
     let fair = load_model.fair_level().min(full);
-    let mut readers = BTreeMap::new();
+    let mut readers = BTreeMap::<_, Vec<NodeEpoch>>::new();
     let new_owner = |shard: &Shard| {
         let wal = wal_to_replay(shard);
-        let reader = wal.filter(|_| wal_loads.len() > 1).and_then(|wal| readers.get(&wal).copied());
-        let node = match (shard.plan, reader) {
+        let readers = readers.entry(wal).or_default();
+        let last_reader = readers.last().copied().filter(|_| wal.is_some() && wal_loads.len() > 1);
+        let writer = shard.owner().filter(|&owner| !map.is_live(owner));
+        let has_all_readers = writer
+            .and_then(|it| heartbeats.get(&it))
+            .is_some_and(|it| readers.len() >= most_readers(&it.report));
+        let node = match (shard.plan, last_reader) {
             (Some(Plan::Move(to)), _) if load_model.nodes.contains_key(&to) => to,
             (_, Some(reader)) if load_model.place_within(shard, reader, fair) => reader,
             _ if load_model.lightest(0).is_some_and(|(_, level)| level >= full) => return None,
-            _ => {
-                let node = load_model.place(shard)?;
-                readers.extend(wal.zip(Some(node)));
-                node
-            }
+            _ if has_all_readers => load_model.place_among(shard, readers)?,
+            _ => load_model.place(shard)?,
         };
+        readers.retain(|&reader| reader != node);
+        readers.push(node);
         Some(NewOwner { shard: shard.id(), node })
     };
     shards.into_iter().filter_map(new_owner).collect()
+}
+
+/// The most new owners for the shards of a sealed node, given its last report.
+fn most_readers(report: &NodeReport) -> usize {
+    let by_bytes = REPLAYED_BYTES_IN_ALL.checked_div(report.wal_bytes).unwrap_or(u64::MAX);
+    (by_bytes as usize).max(report.busy_percent.div_ceil(BUSY_PERCENT_PER_READER).into()).max(1)
 }
 
 /// The node whose WAL the shard's next owner would read last.

@@ -60,6 +60,8 @@ pub struct NodeReport {
     /// The addresses of the peers that may be witnesses of the node's WAL beyond `durable`. A recovery asks them.
     /// Before the cluster's version 3, a heartbeat names none.
     pub witnesses: Vec<String>,
+    /// About how much a new owner would have to replay. Before the cluster's version 3, it is 0.
+    pub wal_bytes: u64,
 }
 
 /// Histograms of the last few seconds, which are only shown to operators. Each has a count for each bucket of the
@@ -79,6 +81,10 @@ pub struct BilledRequests {
 }
 
 impl NodeReport {
+    fn added_in_version_3(&self) -> impl Serialize {
+        (&self.witnesses, self.wal_bytes)
+    }
+
     /// The requests a second of all the node's shards.
     pub fn ops_per_s(&self) -> u64 {
         self.loads.iter().map(|load| u64::from(load.ops_per_s)).sum()
@@ -109,14 +115,14 @@ impl Versioned for NodeReport {
     const VERSION: u8 = 12;
 
     fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        codec::with_added_field(self, &self.witnesses, cluster)
+        codec::with_added_field(self, &self.added_in_version_3(), cluster)
     }
 
     /// After an upgrade, a killed node's last report is still needed as the witness of where its WAL ends.
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {
         if version == 11 {
             let mut extended = bytes.to_vec();
-            codec::encode(&Self::default().witnesses, &mut extended);
+            codec::encode(&Self::default().added_in_version_3(), &mut extended);
             return codec::decode(&extended);
         }
         let (6 | 10) = version else { return Err(DecodeError::Version(version)) };

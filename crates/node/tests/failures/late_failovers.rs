@@ -61,7 +61,6 @@ async fn time_failover(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 189")]
 async fn six_new_owners_serve_a_wal_in_time_that_the_store_delivers_in_three_seconds() {
     let narrow = Limits { bytes_per_s: Some(10e6), ..Limits::default() };
     let time = |writers| time_failover(writers, NodeConfig::default().memory_bytes, 150, narrow);
