@@ -15,21 +15,22 @@ use freshet_core::cluster::{
 use freshet_core::stream::ShardOutage;
 use freshet_core::timing::late_after;
 use freshet_core::{BatchNo, NodeEpoch, Timestamp};
-use freshet_host::{Event, ThreadPool};
+use freshet_host::{Event, Instant, ThreadPool};
 use freshet_membership::context::NodeContext;
 use freshet_membership::known_log::known_to_database;
 use freshet_membership::new_owners;
 use freshet_membership::outage_log::outage_row;
+use freshet_membership::quarantine::JobAttempt;
 use freshet_membership::testimony::Testimony;
 use freshet_membership::timing::owner::WAL_KEYS_AHEAD;
-use freshet_meta::{EpochRow, TableRow, Wanted};
+use freshet_meta::{EpochRow, MetadataSnapshot, TableRow, Wanted};
 use freshet_peer::handshake::Dialer;
 use freshet_storage::StorePriority;
 use freshet_storage::wal::{
     KnownLog, ProgressReport, ReadPurpose, WalBuckets, WalReader, WalSurvey, fence_all_keys,
     post_seal_notice,
 };
-use futures::future::{join, join3};
+use futures::future::{OptionFuture, join, join3};
 
 use super::peer_witnesses;
 
@@ -41,8 +42,8 @@ const WITNESSED_BATCHES_COPIED: u64 = 2;
 /// committed before the call, or the node could tell a witness of more batches after that has been asked.
 pub async fn recover(dialer: Arc<Dialer>, node: NodeEpoch) {
     let context = &dialer.context;
-    while let Some(attempt) = context.quarantine.declare_recovery(node).await {
-        let Err(gap) = try_to_recover(&dialer, node).await else { return attempt.forget() };
+    while let Some((attempt, sealed)) = declare_and_read(context, node).await {
+        let Err(gap) = try_to_recover(&dialer, node, sealed).await else { return attempt.forget() };
         // If another node has committed the recovery meanwhile, the WAL was deleted and not lost.
         let (_, map) = context.claims.trusted_snapshot(&Wanted::Epochs).await;
         if !map.members.contains_key(&node) {
@@ -53,16 +54,47 @@ pub async fn recover(dialer: Arc<Dialer>, node: NodeEpoch) {
     }
 }
 
-async fn try_to_recover(dialer: &Arc<Dialer>, node: NodeEpoch) -> Result<(), WalGap> {
+/// What the database has of a node after its seal. Only then are the WAL's trim point and the node's shards final.
+struct SealedState {
+    snapshot: MetadataSnapshot,
+    map: Arc<ClusterMap>,
+    heartbeats: Heartbeats,
+    read_at: Instant,
+}
+
+impl SealedState {
+    async fn read(context: &NodeContext, node: NodeEpoch) -> Self {
+        let wanted = Wanted::Objects(node, Vec::new());
+        let ((snapshot, map), heartbeats) = join(
+            context.claims.trusted_snapshot(&wanted),
+            context.metadata.read_heartbeats_with_retries(),
+        )
+        .await;
+        Self { snapshot, map, heartbeats, read_at: context.host.now() }
+    }
+}
+
+/// The declaration need only precede the reads of the WAL, so the database is read beside it. But a recovery that has
+/// crashed a node or met a gap may wait for an operator, whose decision the map must then show.
+async fn declare_and_read(
+    context: &NodeContext,
+    node: NodeEpoch,
+) -> Option<(JobAttempt, SealedState)> {
+    let is_ordinary = || !context.map().jobs().is_suspect(Job::Recovery(node));
+    let early = OptionFuture::from(is_ordinary().then(|| SealedState::read(context, node)));
+    let (attempt, early) = join(context.quarantine.declare_recovery(node), early).await;
+    match early.filter(|_| is_ordinary()) {
+        Some(sealed) => Some((attempt?, sealed)),
+        None => Some((attempt?, SealedState::read(context, node).await)),
+    }
+}
+
+async fn try_to_recover(
+    dialer: &Arc<Dialer>,
+    node: NodeEpoch,
+    SealedState { snapshot, map, mut heartbeats, read_at }: SealedState,
+) -> Result<(), WalGap> {
     let context = &dialer.context;
-    // The WAL's trim point and the node's set of shards are final only once the seal is committed.
-    let wanted = Wanted::Objects(node, Vec::new());
-    let ((snapshot, map), mut heartbeats) = join(
-        context.claims.trusted_snapshot(&wanted),
-        context.metadata.read_heartbeats_with_retries(),
-    )
-    .await;
-    let read_at = context.host.now();
     let Some(row) = snapshot.epoch(node).filter(|row| row.is_sealed()) else { return Ok(()) };
     if !map.members.contains_key(&node) {
         return Ok(());
@@ -83,7 +115,9 @@ async fn try_to_recover(dialer: &Arc<Dialer>, node: NodeEpoch) -> Result<(), Wal
         (tables, RecoveryOutcome::Fenced(fenced))
     };
 
-    if context.host.now() - read_at > late_after(map.members.len()) {
+    if context.host.now() - read_at
+        > late_after(map.members.len()) + context.metadata.heartbeat_allowance()
+    {
         heartbeats = context.metadata.read_heartbeats_with_retries().await;
     }
     if let Some(heartbeat) = heartbeats.get(&node) {
@@ -154,12 +188,15 @@ impl Recovery<'_> {
         let (known, reused, mut open) = self.begin(shards).await;
         // The new owners read the WAL too, so they are not told before it has failed to crash this node.
         open.reader.advance().await;
-        let _announcement = map.jobs().unaccepted_gap(job).is_none().then(|| {
-            let (context, heartbeats) = (context.clone(), self.heartbeats.clone());
-            self.context.host.spawn(ThreadPool::Compute, async move {
-                new_owners::announce(&context, node, &heartbeats).await
-            })
-        });
+        // On a slow database, their early reads would only queue ahead of the calls that the shards wait for.
+        let is_database_quick = context.metadata.heartbeat_allowance().is_zero();
+        let _announcement =
+            (is_database_quick && map.jobs().unaccepted_gap(job).is_none()).then(|| {
+                let (context, heartbeats) = (context.clone(), self.heartbeats.clone());
+                self.context.host.spawn(ThreadPool::Compute, async move {
+                    new_owners::announce(&context, node, &heartbeats).await
+                })
+            });
 
         let mut closed = self.close(open).await;
         // A new gap is looked for twice, because every key is missing while the store's address leads elsewhere.
