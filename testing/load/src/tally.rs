@@ -141,6 +141,7 @@ impl Tally {
                 "appends": second.ack.count(),
                 "ack_p99_ms": second.ack.percentile_ms(99.0),
                 "delivery_p99_ms": second.delivery.percentile_ms(99.0),
+                "tail_lag_ms": second.tail_lag.as_millis(),
                 "attempts": second.attempts,
                 "accepted": second.accepted.count(),
                 "lost": second.lost,
