@@ -7,6 +7,9 @@ use freshet_core::cluster::{
 
 use crate::context::NodeContext;
 
+/// An only writer that has less than one in this many of a writer's full load is replaced by one node.
+const LIGHT_LOAD_DIVISOR: u64 = 8;
+
 /// Chooses a new owner for the shards of `node`. A new owner that has been announced is kept while
 /// it is fit. In a mass failure no others are chosen here, since the coordinator chooses them all.
 pub fn choose(context: &NodeContext, node: NodeEpoch, heartbeats: &Heartbeats) -> Vec<NewOwner> {
@@ -22,7 +25,13 @@ pub fn choose(context: &NodeContext, node: NodeEpoch, heartbeats: &Heartbeats) -
     }
     let may_choose = !is_failed || !failover::is_mass_failure(map);
     let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
-    let spread = if is_failed { writers::FAILOVER_SPREAD } else { 1 };
+    // One standby soon clears the backlog of a small cluster, whose shards then need no gathering.
+    let is_light =
+        heartbeats.get(&node).zip(context.config.writer_load).is_some_and(|(it, load)| {
+            map.owners().len() == 1
+                && it.report.ops_per_s() * LIGHT_LOAD_DIVISOR < load.get().into()
+        });
+    let spread = if is_failed && !is_light { writers::FAILOVER_SPREAD } else { 1 };
     let count = context.config.writers(map, map.owners().len() * spread);
     let writers = writers::spread_over_zones(map, heartbeats, &fit, count);
     placement::choose_owners(map, heartbeats, &writers, 1, shards)

@@ -140,6 +140,17 @@ async fn a_dead_writers_shards_go_to_several_standbys_and_then_to_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_shards_of_a_quiet_clusters_only_writer_go_to_one_standby() {
+    let mut rig = rig();
+    rig.config.min_writers = 1;
+    let mut nodes = rig.start(4).await;
+    let dead = nodes[0].map().owners().pop_last().unwrap();
+    nodes.retain(|node| node.epoch() != Some(dead));
+    rig.until("the recovery", async || !nodes[0].map().members.contains_key(&dead)).await;
+    assert_eq!(count_writers(&nodes[0]), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restart_of_all_comes_back_with_the_writers_that_it_had() {
     let mut rig = Rig::new();
     drop(rig.start(9).await);
