@@ -130,7 +130,7 @@ impl Coordinator {
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
         let heartbeats = self.failure_detector.heartbeats();
         let (now, stopped) = (self.context.host.now(), self.expected_nodes.stopped());
-        let heirs = stopped.announce_heirs(map, &heartbeats);
+        let heirs = stopped.announce_heirs(map, &heartbeats, self.expected_nodes.most_heirs());
         if !heirs.is_empty() {
             return Some(Command::ChangePlans(heirs));
         }

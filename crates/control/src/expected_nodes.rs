@@ -81,6 +81,12 @@ impl ExpectedNodes {
         }
     }
 
+    /// How many heirs each writer can have among the nodes that are expected back.
+    pub fn most_heirs(&self) -> usize {
+        let size = self.0.lock();
+        (size.nodes * 2 / 3).checked_div(size.writers).unwrap_or(0).max(1)
+    }
+
     pub fn at(&self, now: Instant) -> usize {
         let size = self.0.lock();
         let failure = size.failing_over_since.unwrap_or(now);

@@ -2,7 +2,8 @@
 //!
 //! The shards were balanced when the cluster stopped. So all shards of a former writer go to one node, its
 //! *heir*. Each WAL is then read once, the first node to start takes no more than any other, and nothing has to
-//! move afterwards.
+//! move afterwards. Only a writer that had too little spare CPU for a backlog gets several heirs, and only if the
+//! cluster had standbys to spare.
 //!
 //! The coordinator announces each heir as the planned owner of the shards. A writer's recovery waits for that,
 //! for a few seconds at most. Until its recovery, the writer's address, zone and last heartbeat are still there
@@ -18,6 +19,9 @@ use crate::NodeEpoch;
 /// A cluster with fewer requests a second waits for no heir. One node can take them all, and hand its shards
 /// on at leisure.
 const FEWEST_OPS_PER_S_TO_WAIT: f64 = 1000.0;
+/// A writer has an heir for each so many percent of its CPU. An heir then takes the appends of the outage about twice
+/// as fast as they came, although their streams are cold.
+const BUSY_PERCENT_PER_HEIR: u8 = 40;
 
 /// The members of a busy cluster that had fallen silent before this process started.
 #[derive(Clone, Debug, Default)]
@@ -61,14 +65,20 @@ impl StoppedNodes {
         destination.or(shard.owner()).unwrap_or_default()
     }
 
-    /// The plans that give sealed writers their heirs, among the fit nodes that have no shards.
+    /// The plans that give sealed writers their heirs, among the fit nodes that have no shards. A writer
+    /// gets all of its heirs at once, and no more than `most_heirs`.
     ///
-    /// | An heir is | Because |
+    /// | The first heir is | Because |
     /// |---|---|
     /// | The node at the writer's address | It is the same machine, and clients' routes stay right. |
     /// | Else a node of its zone | The writers stay spread over the zones. |
     /// | Else a node of a zone with fewer writers | They are then spread no worse. |
-    pub fn announce_heirs(&self, map: &ClusterMap, heartbeats: &Heartbeats) -> Vec<PlanChange> {
+    pub fn announce_heirs(
+        &self,
+        map: &ClusterMap,
+        heartbeats: &Heartbeats,
+        most_heirs: usize,
+    ) -> Vec<PlanChange> {
         let mut waiting = self.without_heirs(map);
         if waiting.is_empty() {
             return Vec::new();
@@ -81,7 +91,7 @@ impl StoppedNodes {
         let fit = fit_nodes(map, heartbeats);
         let mut empty = Vec::from_iter(fit.difference(&holders).filter(|it| member(it).weight > 0));
 
-        let mut changes = Vec::new();
+        let mut first_heirs = BTreeMap::new();
         for closeness in [Closeness::Address, Closeness::Zone, Closeness::EmptierZone] {
             waiting.retain(|node| {
                 let writer = member(node);
@@ -90,11 +100,20 @@ impl StoppedNodes {
                 let heir = empty.remove(place);
                 *writers_in.entry(&writer.zone).or_default() -= 1;
                 *writers_in.entry(&member(heir).zone).or_default() += 1;
-                // A writer that is not sealed yet only keeps its heir from the others.
-                let shards = map.shards_of(*node).filter(|_| writer.sealed);
-                changes.extend(shards.map(|shard| shard.plan_change(Some(Plan::Move(*heir)))));
+                first_heirs.insert(*node, heir);
                 false
             });
+        }
+
+        let mut changes = Vec::new();
+        // A writer that is not sealed yet only keeps its first heir from the others.
+        for (writer, first) in first_heirs.into_iter().filter(|(writer, _)| member(writer).sealed) {
+            let busy_percent = heartbeats.get(&writer).map_or(0, |it| it.report.busy_percent);
+            let wanted = usize::from(busy_percent.div_ceil(BUSY_PERCENT_PER_HEIR)).min(most_heirs);
+            let Some(left) = empty.len().checked_sub(wanted.saturating_sub(1)) else { continue };
+            let heirs = Vec::from_iter([first].into_iter().chain(empty.drain(left..)));
+            let shards = map.shards_of(writer).zip(heirs.into_iter().cycle());
+            changes.extend(shards.map(|(shard, &heir)| shard.plan_change(Some(Plan::Move(heir)))));
         }
         changes
     }

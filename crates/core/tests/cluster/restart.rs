@@ -1,10 +1,11 @@
 //! The choice of heirs after a restart of all nodes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::restart::StoppedNodes;
-use freshet_core::cluster::{Command, Member};
+use freshet_core::cluster::{Command, Member, Shard};
 
 use crate::fleet::{Fleet, member};
 
@@ -18,26 +19,32 @@ fn join(fleet: &mut Fleet, addresses: &[&str]) {
     }
 }
 
-/// The address of each former writer's heir, or `-`, once the nodes at the `started` addresses have joined.
+/// The addresses of each former writer's heirs, or `-`, once the nodes at the `started` addresses have joined. The
+/// writers were one percent busy for each thousand requests a second.
 fn heirs(ops_per_s: f64, writers: &[&str], started: &[&str]) -> Vec<String> {
     let mut fleet = Fleet { even_ops_per_s: ops_per_s, ..Fleet::default() };
     join(&mut fleet, writers);
     fleet.settle();
     let mut last_heartbeats = fleet.heartbeats();
     let writers = Vec::from_iter(last_heartbeats.keys().copied());
-    last_heartbeats.values_mut().for_each(|heartbeat| heartbeat.age = UPTIME * 2);
+    for heartbeat in last_heartbeats.values_mut() {
+        (heartbeat.age, heartbeat.report.busy_percent) = (UPTIME * 2, (ops_per_s / 1e3) as u8);
+    }
     writers.iter().for_each(|&writer| fleet.map.apply(Command::Seal(writer)));
     join(&mut fleet, started);
     let mut heartbeats = fleet.heartbeats();
     heartbeats.append(&mut last_heartbeats);
 
     let stopped = StoppedNodes::find(&fleet.map, &heartbeats, UPTIME);
-    fleet.map.apply(Command::ChangePlans(stopped.announce_heirs(&fleet.map, &heartbeats)));
-    assert_eq!(stopped.announce_heirs(&fleet.map, &heartbeats), []);
+    fleet.map.apply(Command::ChangePlans(stopped.announce_heirs(&fleet.map, &heartbeats, 2)));
+    assert_eq!(stopped.announce_heirs(&fleet.map, &heartbeats, 2), []);
     let address = |&writer: &NodeEpoch| {
         let Some(heir) = stopped.heir_of(&fleet.map, writer) else { return "-".to_owned() };
-        assert!(fleet.map.shards_of(writer).all(|shard| shard.destination() == Some(heir)));
-        fleet.map.members[&heir].peer_address.clone()
+        let mut others =
+            BTreeSet::from_iter(fleet.map.shards_of(writer).filter_map(Shard::destination));
+        others.remove(&heir);
+        let address = |node| fleet.map.members[&node].peer_address.as_str();
+        Vec::from_iter([heir].into_iter().chain(others).map(address)).join(" ")
     };
     writers.iter().map(address).collect()
 }
@@ -57,4 +64,10 @@ fn other_heirs_leave_the_writers_spread_over_the_zones() {
 #[test]
 fn the_writers_of_a_quiet_cluster_need_no_heirs() {
     assert_eq!(heirs(500.0, &["a1", "a2"], &["a1", "a2"]), ["-", "-"]);
+}
+
+#[test]
+fn a_writer_without_cpu_for_a_backlog_waits_for_as_many_heirs_as_it_may_have() {
+    assert_eq!(heirs(90e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1 c1", "-"]);
+    assert_eq!(heirs(35e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1", "b1"]);
 }
