@@ -22,6 +22,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [Recovering a long log](recovery-memory.md): recoveries share one memory budget, and replay a range of batches at a time.
 - [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
 - [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. A restart of all 80 still takes 20 s.
+- [A restart of all](a-restart-of-all.md): each writer's shards go to one heir, so each WAL is read once and nothing moves afterwards.
 - [Sending a change again](sending-again.md): a relay may repeat a change unless the stream's name has been deleted since.
 - [Writers follow the load](writers.md): only as many nodes own shards as the load needs, and the others stand by.
 - [One rule for writers](one-rule-for-writers.md): the fewest writers that are each under half full, with PUTs that follow the load. A small load has one.
@@ -706,7 +707,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 509](bug-509-feed-gives-up-after-repeats.md): ruled out.
 - [Independent checks](independent-checks.md): what was tried against the fixes, and which proofs hold.
 - [Bug 518](bug-518-old-node-sealed-new-ones.md): silent runs count only from version 2.
-- [Bug 519](bug-519-slow-runs-delay-a-seal.md): open; slow runs delay every seal for a stall.
+- [Bug 519](bug-519-slow-runs-delay-a-seal.md): the probe before a seal leaves out the runs if the stalled writer is stuck in its WAL too.
+- [Bug 558](bug-558-brief-isolation.md): a node that has lost only a few peers is sealed 3 s later, since one lost packet could silence a probe.
 - [Bug 520](bug-520-reboot-revives-a-fixed-expiry.md): with bug 533: only a jump that an uptime has seen puts a fixed expiry off.
 - [Bug 521](bug-521-stalled-reader-outlasts-its-token.md): a full socket hid a token's end.
 - [Bug 524](bug-524-eventsource-and-charsets.md): with bug 534: events of text are always UTF-8.

@@ -78,3 +78,18 @@ The system takes 13 to 22 round trips at 900 ms, where the node's other calls fi
 More connections would close some of that gap, but every node would take them from a database that is overloaded already.
 
 From a second, every heartbeat times out, so the database counts as down. `a_failover_ends_soon_after_the_database_is_quick_again` shows that this does not outlast its cause: all streams were served after 1.7 to 4.1 s.
+
+## Thirteen round trips
+
+A trace of each call at 500 ms showed that most of the time went to queues behind calls that only prepare something.
+
+| Change | From the kill until all streams were served, at 500 ms |
+|---|---|
+| One read of the heartbeats serves every caller that asked before it began | 8.9 s, in one seed |
+| Also: the sealed node's rows are read beside the declaration; no new owners are announced while the database is slow; the heartbeats are not read again within its allowance | 5.8 to 7.3 s, in nine seeds |
+
+An announcement made each new owner send three reads and a declaration, which came too late to help and queued ahead of its adoption. The changes of the second row were not timed apart.
+The test is `a_failover_is_in_time_while_each_call_to_the_database_takes_half_a_second`.
+
+**Not built:** one SQL function for the seal, the declaration and the reads. It would save one more round trip, and needs a new schema, which a rolling upgrade would have to install.
+Thirteen round trips reach 10 s at about 750 ms, so the expected failure at 900 ms stays.

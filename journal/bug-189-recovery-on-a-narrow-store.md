@@ -34,3 +34,20 @@ So the promised 10 s is still missed, as the review of `72a49042` pointed out: t
 One new owner is in time there, and six take 42 s. Giving a long WAL one new owner has not been tried.
 The node that chooses knows neither the WAL's bytes nor the store's bandwidth, and on a wide store one owner for all of a busy node's shards would make [bug 61](bug-61-busy-failover.md) worse.
 With six owners, the test's floor is 18 s: its 15 MB of records are in the WAL twice, and the store delivers 10 MB a second.
+
+## Fewer readers
+
+A heartbeat now has its WAL's bytes, and it had its node's CPU already. So the node that chooses can tell a long WAL from a busy one. A WAL may have as many new owners as read 16 MiB of entries
+together, or one for each 8% of its writer's CPU if that is more. A writer that was half busy still gets seven, so bug 61 is no worse. The expected failure now passes.
+
+| New owners of that test's WAL | Served after |
+|---|---|
+| Six | 42 s |
+| Two, with a first limit of 32 MiB | 11.0 s |
+| One | 5.4 s |
+
+The first limit took a WAL's objects for twice its entries. With the carried batches, and the reads that were cut short, a reading moves 3.6 times the entries.
+
+**Not built:** one reader that passes each owner its part. S3 limits each machine's bandwidth and not the sum, so there it would only add a hop, and put all decoding on one node.
+
+**What is left.** A writer with both a long WAL and a high load still has several readers. A store that carried that load delivers the WAL several times over in 10 s, unless it has narrowed since.

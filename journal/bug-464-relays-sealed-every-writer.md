@@ -25,3 +25,10 @@ With that fix, the finder's script passed once, and failed once on overloaded co
 That is open, and has no expected failure.
 
 **The cost** is some 25 small requests a second from each node that reaches no owner. Standbys that lose the store only after that probe still get the writers sealed.
+
+## The rest
+
+Both open cases had one root: a standby's complaint counted unless several other things held too. Now a node without shards that has lost the store gives way to any owner.
+Sealing that owner cannot help it, since it could not take the shards. `standbys_that_have_lost_the_store_get_no_writer_sealed_whichever_others_they_reach` has both cases.
+
+**The cost:** while the store is down for all nodes, a writer that is cut from the standbys is not sealed for that. No recovery could run then anyway.
