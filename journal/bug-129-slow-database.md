@@ -92,4 +92,4 @@ An announcement made each new owner send three reads and a declaration, which ca
 The test is `a_failover_is_in_time_while_each_call_to_the_database_takes_half_a_second`.
 
 **Not built:** one SQL function for the seal, the declaration and the reads. It would save one more round trip, and needs a new schema, which a rolling upgrade would have to install.
-Thirteen round trips reach 10 s at about 750 ms, so the expected failure at 900 ms stays.
+Thirteen round trips reach 10 s at about 750 ms, so the expected failure at 900 ms stays. It was in time in 14 seeds of 60, and now demands that of 30 seeds.

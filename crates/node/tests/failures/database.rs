@@ -180,13 +180,18 @@ async fn a_failover_takes_under_ten_seconds_while_the_database_is_slow() {
     fail_over(&rig, nodes).await;
 }
 
-#[tokio::test(start_paused = true)]
+/// About one seed in four is in time.
+#[test]
 #[should_panic(expected = "bug 129")]
-async fn a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second() {
-    let rig = Rig::new();
-    let (nodes, faults) = start_three(&rig).await;
-    faults.iter().for_each(|it| it.delay_database(Duration::from_millis(900)));
-    fail_over(&rig, nodes).await;
+fn a_failover_takes_under_ten_seconds_while_the_database_takes_most_of_a_second() {
+    for seed in (1_799_500_000_000_000_000..).take(30) {
+        freshet_rig::seeded::run_with_seed(seed, async {
+            let rig = Rig::new();
+            let (nodes, faults) = start_three(&rig).await;
+            faults.iter().for_each(|it| it.delay_database(Duration::from_millis(900)));
+            fail_over(&rig, nodes).await;
+        });
+    }
 }
 
 #[tokio::test(start_paused = true)]
