@@ -22,16 +22,16 @@ So there were two causes. The first node took everything, and the HTTP server co
 
 ## The choice
 
-The shards were balanced when the cluster stopped, so the simplest placement is to keep it: each former writer gets an *heir*, at its own address if that is back.
-The writer's recovery waits for its heir. That is what makes the rule stateless: until the recovery, every node can read the writer's address, zone, load and CPU.
+The shards were balanced when the cluster stopped, so the simplest placement is to keep it: each former writer gets a *replacement*, at its own address if that is back.
+The writer's recovery waits for its replacement. That is what makes the rule stateless: until the recovery, every node can read the writer's address, zone, load and CPU.
 
 | Option | Verdict |
 |---|---|
 | Recover at once, and place the free shards later | The commit removes the writer and its heartbeat. A backup coordinator that joined later knew of no reason to wait. |
 | Each node takes its own predecessor's shards, with no coordinator | Addresses change in many deployments, and two nodes could claim one WAL. |
 | Let small clusters wait always | A quiet cluster would wait 3 s for nothing whenever a node stays away. Under 1,000 requests a second nobody waits. |
-| One heir, always | The least reading and no moves. But an heir has only its writer's slack for the backlog. [On 80 machines](where-the-time-goes.md) the writers' threads were 78% busy, and 78 new owners needed 4 s for it. |
+| One replacement, always | The least reading and no moves. But a replacement has only its writer's slack for the backlog. [On 80 machines](where-the-time-goes.md) the writers' threads were 78% busy, and 78 new owners needed 4 s for it. |
 | Spread over four times the writers, as before | The quickest backlog, but each WAL is read up to eight times. Going back to 23 writers took 105 handoffs and 90 s, at up to 7,400 PUTs a second. |
-| **An heir for each 40% of the writer's CPU, as far as there were standbys** | Chosen. A writer at its intended load has one. |
+| **A replacement for each 40% of the writer's CPU, as far as there were standbys** | Chosen. A writer at its intended load has one. |
 
 **The cost.** If a busy cluster's nodes do not all come back, the shards of the missing ones wait 3 s after the last join, or 5 s in all. No node is ready meanwhile, or a balancer would give the first all clients.

@@ -26,7 +26,7 @@ pub(super) fn place_after_mass_failure(
     heartbeats: &Heartbeats,
     writers: usize,
     expected_writers: usize,
-    awaiting_heirs: &BTreeSet<NodeEpoch>,
+    awaiting_replacements: &BTreeSet<NodeEpoch>,
 ) -> Option<Command> {
     let fit = fit_nodes(map, heartbeats);
     let writers = writers::spread_over_zones(map, heartbeats, &fit, writers);
@@ -40,7 +40,8 @@ pub(super) fn place_after_mass_failure(
         );
         return (!new_owners.is_empty()).then_some(Command::Assign(new_owners));
     }
-    let sealed = BTreeSet::from_iter(map.to_recover().filter(|it| !awaiting_heirs.contains(it)));
+    let sealed =
+        BTreeSet::from_iter(map.to_recover().filter(|it| !awaiting_replacements.contains(it)));
     let unplaced = map.shards().iter().filter(|shard| {
         shard.owner().is_some_and(|owner| sealed.contains(&owner))
             && !shard.is_moving_to_one_of(&fit)

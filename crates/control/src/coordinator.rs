@@ -130,20 +130,31 @@ impl Coordinator {
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
         let heartbeats = self.failure_detector.heartbeats();
         let (now, stopped) = (self.context.host.now(), self.expected_nodes.stopped());
-        let heirs = stopped.announce_heirs(map, &heartbeats, self.expected_nodes.most_heirs());
-        if !heirs.is_empty() {
-            return Some(Command::ChangePlans(heirs));
+        let replacements = stopped.announce_replacements(
+            map,
+            &heartbeats,
+            self.expected_nodes.most_replacements(),
+        );
+        if !replacements.is_empty() {
+            return Some(Command::ChangePlans(replacements));
         }
-        let awaiting_heirs = self.expected_nodes.awaiting_heirs(map, now);
-        // The heirs that have not come by now are not expected, and their writers' shards go to the others.
-        let is_overdue = awaiting_heirs.is_empty() && !stopped.without_heirs(map).is_empty();
+        let awaiting_replacements = self.expected_nodes.awaiting_replacements(map, now);
+        // The replacements that have not come by now are not expected, and their writers' shards go to the others.
+        let is_overdue =
+            awaiting_replacements.is_empty() && !stopped.without_replacements(map).is_empty();
         if !is_overdue && !is_mass_failure(map) {
             return None;
         }
         let wanted = self.expected_nodes.writers() * FAILOVER_SPREAD;
         let expected = if is_overdue { 1 } else { self.expected_nodes.at(now).min(wanted) };
         let writers = self.context.config.writers(map, wanted);
-        balancer::place_after_mass_failure(map, &heartbeats, writers, expected, &awaiting_heirs)
+        balancer::place_after_mass_failure(
+            map,
+            &heartbeats,
+            writers,
+            expected,
+            &awaiting_replacements,
+        )
     }
 
     /// On the next oldest nodes, assigns the shards that the coordinator has left free, since the

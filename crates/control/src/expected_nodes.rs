@@ -2,7 +2,7 @@
 //!
 //! After a mass failure that includes nodes that are still restarting. The estimate starts from the
 //! cluster's size before the failure, and [falls with time](expected_nodes). For as long, the writers of a
-//! busy cluster [wait for their heirs](freshet_core::cluster::restart).
+//! busy cluster [wait for their replacements](freshet_core::cluster::restart).
 
 use std::collections::BTreeSet;
 
@@ -68,21 +68,21 @@ impl ExpectedNodes {
         self.0.lock().stopped.clone()
     }
 
-    /// The stopped writers whose heirs may still be starting.
-    pub fn awaiting_heirs(&self, map: &ClusterMap, now: Instant) -> BTreeSet<NodeEpoch> {
+    /// The stopped writers whose replacements may still be starting.
+    pub fn awaiting_replacements(&self, map: &ClusterMap, now: Instant) -> BTreeSet<NodeEpoch> {
         let size = self.0.lock();
         let is_early = |start: Instant| {
             now - start < RESTARTS_EXPECTED_WITHIN
                 && now - start.max(size.last_join.1) < NEXT_RESTART_EXPECTED_WITHIN
         };
         match size.first_read.is_some_and(is_early) {
-            true => size.stopped.without_heirs(map),
+            true => size.stopped.without_replacements(map),
             false => BTreeSet::new(),
         }
     }
 
-    /// How many heirs each writer can have among the nodes that are expected back.
-    pub fn most_heirs(&self) -> usize {
+    /// How many replacements each writer can have among the nodes that are expected back.
+    pub fn most_replacements(&self) -> usize {
         let size = self.0.lock();
         (size.nodes * 2 / 3).checked_div(size.writers).unwrap_or(0).max(1)
     }

@@ -118,8 +118,8 @@ impl Failover {
         let mut room = share.saturating_sub(recent).min(MAX_CONCURRENT_RECOVERIES - begun.count());
 
         let stopped = self.expected_nodes.stopped();
-        let awaiting_heirs = self.expected_nodes.awaiting_heirs(map, now);
-        if !awaiting_heirs.is_empty() {
+        let awaiting_replacements = self.expected_nodes.awaiting_replacements(map, now);
+        if !awaiting_replacements.is_empty() {
             self.context.map_watcher.refresh_soon();
         }
 
@@ -130,10 +130,11 @@ impl Failover {
         waiting.sort_by_key(|(node, _)| !owners.contains(node));
         for (&node, sealed) in waiting {
             let attempts = map.jobs().live_attempts(Job::Recovery(node));
-            let goes_first =
-                stopped.heir_of(map, node).map_or(sealed.is_sealed_here, |heir| heir == self.own);
+            let goes_first = stopped
+                .replacement_of(map, node)
+                .map_or(sealed.is_sealed_here, |replacement| replacement == self.own);
             if attempts != sealed.attempts
-                || awaiting_heirs.contains(&node)
+                || awaiting_replacements.contains(&node)
                 || !map.jobs().allows_attempt(Job::Recovery(node))
             {
                 sealed.attempts = attempts;

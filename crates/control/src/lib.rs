@@ -151,7 +151,7 @@ impl Controller {
         let size = cluster_size(&map, &heartbeats).max(self.expected_nodes.nodes());
         let expected = expected_nodes(size, now - self.started_at);
         expected > 1 && count_heartbeating(&map, &heartbeats) < expected
-            || !self.expected_nodes.awaiting_heirs(&map, now).is_empty()
+            || !self.expected_nodes.awaiting_replacements(&map, now).is_empty()
     }
 
     /// Whether every node is fit, and no shard is waiting to be placed, moved or split.

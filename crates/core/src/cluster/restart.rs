@@ -1,11 +1,11 @@
 //! Who gets the shards after a restart of all nodes.
 //!
 //! The shards were balanced when the cluster stopped. So all shards of a former writer go to one node, its
-//! *heir*. Each WAL is then read once, the first node to start takes no more than any other, and nothing has to
-//! move afterwards. Only a writer that had too little spare CPU for a backlog gets several heirs, and only if the
+//! *replacement*. Each WAL is then read once, the first node to start takes no more than any other, and nothing has to
+//! move afterwards. Only a writer that had too little spare CPU for a backlog gets several replacements, and only if the
 //! cluster had standbys to spare.
 //!
-//! The coordinator announces each heir as the planned owner of the shards. A writer's recovery waits for that,
+//! The coordinator announces each replacement as the planned owner of the shards. A writer's recovery waits for that,
 //! for a few seconds at most. Until its recovery, the writer's address, zone and last heartbeat are still there
 //! to choose by.
 
@@ -16,12 +16,12 @@ use super::failure_detector::fit_nodes;
 use super::{ClusterMap, Heartbeats, Member, Plan, PlanChange, Shard};
 use crate::NodeEpoch;
 
-/// A cluster with fewer requests a second waits for no heir. One node can take them all, and hand its shards
+/// A cluster with fewer requests a second waits for no replacement. One node can take them all, and hand its shards
 /// on at leisure.
 const FEWEST_OPS_PER_S_TO_WAIT: f64 = 1000.0;
-/// A writer has an heir for each so many percent of its CPU. An heir then takes the appends of the outage about twice
+/// A writer has a replacement for each so many percent of its CPU. A replacement then takes the appends of the outage about twice
 /// as fast as they came, although their streams are cold.
-const BUSY_PERCENT_PER_HEIR: u8 = 40;
+const BUSY_PERCENT_PER_REPLACEMENT: u8 = 40;
 
 /// The members of a busy cluster that had fallen silent before this process started.
 #[derive(Clone, Debug, Default)]
@@ -43,7 +43,7 @@ impl StoppedNodes {
 
     /// The stopped writers with a shard that is not planned to move to a running node. One whose recovery waits
     /// for an operator is left out.
-    pub fn without_heirs(&self, map: &ClusterMap) -> BTreeSet<NodeEpoch> {
+    pub fn without_replacements(&self, map: &ClusterMap) -> BTreeSet<NodeEpoch> {
         if self.0.is_empty() {
             return BTreeSet::new();
         }
@@ -54,7 +54,7 @@ impl StoppedNodes {
     }
 
     /// The node that is to get the first shard of a stopped `writer`, and that had best recover it.
-    pub fn heir_of(&self, map: &ClusterMap, writer: NodeEpoch) -> Option<NodeEpoch> {
+    pub fn replacement_of(&self, map: &ClusterMap, writer: NodeEpoch) -> Option<NodeEpoch> {
         let shard = self.0.contains(&writer).then(|| map.shards_of(writer).next())??;
         Some(self.holder(shard)).filter(|&holder| holder != writer)
     }
@@ -65,21 +65,21 @@ impl StoppedNodes {
         destination.or(shard.owner()).unwrap_or_default()
     }
 
-    /// The plans that give sealed writers their heirs, among the fit nodes that have no shards. A writer
-    /// gets all of its heirs at once, and no more than `most_heirs`.
+    /// The plans that give sealed writers their replacements, among the fit nodes that have no shards. A writer
+    /// gets all of its replacements at once, and no more than `most_replacements`.
     ///
-    /// | The first heir is | Because |
+    /// | The first replacement is | Because |
     /// |---|---|
     /// | The node at the writer's address | It is the same machine, and clients' routes stay right. |
     /// | Else a node of its zone | The writers stay spread over the zones. |
     /// | Else a node of a zone with fewer writers | They are then spread no worse. |
-    pub fn announce_heirs(
+    pub fn announce_replacements(
         &self,
         map: &ClusterMap,
         heartbeats: &Heartbeats,
-        most_heirs: usize,
+        most_replacements: usize,
     ) -> Vec<PlanChange> {
-        let mut waiting = self.without_heirs(map);
+        let mut waiting = self.without_replacements(map);
         if waiting.is_empty() {
             return Vec::new();
         }
@@ -91,29 +91,37 @@ impl StoppedNodes {
         let fit = fit_nodes(map, heartbeats);
         let mut empty = Vec::from_iter(fit.difference(&holders).filter(|it| member(it).weight > 0));
 
-        let mut first_heirs = BTreeMap::new();
+        let mut first_replacements = BTreeMap::new();
         for closeness in [Closeness::Address, Closeness::Zone, Closeness::EmptierZone] {
             waiting.retain(|node| {
                 let writer = member(node);
-                let suits = |heir: &&NodeEpoch| closeness.suits(member(heir), writer, &writers_in);
+                let suits = |replacement: &&NodeEpoch| {
+                    closeness.suits(member(replacement), writer, &writers_in)
+                };
                 let Some(place) = empty.iter().position(suits) else { return true };
-                let heir = empty.remove(place);
+                let replacement = empty.remove(place);
                 *writers_in.entry(&writer.zone).or_default() -= 1;
-                *writers_in.entry(&member(heir).zone).or_default() += 1;
-                first_heirs.insert(*node, heir);
+                *writers_in.entry(&member(replacement).zone).or_default() += 1;
+                first_replacements.insert(*node, replacement);
                 false
             });
         }
 
         let mut changes = Vec::new();
-        // A writer that is not sealed yet only keeps its first heir from the others.
-        for (writer, first) in first_heirs.into_iter().filter(|(writer, _)| member(writer).sealed) {
+        // A writer that is not sealed yet only keeps its first replacement from the others.
+        for (writer, first) in
+            first_replacements.into_iter().filter(|(writer, _)| member(writer).sealed)
+        {
             let busy_percent = heartbeats.get(&writer).map_or(0, |it| it.report.busy_percent);
-            let wanted = usize::from(busy_percent.div_ceil(BUSY_PERCENT_PER_HEIR)).min(most_heirs);
+            let wanted = usize::from(busy_percent.div_ceil(BUSY_PERCENT_PER_REPLACEMENT))
+                .min(most_replacements);
             let Some(left) = empty.len().checked_sub(wanted.saturating_sub(1)) else { continue };
-            let heirs = Vec::from_iter([first].into_iter().chain(empty.drain(left..)));
-            let shards = map.shards_of(writer).zip(heirs.into_iter().cycle());
-            changes.extend(shards.map(|(shard, &heir)| shard.plan_change(Some(Plan::Move(heir)))));
+            let replacements = Vec::from_iter([first].into_iter().chain(empty.drain(left..)));
+            let shards = map.shards_of(writer).zip(replacements.into_iter().cycle());
+            changes.extend(
+                shards
+                    .map(|(shard, &replacement)| shard.plan_change(Some(Plan::Move(replacement)))),
+            );
         }
         changes
     }
@@ -127,12 +135,19 @@ enum Closeness {
 }
 
 impl Closeness {
-    fn suits(self, heir: &Member, writer: &Member, writers_in: &BTreeMap<&str, usize>) -> bool {
+    fn suits(
+        self,
+        replacement: &Member,
+        writer: &Member,
+        writers_in: &BTreeMap<&str, usize>,
+    ) -> bool {
         let writers = |it: &Member| writers_in.get(it.zone.as_str()).copied().unwrap_or(0);
         match self {
-            Self::Address => heir.peer_address == writer.peer_address,
-            Self::Zone => heir.weight >= writer.weight && heir.zone == writer.zone,
-            Self::EmptierZone => heir.weight >= writer.weight && writers(heir) < writers(writer),
+            Self::Address => replacement.peer_address == writer.peer_address,
+            Self::Zone => replacement.weight >= writer.weight && replacement.zone == writer.zone,
+            Self::EmptierZone => {
+                replacement.weight >= writer.weight && writers(replacement) < writers(writer)
+            }
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The choice of heirs after a restart of all nodes.
+//! The choice of replacements after a restart of all nodes.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,9 +19,9 @@ fn join(fleet: &mut Fleet, addresses: &[&str]) {
     }
 }
 
-/// The addresses of each former writer's heirs, or `-`, once the nodes at the `started` addresses have joined. The
+/// The addresses of each former writer's replacements, or `-`, once the nodes at the `started` addresses have joined. The
 /// writers were one percent busy for each thousand requests a second.
-fn heirs(ops_per_s: f64, writers: &[&str], started: &[&str]) -> Vec<String> {
+fn replacements(ops_per_s: f64, writers: &[&str], started: &[&str]) -> Vec<String> {
     let mut fleet = Fleet { even_ops_per_s: ops_per_s, ..Fleet::default() };
     join(&mut fleet, writers);
     fleet.settle();
@@ -36,38 +36,44 @@ fn heirs(ops_per_s: f64, writers: &[&str], started: &[&str]) -> Vec<String> {
     heartbeats.append(&mut last_heartbeats);
 
     let stopped = StoppedNodes::find(&fleet.map, &heartbeats, UPTIME);
-    fleet.map.apply(Command::ChangePlans(stopped.announce_heirs(&fleet.map, &heartbeats, 2)));
-    assert_eq!(stopped.announce_heirs(&fleet.map, &heartbeats, 2), []);
+    fleet.map.apply(Command::ChangePlans(stopped.announce_replacements(
+        &fleet.map,
+        &heartbeats,
+        2,
+    )));
+    assert_eq!(stopped.announce_replacements(&fleet.map, &heartbeats, 2), []);
     let address = |&writer: &NodeEpoch| {
-        let Some(heir) = stopped.heir_of(&fleet.map, writer) else { return "-".to_owned() };
+        let Some(replacement) = stopped.replacement_of(&fleet.map, writer) else {
+            return "-".to_owned();
+        };
         let mut others =
             BTreeSet::from_iter(fleet.map.shards_of(writer).filter_map(Shard::destination));
-        others.remove(&heir);
+        others.remove(&replacement);
         let address = |node| fleet.map.members[&node].peer_address.as_str();
-        Vec::from_iter([heir].into_iter().chain(others).map(address)).join(" ")
+        Vec::from_iter([replacement].into_iter().chain(others).map(address)).join(" ")
     };
     writers.iter().map(address).collect()
 }
 
 #[test]
 fn a_node_inherits_from_the_writer_that_had_its_address() {
-    assert_eq!(heirs(5e3, &["a1", "a2", "a3"], &["a3", "a2"]), ["-", "a2", "a3"]);
+    assert_eq!(replacements(5e3, &["a1", "a2", "a3"], &["a3", "a2"]), ["-", "a2", "a3"]);
 }
 
 #[test]
-fn other_heirs_leave_the_writers_spread_over_the_zones() {
-    assert_eq!(heirs(5e3, &["a1", "b1", "c1"], &["b7", "b8", "c9"]), ["-", "b7", "c9"]);
-    assert_eq!(heirs(5e3, &["a1", "a2", "b1"], &["c7", "c8", "b9"]), ["c7", "-", "b9"]);
-    assert_eq!(heirs(5e3, &["a1"], &["b7"]), ["b7"]);
+fn other_replacements_leave_the_writers_spread_over_the_zones() {
+    assert_eq!(replacements(5e3, &["a1", "b1", "c1"], &["b7", "b8", "c9"]), ["-", "b7", "c9"]);
+    assert_eq!(replacements(5e3, &["a1", "a2", "b1"], &["c7", "c8", "b9"]), ["c7", "-", "b9"]);
+    assert_eq!(replacements(5e3, &["a1"], &["b7"]), ["b7"]);
 }
 
 #[test]
-fn the_writers_of_a_quiet_cluster_need_no_heirs() {
-    assert_eq!(heirs(500.0, &["a1", "a2"], &["a1", "a2"]), ["-", "-"]);
+fn the_writers_of_a_quiet_cluster_need_no_replacements() {
+    assert_eq!(replacements(500.0, &["a1", "a2"], &["a1", "a2"]), ["-", "-"]);
 }
 
 #[test]
-fn a_writer_without_cpu_for_a_backlog_waits_for_as_many_heirs_as_it_may_have() {
-    assert_eq!(heirs(90e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1 c1", "-"]);
-    assert_eq!(heirs(35e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1", "b1"]);
+fn a_writer_without_cpu_for_a_backlog_waits_for_as_many_replacements_as_it_may_have() {
+    assert_eq!(replacements(90e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1 c1", "-"]);
+    assert_eq!(replacements(35e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1", "b1"]);
 }
