@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use freshet_core::cluster::failover::is_mass_failure;
 use freshet_core::cluster::failure_detector::{fit_nodes, heartbeat_interval};
 use freshet_core::cluster::writers::{self, Demand, FAILOVER_SPREAD, WriterCount};
 use freshet_core::cluster::{ClusterMap, Command, placement};
@@ -128,10 +129,32 @@ impl Coordinator {
 
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
         let heartbeats = self.failure_detector.heartbeats();
+        let (now, stopped) = (self.context.host.now(), self.expected_nodes.stopped());
+        let replacements = stopped.announce_replacements(
+            map,
+            &heartbeats,
+            self.expected_nodes.most_replacements(),
+        );
+        if !replacements.is_empty() {
+            return Some(Command::ChangePlans(replacements));
+        }
+        let awaiting_replacements = self.expected_nodes.awaiting_replacements(map, now);
+        // The replacements that have not come by now are not expected, and their writers' shards go to the others.
+        let is_overdue =
+            awaiting_replacements.is_empty() && !stopped.without_replacements(map).is_empty();
+        if !is_overdue && !is_mass_failure(map) {
+            return None;
+        }
         let wanted = self.expected_nodes.writers() * FAILOVER_SPREAD;
-        let expected = self.expected_nodes.at(self.context.host.now()).min(wanted);
+        let expected = if is_overdue { 1 } else { self.expected_nodes.at(now).min(wanted) };
         let writers = self.context.config.writers(map, wanted);
-        balancer::place_after_mass_failure(map, &heartbeats, writers, expected)
+        balancer::place_after_mass_failure(
+            map,
+            &heartbeats,
+            writers,
+            expected,
+            &awaiting_replacements,
+        )
     }
 
     /// On the next oldest nodes, assigns the shards that the coordinator has left free, since the
