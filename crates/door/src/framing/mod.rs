@@ -19,15 +19,7 @@
 mod head;
 mod hpack;
 mod http1;
-#[cfg(not(feature = "h2"))]
 mod http2;
-#[cfg(feature = "h2")]
-#[path = "http2_library.rs"]
-mod http2;
-#[cfg(feature = "h2")]
-#[path = "http2/mod.rs"]
-#[allow(dead_code)]
-mod http2_by_hand;
 mod name;
 mod output;
 mod response;
@@ -113,8 +105,6 @@ pub struct Input<'a> {
     position: usize,
     head: &'a mut Head,
     hpack: &'a mut hpack::Scratch,
-    #[cfg(feature = "h2")]
-    library_body: Bytes,
 }
 
 /// A position in the bytes of an [`Input`].
@@ -232,27 +222,13 @@ impl Connection {
         let (mut kept, mut position) =
             (std::mem::take(&mut self.kept), std::mem::take(&mut self.kept_from));
         if kept.is_empty() {
-            return Input {
-                bytes: Cow::Borrowed(plain),
-                position,
-                head,
-                hpack,
-                #[cfg(feature = "h2")]
-                library_body: Bytes::new(),
-            };
+            return Input { bytes: Cow::Borrowed(plain), position, head, hpack };
         }
         if !plain.is_empty() {
             kept.drain(..std::mem::take(&mut position));
             kept.extend_from_slice(plain);
         }
-        Input {
-            bytes: Cow::Owned(kept),
-            position,
-            head,
-            hpack,
-            #[cfg(feature = "h2")]
-            library_body: Bytes::new(),
-        }
+        Input { bytes: Cow::Owned(kept), position, head, hpack }
     }
 
     /// Decodes up to the next event. When it returns `None`, it has kept what is left of `input`.
@@ -260,23 +236,6 @@ impl Connection {
         let mut cursor = Cursor { bytes: &input.bytes, position: input.position };
         let step = self.next_step(&mut cursor, input.head, input.hpack);
         input.position = cursor.position;
-        #[cfg(feature = "h2")]
-        if let (Protocol::Http2(http2), Step::Request { .. } | Step::Body { .. }) =
-            (&mut self.protocol, &step)
-        {
-            input.library_body = std::mem::take(&mut http2.body);
-            return Some(match step {
-                Step::Request { id, body } => Event::Request {
-                    id,
-                    head: input.head,
-                    body: body.map(|_| &input.library_body[..]),
-                },
-                Step::Body { id, is_last, .. } => {
-                    Event::Body { id, bytes: &input.library_body, is_last }
-                }
-                _ => unreachable!(),
-            });
-        }
         Some(match step {
             Step::Request { id, body } => {
                 Event::Request { id, head: input.head, body: body.map(|body| &input.bytes[body]) }
