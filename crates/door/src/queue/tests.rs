@@ -82,9 +82,9 @@ fn a_line_waits_for_each_of_its_refused_requests_in_whatever_order_they_come_bac
         queue.push(entry(1, counter), counter, at(ms));
         take(&mut queue, 9, at(ms + 100))
     };
-    assert_eq!(come_back(3, 0), []);
+    assert!(come_back(3, 0).is_empty());
     assert_eq!(come_back(0, 100), [0]);
-    assert_eq!(come_back(2, 200), []);
+    assert!(come_back(2, 200).is_empty());
     assert_eq!(come_back(1, 300), [1, 2, 3]);
     assert_eq!(come_back(5, 400), [5]);
 }
