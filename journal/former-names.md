@@ -16,5 +16,5 @@ Older entries use these words, and [those that flags and metrics keep](../docs/g
 | archive; reel; census; mint | run reader; table stream; list scan; object ID allocator |
 | catalog; ledger; books; holdings | metadata client; metadata snapshot; commit state; owned shards |
 | base; life; brake; pulse; lane, of threads | node context; supervisor; fatal signal; pause detector; thread pool |
-| door; gate; wicket; lobby | router; authenticator; auth cache; unauthenticated connections |
+| door (before it named a crate); gate; wicket; lobby | router; authenticator; auth cache; unauthenticated connections |
 | scales; pan; lot | load model; node load; rendezvous score |

@@ -31,7 +31,6 @@ const RETIRED_IN_NAMES: &[(&str, &str)] = &[
     ("calendar", "sweep schedule"),
     ("catalog", "metadata client"),
     ("census", "list scan"),
-    ("door", "router"),
     ("elsewhere", "not owner"),
     ("fate", "in-doubt write"),
     ("gate", "authenticator"),
