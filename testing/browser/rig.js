@@ -18,8 +18,8 @@ export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 export const program = (name) =>
   resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug", name);
 
-export function scratch() {
-  const folder = mkdtempSync(resolve(tmpdir(), "freshet-browser-"));
+export function scratch(parent = tmpdir()) {
+  const folder = mkdtempSync(resolve(parent, "freshet-browser-"));
   process.on("exit", () => rmSync(folder, { recursive: true, force: true }));
   return folder;
 }

@@ -15,7 +15,7 @@ import { scratch, until } from "../browser/rig.js";
 import { range, startHaproxy, startNginx } from "./rig.js";
 
 // Each balancer adds a listener, which ends it with this process.
-process.setMaxListeners(20);
+process.setMaxListeners(40);
 
 const EMPTY_HTTP2_SETTINGS = Buffer.from([0, 0, 0, 4, 0, 0, 0, 0, 0]);
 

@@ -66,9 +66,11 @@ export async function startHaproxy(test, cluster, edit = (settings) => settings)
 /** Starts nginx with deploy/nginx.conf, as `edit` changes it, and returns its URL. */
 export async function startNginx(test, cluster, edit = (settings) => settings) {
   const address = `${OWN_HOST}:${nextPort++}`;
+  const inMemory = scratch(existsSync("/dev/shm") ? "/dev/shm" : undefined);
+  chmodSync(inMemory, 0o755);
   const settings = deployed("nginx.conf", cluster)
     .replace(/10\.0\.0\.(\d):4438/g, (_, number) => new URL(cluster.nodes[number - 1].admin_url).host)
-    .replace("/var/cache/nginx-freshet", "checks")
+    .replace("/run/nginx-freshet", resolve(inMemory, "checks"))
     .replace("listen 4437;", `listen ${address}; add_header Served-By $upstream_addr;`);
   const folder = scratch();
   // Started by root, nginx gives its workers to another user, who keeps large bodies here.
