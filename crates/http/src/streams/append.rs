@@ -2,7 +2,7 @@
 
 use freshet_core::StreamName;
 use freshet_core::batch::{Invalid, check_annotate};
-use freshet_core::stream::{Ack, Append, Expiry, Op, Terms};
+use freshet_core::stream::{Ack, Append, Expiry, Op, Stamp, Terms};
 use freshet_door::framing::Name;
 use http::StatusCode;
 
@@ -63,6 +63,10 @@ impl AppendRequest {
             ..Terms::requiring(if_next)
         };
         Ok(Self { append, has_content_type, terms })
+    }
+
+    pub fn stamp(&self) -> Option<&Stamp> {
+        self.append.stamp.as_ref()
     }
 
     /// The call that appends the body's records.
