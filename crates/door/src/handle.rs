@@ -1,16 +1,23 @@
-//! What can be done with a request from outside its door's turn.
+//! What can be done with a request from outside its door's turn, and the memory that a pool may reclaim by ending it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use freshet_admission::{Admission, ClientPool, MemoryPermit};
-use freshet_host::ThreadPool;
+use freshet_admission::{Admission, ClientPool, Holder, MemoryPermit, Registration, Tenant};
+use freshet_host::{Instant, ThreadPool};
 use futures::future::{AbortHandle, Abortable};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::WaitForCancellationFuture;
 
-use crate::mailbox::Order;
-use crate::memory::{ConnectionStatus, Eviction};
-use crate::{Body, BodyError, EvictableMemory, RequestId};
+use crate::mailbox::{ConnectionStatus, Order};
+use crate::timing::EVICTION_GRACE;
+use crate::{Body, BodyError, RequestId};
+
+/// The bytes that a transfer must move to count as progress, so that a trickle (slowloris) does not
+/// keep it alive.
+const PROGRESS_BYTES: usize = 64 << 10;
+/// Less memory than this is not counted as a transfer, so that a tail or the answer to an append pays nothing for that.
+const SMALLEST_TRANSFER_BYTES: usize = 16 << 10;
 
 /// A request, for its handler and for other tasks. It is cheap to clone, and may outlast the request.
 #[derive(Clone)]
@@ -76,5 +83,113 @@ impl RequestHandle {
         });
         let order = Order::KeepUntilClosed(self.connection.id(), task.into());
         self.connection.mailbox.post(order);
+    }
+}
+
+/// The memory of a tail, an upload or the unsent part of a response.
+pub struct EvictableMemory {
+    request: RequestHandle,
+    eviction: Eviction,
+    state: Mutex<Transfer>,
+    _registration: Registration,
+}
+
+/// How a request is ended to free its memory. If that has not worked within [`EVICTION_GRACE`], its
+/// connection is closed.
+pub(crate) enum Eviction {
+    RefuseUpload,
+    Abort(AbortHandle),
+    Reset,
+}
+
+struct Transfer {
+    memory: MemoryPermit,
+    /// The second count of a body that is not small.
+    _counted: Option<MemoryPermit>,
+    idle_since: Option<Instant>,
+    moved_bytes: usize,
+    evicted_at: Option<Instant>,
+}
+
+fn count_transfer(memory: &MemoryPermit) -> Option<MemoryPermit> {
+    let (tenant, bytes) = (memory.tenant(), memory.bytes());
+    (bytes >= SMALLEST_TRANSFER_BYTES).then(|| memory.pool().count_transfer(tenant, bytes))
+}
+
+impl EvictableMemory {
+    /// Registers `memory` for eviction with `pool`, which it must be from.
+    pub(crate) fn new(
+        pool: &ClientPool,
+        memory: MemoryPermit,
+        request: RequestHandle,
+        eviction: Eviction,
+    ) -> Arc<Self> {
+        let _counted = count_transfer(&memory);
+        let state =
+            Transfer { memory, _counted, idle_since: None, moved_bytes: 0, evicted_at: None };
+        Arc::new_cyclic(|this: &Weak<Self>| {
+            let _registration = pool.register(this.clone());
+            Self { request, eviction, state: state.into(), _registration }
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.state.lock().memory.bytes()
+    }
+
+    /// Charges more bytes that are in use already. `pool` must be the memory's own.
+    pub(crate) fn grow(&self, pool: &ClientPool, bytes: usize) {
+        let state = &mut *self.state.lock();
+        let (tenant, bytes) = (state.memory.tenant(), state.memory.bytes() + bytes);
+        state.memory.resize(0);
+        state.memory = pool.charge(tenant, bytes);
+        state._counted = count_transfer(&state.memory);
+    }
+
+    /// Starts the idle clock, which only the client's progress resets.
+    pub(crate) fn begin_transfer(&self, now: Instant) {
+        self.state.lock().idle_since = Some(now);
+    }
+
+    pub(crate) fn end_transfer(&self) {
+        self.state.lock().idle_since = None;
+    }
+
+    /// Returns whether enough has moved to count as progress.
+    pub(crate) fn note_moved(&self, bytes: usize, now: Instant) -> bool {
+        let state = &mut *self.state.lock();
+        state.moved_bytes += bytes;
+        let is_progress = state.moved_bytes >= PROGRESS_BYTES;
+        if is_progress {
+            (state.idle_since, state.moved_bytes) = (Some(now), 0);
+        }
+        is_progress
+    }
+}
+
+impl Holder for EvictableMemory {
+    fn usage(&self) -> (Tenant, usize) {
+        let memory = &self.state.lock().memory;
+        (memory.tenant(), memory.bytes())
+    }
+
+    fn idle_since(&self) -> Option<Instant> {
+        let since = self.state.lock().idle_since?;
+        Some(since.max(self.request.connection.attended_since()?))
+    }
+
+    fn evict(&self) {
+        let RequestHandle { connection, request } = &self.request;
+        let now = connection.mailbox.admission.host.now();
+        let evicted_at = *self.state.lock().evicted_at.get_or_insert(now);
+        if now - evicted_at >= EVICTION_GRACE {
+            return connection.evict();
+        }
+        freshet_metrics::count_eviction();
+        match &self.eviction {
+            Eviction::RefuseUpload => connection.mailbox.post(Order::RefuseUpload(*request)),
+            Eviction::Abort(wait) => wait.abort(),
+            Eviction::Reset => connection.mailbox.post(Order::Reset(*request)),
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The door: all that lies between clients' sockets and the API. It knows nothing of streams.
 //!
-//! A [`Port`] accepts connections, and spreads them over one [`Door`] for each request thread. A door works in
+//! A port has [`Doors`], one for each request thread, over which it spreads its connections. A door works in
 //! turns. It reads every socket that is ready, has the [`framing`] decode the bytes, gives the requests to its
 //! [`Application`], lets that collect its answers, and writes once to each connection. So a request needs no future,
 //! task or timer of its own. A rare request can have an [ordinary handler](Door::hand_over) all the same.
@@ -10,32 +10,33 @@
 //! | `port` | Accepts connections, dismisses them, and shuts down |
 //! | `pace` | Runs a door as a task, and decides when its next turn begins |
 //! | `turn` | One turn |
-//! | `door` | The state of connections and requests, and all that the application can do with them |
+//! | `door` | All that can happen to a `connection` and a `request` |
 //! | `ready` | The order in which connections are read |
 //! | `storm` | What becomes of that order when clients retry faster than they can be read |
-//! | `mailbox`, `handle` | How other tasks reach a door |
-//! | `memory` | What the pools of [admission control](freshet_admission) see of clients, and may evict |
+//! | `mailbox`, `handle` | How other tasks reach a door, and how the pools of [admission control](freshet_admission) evict its clients |
 
 mod application;
+mod connection;
 mod door;
 pub mod framing;
 mod handle;
 mod mailbox;
-mod memory;
 mod pace;
 mod port;
 pub mod priority;
 pub mod queue;
 mod ready;
+mod request;
 mod socket;
 mod storm;
 mod timers;
 mod timing;
 mod turn;
+mod values;
 
-pub use application::{Application, Arrival, Body, BodyError, Notice, RequestId};
-pub use door::{Door, PREPAID_BYTES, Response, ResponseBody};
-pub use handle::RequestHandle;
-pub use memory::EvictableMemory;
-pub use port::Port;
+pub use application::Application;
+pub use door::{Door, PREPAID_BYTES};
+pub use handle::{EvictableMemory, RequestHandle};
+pub use port::Doors;
 pub use timing::{EVICTION_GRACE, SHUTDOWN_TIMEOUT, STALL_TIMEOUT, UPLOAD_TIMEOUT};
+pub use values::{Arrival, Body, BodyError, HandlerResponse, Notice, RequestId, ResponseBody};

@@ -1,26 +1,25 @@
-//! How other tasks reach a door: they leave an order, and wake it.
+//! What a door shares with other tasks: they leave an order in its mailbox, and see the status of its connections.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 
-use freshet_admission::Admission;
-use freshet_host::Task;
+use freshet_admission::{Admission, Holder, MemoryPermit, Registration, Tenant};
+use freshet_host::{Instant, Task};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use crate::memory::ConnectionStatus;
 use crate::socket::Socket;
-use crate::{Body, BodyError, RequestId};
+use crate::values::{Body, BodyError, ConnectionId, RequestId};
 
-/// Names one connection at its door. It never names another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct ConnectionId {
-    pub index: u32,
-    pub generation: u32,
-}
+/// The memory that a connection is charged until its first request. It covers the handshake, and the kernel's buffers.
+pub(crate) const NEW_CONNECTION_BYTES: usize = 32 << 10;
+/// The size that eviction assumes for a connection that has sent nothing yet. It is smaller, so a
+/// connection that a client's pool has opened ahead of use is evicted after those that have sent
+/// bytes but no valid token.
+const SILENT_BYTES: usize = 8 << 10;
 
 /// A connection that has been given its memory.
 pub(crate) struct Newcomer {
@@ -147,5 +146,125 @@ impl<F: Fn() -> Order> Wake for PostingWaker<F> {
 
     fn wake_by_ref(self: &Arc<Self>) {
         self.0.post(self.1());
+    }
+}
+
+/// What other threads see of a connection. Its door brings that up to date in each turn that touches the connection.
+pub(crate) struct ConnectionStatus {
+    pub mailbox: Arc<Mailbox>,
+    state: Mutex<StatusState>,
+    /// How many things are [kept until the connection closes](crate::RequestHandle::keep_until_closed).
+    keepers: AtomicUsize,
+    _registration: Registration,
+}
+
+struct StatusState {
+    id: ConnectionId,
+    memory: MemoryPermit,
+    activity: ConnectionActivity,
+}
+
+impl StatusState {
+    fn is_released(&self) -> bool {
+        self.memory.bytes() == 0
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ConnectionActivity {
+    pub has_spoken: bool,
+    /// Since when the whole connection has been waiting for its client. `None` if it is in use.
+    pub idle_since: Option<Instant>,
+    /// Since when a transfer's lack of progress has been the client's fault. `None` while the door does not read.
+    pub attended_since: Option<Instant>,
+}
+
+impl ConnectionStatus {
+    pub fn new(mailbox: &Arc<Mailbox>, memory: MemoryPermit) -> Arc<Self> {
+        let idle_since = Some(mailbox.admission.host.now());
+        let activity = ConnectionActivity { idle_since, ..ConnectionActivity::default() };
+        Arc::new_cyclic(|this: &Weak<Self>| Self {
+            mailbox: mailbox.clone(),
+            state: StatusState { id: ConnectionId::default(), memory, activity }.into(),
+            keepers: 0.into(),
+            _registration: mailbox.admission.connections.register(this.clone()),
+        })
+    }
+
+    pub fn id(&self) -> ConnectionId {
+        self.state.lock().id
+    }
+
+    /// Returns false if the connection has been [shed](Self::shed) on its way to its door.
+    pub fn set_id(&self, id: ConnectionId) -> bool {
+        let state = &mut *self.state.lock();
+        state.id = id;
+        !state.is_released()
+    }
+
+    /// The memory is in use already, so there is no wait: if the pool is overdrawn, it evicts.
+    pub fn update(&self, payer: Tenant, bytes: usize, activity: ConnectionActivity) {
+        let state = &mut *self.state.lock();
+        state.activity = activity;
+        if !state.is_released() && (payer, bytes) != (state.memory.tenant(), state.memory.bytes()) {
+            state.memory.resize(0);
+            state.memory = self.mailbox.admission.connections.charge(payer, bytes);
+        }
+    }
+
+    /// Ends the connection's charge for good.
+    pub fn release(&self) {
+        self.state.lock().memory.resize(0);
+    }
+
+    /// Evicts the connection, and gives its memory to the next without waiting for its door.
+    pub fn shed(&self) {
+        self.release();
+        self.evict();
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.state.lock().is_released()
+    }
+
+    pub fn attended_since(&self) -> Option<Instant> {
+        self.state.lock().activity.attended_since
+    }
+
+    /// Counts a keeper until the result is dropped.
+    pub fn count_keeper(self: &Arc<Self>) -> impl Send + use<> {
+        struct Keeper(Arc<ConnectionStatus>);
+        impl Drop for Keeper {
+            fn drop(&mut self) {
+                self.0.keepers.fetch_sub(1, Relaxed);
+            }
+        }
+        self.keepers.fetch_add(1, Relaxed);
+        Keeper(self.clone())
+    }
+
+    pub fn has_keepers(&self) -> bool {
+        self.keepers.load(Relaxed) > 0
+    }
+}
+
+impl Holder for ConnectionStatus {
+    fn usage(&self) -> (Tenant, usize) {
+        let StatusState { memory, activity, .. } = &*self.state.lock();
+        let most = if activity.has_spoken { usize::MAX } else { SILENT_BYTES };
+        (memory.tenant(), memory.bytes().min(most))
+    }
+
+    fn idle_since(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        state.activity.idle_since.filter(|_| !state.is_released())
+    }
+
+    fn is_connection(&self) -> bool {
+        true
+    }
+
+    fn evict(&self) {
+        self.mailbox.post(Order::Evict(self.id()));
     }
 }

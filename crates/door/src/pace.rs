@@ -10,14 +10,13 @@
 
 use std::future::poll_fn;
 use std::task::Poll;
-use std::time::Duration;
 
 use freshet_host::{Host, Instant, yield_now};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use crate::Application;
-use crate::timing::{BUSY_WINDOW, LONG_TURN};
+use crate::timing::{BUSY_WINDOW, LONG_TURN, UNTIL_NEXT_TICK};
 use crate::turn::Turns;
 
 /// The requests and pieces of responses in one [`BUSY_WINDOW`] from which a door is busy.
@@ -52,7 +51,7 @@ pub(crate) async fn run(mut turns: Turns<impl Application>) {
         }
         // A door whose sockets the runtime cannot watch ticks too.
         if is_busy || turns.door.poller().is_some() && sockets.is_none() {
-            host.sleep(Duration::from_micros(1)).await;
+            host.sleep(UNTIL_NEXT_TICK).await;
             continue;
         }
         if mailbox.is_rung() {

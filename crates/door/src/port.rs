@@ -23,8 +23,7 @@ use tokio::task::{consume_budget, unconstrained};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::mailbox::{Mailbox, Newcomer, Order};
-use crate::memory::{ConnectionStatus, NEW_CONNECTION_BYTES};
+use crate::mailbox::{ConnectionStatus, Mailbox, NEW_CONNECTION_BYTES, Newcomer, Order};
 use crate::socket::{MemorySocket, Socket, watch_with_runtime};
 use crate::timing::{
     ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, NOTE_KEPT_AWAY_EVERY, SHED_CONNECTION_AFTER,
@@ -36,7 +35,7 @@ use crate::{Application, pace, priority};
 type Listener = AsyncFd<mio::net::TcpListener>;
 
 /// The doors of one port. Dropping it closes all of their connections at once.
-pub struct Port {
+pub struct Doors {
     admission: Arc<Admission>,
     first_tenant: Tenant,
     doors: Vec<Arc<Mailbox>>,
@@ -45,7 +44,7 @@ pub struct Port {
     _dismissals: Task<()>,
 }
 
-impl Port {
+impl Doors {
     /// Starts one door for each application. There must be at least one. With no `tls`, the port speaks plain text.
     pub fn open<A: Application>(
         admission: Arc<Admission>,
@@ -238,7 +237,7 @@ impl Port {
     }
 }
 
-impl Drop for Port {
+impl Drop for Doors {
     fn drop(&mut self) {
         self.doors.iter().for_each(|door| door.close());
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use freshet_admission::Tenant;
 
-use crate::mailbox::ConnectionId;
+use crate::values::ConnectionId;
 
 /// The [cost](freshet_admission::cost) of the reads that a tenant gets before the next has its turn.
 const TENANT_QUANTUM: u32 = 400;

@@ -120,7 +120,7 @@ pub(crate) fn watch_with_runtime<T: AsRawFd + Into<OwnedFd>>(file: T) -> io::Res
 
 /// What the poller has reported of one socket.
 #[derive(Clone, Copy)]
-pub(crate) struct Readiness {
+pub(crate) struct SocketReadiness {
     pub index: u32,
     pub is_readable: bool,
     pub is_writable: bool,
@@ -151,7 +151,7 @@ impl Poller {
     }
 
     /// Reports each socket that has become ready since the last call. It does not wait.
-    pub fn take_ready(&mut self, mut report: impl FnMut(Readiness)) {
+    pub fn take_ready(&mut self, mut report: impl FnMut(SocketReadiness)) {
         loop {
             // The call is interrupted only if it waits, and has no other way to fail.
             let _ = self.poll.poll(&mut self.events, Some(Duration::ZERO));
@@ -159,7 +159,7 @@ impl Poller {
             for event in &self.events {
                 count += 1;
                 let has_hung_up = event.is_read_closed() || event.is_error();
-                report(Readiness {
+                report(SocketReadiness {
                     index: event.token().0 as u32,
                     is_readable: event.is_readable() || has_hung_up,
                     is_writable: event.is_writable() || event.is_write_closed(),

@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 use freshet_admission::Tenant;
 use freshet_host::Instant;
 
-use crate::mailbox::ConnectionId;
 use crate::timing::{CANCELLATIONS_WINDOW, REFUSE_BACKLOG_AFTER, STORM_OUTLASTS_ITS_SIGNS_BY};
+use crate::values::ConnectionId;
 
 /// A storm begins when a tenant's clients cancel this many requests in one window, and at least one in so many.
 const FEWEST_CANCELLATIONS: u32 = 500;

@@ -9,6 +9,12 @@ use freshet_admission::Patience;
 /// The time over which a door counts its work, to tell whether it is busy enough to tick.
 pub const BUSY_WINDOW: Duration = Duration::from_millis(8);
 
+/// The sleep until a tick. The runtime rounds it up to its timer's next millisecond.
+pub const UNTIL_NEXT_TICK: Duration = Duration::from_micros(1);
+
+/// How often the `Date` header is made anew.
+pub const RENEW_DATE_EVERY: Duration = Duration::from_millis(100);
+
 /// After a turn of this length the next has enough to do without a tick.
 pub const LONG_TURN: Duration = Duration::from_millis(1);
 
@@ -89,7 +95,7 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 pub const EVICTION_GRACE: Duration = Duration::from_millis(250);
 
 /// How often the progress of a connection's blocked responses is measured, if it has many.
-pub const REVIEW_RESPONSES_EVERY: Duration = Duration::from_millis(100);
+pub const MEASURE_PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
 /// How long a request's body may take to arrive, once it has its memory.
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);

@@ -8,10 +8,11 @@ use freshet_admission::{Tenant, cost};
 use freshet_host::Instant;
 use rustls::ServerConfig;
 
-use crate::door::{Delivery, Reading, Tally};
+use crate::door::{PendingNews, Reading, Tally};
 use crate::framing::{Event, Workspace};
-use crate::mailbox::{ConnectionId, Mailbox};
+use crate::mailbox::Mailbox;
 use crate::timing::{HANDSHAKE_SLICE, NOTE_KEPT_AWAY_EVERY};
+use crate::values::ConnectionId;
 use crate::{Application, Door, RequestId};
 
 /// The most bytes of one read.
@@ -203,11 +204,11 @@ fn take_piece(
 }
 
 fn deliver(door: &mut Door, application: &mut impl Application) {
-    while let Some(delivery) = door.next_delivery() {
-        match delivery {
-            Delivery::Notice(request, notice) => application.notice(door, request, notice),
-            Delivery::Body(request, body) => application.body(door, request, body),
-            Delivery::KeptAway => application.note_kept_away(NOTE_KEPT_AWAY_EVERY),
+    while let Some(news) = door.next_news() {
+        match news {
+            PendingNews::Notice(request, notice) => application.notice(door, request, notice),
+            PendingNews::Body(request, body) => application.body(door, request, body),
+            PendingNews::KeptAway => application.note_kept_away(NOTE_KEPT_AWAY_EVERY),
         }
     }
 }

@@ -56,7 +56,7 @@ pub async fn serve(port: Port, node: Node, webhooks: WebhookTargets, closing: Ca
         is_encrypted: tls.is_some(),
     };
     let doors = ClientDoor::all(router, node.config().threads, COST_PER_TURN);
-    let serving = freshet_door::Port::open(admission, tls, doors).serve(listener, closing.clone());
+    let serving = freshet_door::Doors::open(admission, tls, doors).serve(listener, closing.clone());
     match tenants {
         Some(tenants) => tenancy::keep_accounts(tenants, node, closing, serving).await,
         None => serving.await,
@@ -69,7 +69,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
 }
 
 /// The clients' port without a listener or authentication, for tests and the fuzzer.
-pub struct MemoryPort(freshet_door::Port);
+pub struct MemoryPort(freshet_door::Doors);
 
 impl MemoryPort {
     /// Each of the `doors` begins requests of this [cost](freshet_admission::cost) in a turn. A low one stands for a slow machine.
@@ -93,7 +93,7 @@ impl MemoryPort {
             hosts: AllowedHosts::Any,
             is_encrypted: false,
         };
-        Self(freshet_door::Port::open(
+        Self(freshet_door::Doors::open(
             admission,
             None,
             ClientDoor::all(router, doors, cost_per_turn),

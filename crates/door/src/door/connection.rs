@@ -1,25 +1,25 @@
 //! A connection's life at its door: when it is read and written, what it is charged, and when it ends.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_host::{Instant, Task};
 use http::Version;
 
 use super::Door;
-use crate::framing::{self, Head, Limits};
-use crate::mailbox::{ConnectionId, Newcomer, Order};
-use crate::memory::{Activity, ConnectionStatus, NEW_CONNECTION_BYTES};
-use crate::socket::{BoundedWriter, Poller, Readiness, Socket};
+use crate::connection::{ConnectionPhase, DoorConnection};
+use crate::framing::{self, Limits};
+use crate::mailbox::{Newcomer, Order};
+use crate::socket::{Poller, Socket, SocketReadiness};
 use crate::timers::Timer;
 use crate::timing::{
     ACCEPT_BACKLOG_LASTS, CLOSE_TIMEOUT, HANDSHAKES_BACKLOGGED_AFTER, IDLE_TIMEOUT, LINGER,
     NOTE_KEPT_AWAY_EVERY, REFUSE_BACKLOG_AFTER, SHUTDOWN_GRACE, STALL_TIMEOUT,
     TLS_HANDSHAKE_TIMEOUT,
 };
-use crate::{Arrival, RequestId};
+use crate::values::ConnectionId;
 
 const LIMITS: Limits = Limits {
     // Any more wait in the client. A gateway with more tails opens more connections, which also spreads them over
@@ -27,14 +27,6 @@ const LIMITS: Limits = Limits {
     open_requests: 4096,
     body_window_bytes: 256 << 10,
 };
-/// What a connection that has shown a valid token is charged besides what it holds. It covers the kernel's socket.
-const CONNECTION_BYTES: usize = 8 << 10;
-/// A connection's charge is a multiple of this, so that it seldom changes.
-const CHARGE_STEP_BYTES: usize = 4 << 10;
-/// What a connection is charged for each place in its table of requests.
-const REQUEST_SLOT_BYTES: usize = 256;
-/// The most output that is charged to a connection. The rest is its responses'.
-const OWN_OUTPUT_BYTES: usize = 320 << 10;
 /// The bytes that one turn writes, if it has no more connections to write than leaves each the least.
 const TURN_WRITE_BYTES: usize = 1 << 20;
 const LEAST_WRITE_BYTES: usize = 64 << 10;
@@ -42,72 +34,6 @@ const LEAST_WRITE_BYTES: usize = 64 << 10;
 const LINGER_BYTES: usize = 256 << 10;
 /// A connection that has sent no more than this is too quiet to be refused in a storm.
 const QUIET_BYTES: usize = 4 << 10;
-/// More requests at once than this, none of which has a valid token, are a flood.
-const FLOOD_REQUESTS: u32 = 16;
-
-pub(super) struct Connection {
-    generation: u32,
-    socket: Socket,
-    pub framing: framing::Connection,
-    pub status: Arc<ConnectionStatus>,
-    phase: Phase,
-    group: u8,
-    /// The index of each request that is open, or whose response waits for the client.
-    pub requests: foldhash::HashMap<framing::RequestId, u32>,
-    pub live_responses: u32,
-    /// The requests whose responses have been blocked since the last review.
-    pub blocked: Vec<RequestId>,
-    pub reviewed_at: Instant,
-    /// The tenant that is charged for the connection.
-    pub payer: Tenant,
-    /// The tenant of its latest request, in whose turn it is read.
-    reader: Tenant,
-    /// Whether the socket may have bytes, or its end.
-    is_readable: bool,
-    has_hung_up: bool,
-    /// Since when the connection has waited to be read, while it is in a queue for that and during its read.
-    queued_at: Option<Instant>,
-    /// Since when it has had unread input without a break.
-    behind_since: Option<Instant>,
-    /// Whether its further requests are [refused unread](crate::storm).
-    is_refused: bool,
-    is_touched: bool,
-    has_spoken: bool,
-    has_written: bool,
-    has_had_request: bool,
-    was_inside_head: bool,
-    /// The requests of this turn, and whether there have ever been more than [`FLOOD_REQUESTS`].
-    turn_requests: u32,
-    has_flooded: bool,
-    /// The bytes of small pieces since the last write.
-    pub given_bytes: usize,
-    /// Since when the socket has taken nothing.
-    full_since: Option<Instant>,
-    /// The uploads for whose sake the connection is not read, and when that number last changed.
-    pauses: u32,
-    paused_at: Instant,
-    /// Until then, no upload that shares the connection may pause it to wait for memory.
-    pub unpaused_until: Instant,
-    backlog_until: Instant,
-    last_read: Instant,
-    /// When a request or a response last made progress.
-    pub last_used: Instant,
-    /// When the connection was opened, or last ended a request with a valid token.
-    last_served: Instant,
-    kept: Vec<Task<()>>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Phase {
-    Open,
-    /// It takes no more requests, and ends when it has answered the open ones.
-    Closing,
-    /// It has closed its side, and has thrown away this many bytes since.
-    Lingering(usize),
-    /// It is removed at the end of this turn.
-    Broken,
-}
-
 /// A connection whose turn it is to be read.
 pub(crate) struct Reading {
     pub id: ConnectionId,
@@ -119,126 +45,6 @@ pub(crate) struct Reading {
 pub(crate) struct Tally {
     pub requests: u32,
     pub cancelled_reads: u32,
-}
-
-impl Connection {
-    pub fn note_tenant(&mut self, tenant: Tenant) {
-        self.reader = tenant;
-        self.payer = match self.payer {
-            payer if tenant == payer || tenant == Tenant::UNAUTHENTICATED => payer,
-            Tenant::UNAUTHENTICATED => tenant,
-            _ => Tenant::DEFAULT,
-        };
-    }
-
-    pub fn add_request(
-        &mut self,
-        stream: framing::RequestId,
-        index: u32,
-        head: &Head,
-        now: Instant,
-    ) -> Arrival {
-        self.requests.insert(stream, index);
-        (self.has_had_request, self.was_inside_head, self.last_used) = (true, false, now);
-        self.turn_requests += 1;
-        self.has_flooded |= self.turn_requests.max(self.requests.len() as u32) > FLOOD_REQUESTS;
-        Arrival {
-            received_at: self.queued_at.unwrap_or(now),
-            is_multiplexed: head.version() == Version::HTTP_2,
-            is_alone: self.requests.len() == 1,
-            has_accept_backlog: now < self.backlog_until,
-            declared_bytes: head.declared_bytes(),
-        }
-    }
-
-    pub fn remove_request(&mut self, stream: framing::RequestId, is_live: bool, now: Instant) {
-        self.requests.remove(&stream);
-        self.live_responses -= u32::from(is_live);
-        self.last_used = now;
-        if !self.is_anonymous() {
-            self.last_served = now;
-        }
-    }
-
-    pub fn count_pause(&mut self, is_pausing: bool, now: Instant) {
-        self.pauses = if is_pausing { self.pauses + 1 } else { self.pauses - 1 };
-        self.paused_at = now;
-    }
-
-    fn is_anonymous(&self) -> bool {
-        self.payer == Tenant::UNAUTHENTICATED
-    }
-
-    /// Whether a storm of its tenant holds it back.
-    fn heeds_storms(&self) -> bool {
-        !self.is_refused && self.framing.version() == Some(Version::HTTP_2)
-    }
-
-    /// Whether its next read costs a signature.
-    fn awaits_signature(&self) -> bool {
-        !self.has_written && self.phase == Phase::Open && self.framing.is_handshaking()
-    }
-
-    fn may_read_socket(&self) -> bool {
-        match self.phase {
-            Phase::Open | Phase::Closing => self.pauses == 0 && self.framing.wants_input(),
-            Phase::Lingering(_) => true,
-            Phase::Broken => false,
-        }
-    }
-
-    fn has_events(&self) -> bool {
-        matches!(self.phase, Phase::Open | Phase::Closing)
-            && self.pauses == 0
-            && self.framing.has_events()
-    }
-
-    /// Writes about `budget_bytes` at most.
-    pub fn write(&mut self, budget_bytes: usize, now: Instant) {
-        self.given_bytes = 0;
-        if !self.may_write() {
-            return;
-        }
-        let mut writer = BoundedWriter { socket: &mut self.socket, budget_bytes, is_full: false };
-        match self.framing.write_to(&mut writer) {
-            Ok(bytes) => self.has_written |= bytes > 0,
-            Err(_) => self.phase = Phase::Broken,
-        }
-        self.full_since = writer.is_full.then_some(now);
-    }
-
-    fn may_write(&self) -> bool {
-        self.full_since.is_none()
-            && matches!(self.phase, Phase::Open | Phase::Closing)
-            && self.framing.wants_write()
-    }
-
-    /// Tells the pools what the connection holds, and whether it is waiting for its client.
-    fn publish(&mut self) {
-        if self.requests.capacity() > 64 && self.requests.len() < self.requests.capacity() / 8 {
-            self.requests.shrink_to(2 * self.requests.len());
-        }
-        let is_proven = self.has_had_request && !self.is_anonymous();
-        let base_bytes =
-            if is_proven { CONNECTION_BYTES } else { NEW_CONNECTION_BYTES - CHARGE_STEP_BYTES };
-        let output_bytes =
-            self.full_since.map_or(0, |_| self.framing.unsent_bytes().min(OWN_OUTPUT_BYTES));
-        let held_bytes = self.framing.held_bytes()
-            + output_bytes
-            + self.requests.capacity() * REQUEST_SLOT_BYTES;
-        let idle_since = if self.is_anonymous() && self.has_flooded {
-            // It counts as stalled from the start, or honest connections would be evicted to make room for its first second.
-            Some(Instant::default())
-        } else if self.is_anonymous() || self.requests.is_empty() && self.queued_at.is_none() {
-            Some(self.last_served)
-        } else {
-            self.full_since
-        };
-        let attended_since = self.full_since.or((self.pauses == 0).then_some(self.paused_at));
-        let activity = Activity { has_spoken: self.has_spoken, idle_since, attended_since };
-        let bytes = (base_bytes + held_bytes.max(1)).next_multiple_of(CHARGE_STEP_BYTES);
-        self.status.update(self.payer, bytes, activity);
-    }
 }
 
 impl Door {
@@ -261,8 +67,12 @@ impl Door {
                 true
             }
         };
-        let phase = if status.set_id(id) && is_watched { Phase::Open } else { Phase::Broken };
-        self.connections.insert(Box::new(Connection {
+        let phase = if status.set_id(id) && is_watched {
+            ConnectionPhase::Open
+        } else {
+            ConnectionPhase::Broken
+        };
+        self.connections.insert(Box::new(DoorConnection {
             generation: id.generation,
             socket,
             framing: framing::Connection::new(LIMITS, self.tls.clone()),
@@ -272,7 +82,7 @@ impl Door {
             requests: foldhash::HashMap::default(),
             live_responses: 0,
             blocked: Vec::new(),
-            reviewed_at: now,
+            measured_at: now,
             payer: self.first_tenant,
             reader: self.first_tenant,
             is_readable: false,
@@ -307,7 +117,7 @@ impl Door {
         self.touch(index);
     }
 
-    fn connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+    fn connection(&mut self, id: ConnectionId) -> Option<&mut DoorConnection> {
         let connection = self.connections.get_mut(id.index as usize)?;
         (connection.generation == id.generation).then_some(connection)
     }
@@ -328,7 +138,7 @@ impl Door {
 
     pub(super) fn note_ready_in_memory(&mut self, id: ConnectionId) {
         if self.connection(id).is_some() {
-            self.note_ready(Readiness {
+            self.note_ready(SocketReadiness {
                 index: id.index,
                 is_readable: true,
                 is_writable: true,
@@ -339,7 +149,7 @@ impl Door {
 
     fn note_ready(
         &mut self,
-        Readiness { index, is_readable, is_writable, has_hung_up }: Readiness,
+        SocketReadiness { index, is_readable, is_writable, has_hung_up }: SocketReadiness,
     ) {
         let Some(connection) = self.connections.get_mut(index as usize) else { return };
         connection.is_readable |= is_readable;
@@ -358,7 +168,7 @@ impl Door {
             && (connection.awaits_signature()
                 || !connection.may_read_socket() && !connection.has_events())
         {
-            connection.phase = Phase::Broken;
+            connection.phase = ConnectionPhase::Broken;
         }
         let has_input =
             connection.is_readable && connection.may_read_socket() || connection.has_events();
@@ -397,7 +207,7 @@ impl Door {
     pub(crate) fn pop_handshake(&mut self) -> Option<ConnectionId> {
         let &(oldest, since) = self.handshakes.front()?;
         let waited =
-            self.connection(oldest).is_some().then(|| self.now - since).unwrap_or_default();
+            if self.connection(oldest).is_some() { self.now - since } else { Duration::ZERO };
         if waited >= NOTE_KEPT_AWAY_EVERY / 2 {
             self.note_kept_away();
         }
@@ -427,7 +237,9 @@ impl Door {
         connection.is_refused = true;
         connection.framing.close();
         self.storms.note_refusal(connection.reader, now);
-        self.note_kept_away();
+        if connection.reader != Tenant::UNAUTHENTICATED {
+            self.note_kept_away();
+        }
         true
     }
 
@@ -448,18 +260,23 @@ impl Door {
                     count < buffer.len() && connection.socket.reports_after_short_read();
                 connection.is_readable = !is_drained || connection.has_hung_up;
                 (connection.has_spoken, connection.last_read) = (true, self.now);
-                let Phase::Lingering(discarded) = connection.phase else { return Some(count) };
+                let ConnectionPhase::Lingering(discarded) = connection.phase else {
+                    return Some(count);
+                };
                 let is_too_much =
                     discarded + count > LINGER_BYTES && !connection.status.has_keepers();
-                connection.phase =
-                    if is_too_much { Phase::Broken } else { Phase::Lingering(discarded + count) };
+                connection.phase = if is_too_much {
+                    ConnectionPhase::Broken
+                } else {
+                    ConnectionPhase::Lingering(discarded + count)
+                };
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => connection.is_readable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             // A client that has closed its side has given up. It still gets what has been answered already.
             Ok(0) | Err(_) => {
                 connection.write(LEAST_WRITE_BYTES, self.now);
-                connection.phase = Phase::Broken;
+                connection.phase = ConnectionPhase::Broken;
             }
         }
         None
@@ -476,7 +293,7 @@ impl Door {
         let joins_storm =
             || connection.heeds_storms() && self.storms.has_storm(connection.reader, self.now);
         connection.pauses == 0
-            && connection.phase != Phase::Broken
+            && connection.phase != ConnectionPhase::Broken
             && (connection.reader == tenant || !joins_storm())
     }
 
@@ -493,8 +310,8 @@ impl Door {
     /// Ends all requests of a connection whose client has broken the protocol. The framing still tells it why.
     pub(crate) fn fail_connection(&mut self, index: u32) {
         let connection = &mut self.connections[index as usize];
-        if connection.phase == Phase::Open {
-            connection.phase = Phase::Closing;
+        if connection.phase == ConnectionPhase::Open {
+            connection.phase = ConnectionPhase::Closing;
         }
         self.lose_requests(index);
     }
@@ -505,9 +322,11 @@ impl Door {
     }
 
     pub(super) fn evict_connection(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.connection(id).filter(|it| it.phase != Phase::Broken) {
+        if let Some(connection) =
+            self.connection(id).filter(|it| it.phase != ConnectionPhase::Broken)
+        {
             freshet_metrics::count_eviction();
-            connection.phase = Phase::Broken;
+            connection.phase = ConnectionPhase::Broken;
             self.touch(id.index);
         }
     }
@@ -547,21 +366,29 @@ impl Door {
             && !connection.framing.is_inside_head()
             && !connection.framing.is_discarding();
         let (due, next_phase) = match connection.phase {
-            Phase::Open if connection.framing.is_handshaking() => (now, Phase::Broken),
-            Phase::Open if self.is_shutting_down => (now, Phase::Closing),
-            _ if is_live => (now + STALL_TIMEOUT, connection.phase),
-            Phase::Open if is_between_requests => {
-                (connection.last_used + IDLE_TIMEOUT, Phase::Closing)
+            ConnectionPhase::Open if connection.framing.is_handshaking() => {
+                (now, ConnectionPhase::Broken)
             }
-            Phase::Open => (connection.last_used + STALL_TIMEOUT, Phase::Closing),
-            Phase::Closing => (connection.last_used + CLOSE_TIMEOUT, Phase::Broken),
-            Phase::Lingering(_) | Phase::Broken => (now, Phase::Broken),
+            ConnectionPhase::Open if self.is_shutting_down => (now, ConnectionPhase::Closing),
+            _ if is_live => (now + STALL_TIMEOUT, connection.phase),
+            ConnectionPhase::Open if is_between_requests => {
+                (connection.last_used + IDLE_TIMEOUT, ConnectionPhase::Closing)
+            }
+            ConnectionPhase::Open => {
+                (connection.last_used + STALL_TIMEOUT, ConnectionPhase::Closing)
+            }
+            ConnectionPhase::Closing => {
+                (connection.last_used + CLOSE_TIMEOUT, ConnectionPhase::Broken)
+            }
+            ConnectionPhase::Lingering(_) | ConnectionPhase::Broken => {
+                (now, ConnectionPhase::Broken)
+            }
         };
         if now < due {
             return self.timers.set(Timer::Connection(index), due.min(now + STALL_TIMEOUT));
         }
         connection.phase = next_phase;
-        if next_phase == Phase::Closing {
+        if next_phase == ConnectionPhase::Closing {
             connection.framing.close();
         }
         self.timers.set(Timer::Connection(index), now + CLOSE_TIMEOUT);
@@ -574,7 +401,7 @@ impl Door {
         let budget_bytes = (TURN_WRITE_BYTES / touched.len().max(1)).max(LEAST_WRITE_BYTES);
         touched.retain(|&index| {
             let phase = self.settle(index, budget_bytes);
-            if phase == Phase::Broken {
+            if phase == ConnectionPhase::Broken {
                 self.remove_connection(index);
                 on_removal(index);
                 return false;
@@ -587,7 +414,7 @@ impl Door {
         self.touched = touched;
     }
 
-    fn settle(&mut self, index: u32, budget_bytes: usize) -> Phase {
+    fn settle(&mut self, index: u32, budget_bytes: usize) -> ConnectionPhase {
         let (connection, now) = (&mut *self.connections[index as usize], self.now);
         connection.write(budget_bytes, now);
         connection.turn_requests = 0;
@@ -596,18 +423,21 @@ impl Door {
             connection.last_used = now;
         }
         connection.was_inside_head = is_inside_head;
-        if matches!(connection.phase, Phase::Open | Phase::Closing)
+        if matches!(connection.phase, ConnectionPhase::Open | ConnectionPhase::Closing)
             && connection.framing.is_finished()
         {
             let until = connection.last_read + LINGER;
             let is_kept = connection.status.has_keepers() && !self.is_shutting_down;
-            connection.phase =
-                if now < until || is_kept { Phase::Lingering(0) } else { Phase::Broken };
+            connection.phase = if now < until || is_kept {
+                ConnectionPhase::Lingering(0)
+            } else {
+                ConnectionPhase::Broken
+            };
             connection.socket.close_own_side();
             self.timers.set(Timer::Connection(index), until);
             self.lose_requests(index);
         }
-        self.review_responses(index);
+        self.measure_progress(index);
         self.queue_for_reading(index);
         let connection = &mut self.connections[index as usize];
         connection.publish();

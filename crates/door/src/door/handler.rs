@@ -3,73 +3,29 @@
 //! A handler is polled in its door's turns, and first when its head has been decoded. So a connection's requests
 //! begin in their order.
 
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 
-use bytes::Bytes;
 use freshet_admission::cost;
-use futures::future::BoxFuture;
-use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 
-use super::{Door, Stage};
-use crate::framing::ResponseHead;
+use super::Door;
 use crate::mailbox::Order;
+use crate::request::{Handler, HandlerWork, Stage};
 use crate::timers::Timer;
-use crate::{RequestHandle, RequestId};
+use crate::{HandlerResponse, RequestHandle, RequestId, ResponseBody};
 
 /// The most pieces that are taken from a streaming body at once, before other requests have their turn.
 const PIECES_AT_ONCE: usize = 32;
-
-/// What an ordinary handler answers.
-pub struct Response {
-    pub head: ResponseHead,
-    pub body: ResponseBody,
-}
-
-pub enum ResponseBody {
-    Full(Bytes),
-    /// A whole body that lies in several buffers.
-    Pieces(Vec<Bytes>),
-    /// A body that is produced over time. It is polled only while its client takes what it has produced.
-    Streaming(BoxStream<'static, Bytes>),
-}
-
-impl Default for ResponseBody {
-    fn default() -> Self {
-        Self::Full(Bytes::new())
-    }
-}
-
-impl ResponseBody {
-    /// `None` for a body that is produced over time.
-    pub fn size(&self) -> Option<usize> {
-        match self {
-            Self::Full(bytes) => Some(bytes.len()),
-            Self::Pieces(pieces) => Some(pieces.iter().map(Bytes::len).sum()),
-            Self::Streaming(_) => None,
-        }
-    }
-}
-
-pub(super) struct Handler {
-    work: Work,
-    waker: Waker,
-}
-
-enum Work {
-    Responding(BoxFuture<'static, Response>),
-    Streaming(BoxStream<'static, Bytes>),
-}
 
 impl Door {
     /// Passes a request whose response has not begun to an ordinary handler. The handler is dropped if the client
     /// cancels the request.
     pub fn hand_over<F>(&mut self, request: RequestId, handler: impl FnOnce(RequestHandle) -> F)
     where
-        F: Future<Output = Response> + Send + 'static,
+        F: Future<Output = HandlerResponse> + Send + 'static,
     {
         let Some(handle) = self.handle(request) else { return };
-        let work = Work::Responding(handler(handle).boxed());
+        let work = HandlerWork::Responding(handler(handle).boxed());
         let waker = self.mailbox.waker(move || Order::Poll(request));
         self.requests[request.index()].stage = Stage::Handler(Some(Handler { work, waker }.into()));
         self.timers.clear(Timer::Deadline(request.index));
@@ -103,8 +59,9 @@ impl Door {
         let mut pieces_left = PIECES_AT_ONCE;
         loop {
             match work {
-                Work::Responding(responding) => {
-                    let Response { head, body } = std::task::ready!(responding.poll_unpin(context));
+                HandlerWork::Responding(responding) => {
+                    let HandlerResponse { head, body } =
+                        std::task::ready!(responding.poll_unpin(context));
                     match body {
                         ResponseBody::Full(bytes) => {
                             self.respond_shared(request, &head, &mut [bytes])
@@ -114,18 +71,18 @@ impl Door {
                         }
                         ResponseBody::Streaming(pieces) => {
                             self.send_head(request, &head, None);
-                            *work = Work::Streaming(pieces);
+                            *work = HandlerWork::Streaming(pieces);
                             continue;
                         }
                     }
                     return Poll::Ready(());
                 }
-                Work::Streaming(_) if !self.has_room(request) => return Poll::Pending,
-                Work::Streaming(_) if pieces_left == 0 => {
+                HandlerWork::Streaming(_) if !self.has_room(request) => return Poll::Pending,
+                HandlerWork::Streaming(_) if pieces_left == 0 => {
                     waker.wake_by_ref();
                     return Poll::Pending;
                 }
-                Work::Streaming(pieces) => {
+                HandlerWork::Streaming(pieces) => {
                     let Some(piece) = std::task::ready!(pieces.poll_next_unpin(context)) else {
                         self.finish(request);
                         return Poll::Ready(());

@@ -1,6 +1,6 @@
 //! One thread's connections and requests, and all that the application can do with them.
 //!
-//! No method here calls the application. What that must hear waits among the deliveries, which the
+//! No method here calls the application. What that must hear waits among the news, which the
 //! [turn](crate::turn) hands over. Nor does any method remove a connection, except at the turn's end.
 
 mod connection;
@@ -10,31 +10,26 @@ mod upload;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use freshet_admission::{Admission, Tenant};
 use freshet_host::Instant;
 use rustls::ServerConfig;
 use slab::Slab;
 
-use self::connection::Connection;
 pub(crate) use self::connection::{Reading, Tally};
-use self::handler::Handler;
-pub use self::handler::{Response, ResponseBody};
-use self::response::Unsent;
 pub use self::upload::PREPAID_BYTES;
-use self::upload::Upload;
+use crate::connection::DoorConnection;
 use crate::framing::{self, Date, Head, ResetReason};
-use crate::mailbox::{ConnectionId, Mailbox, Order};
+use crate::mailbox::{Mailbox, Order};
 use crate::ready::ReadyConnections;
+use crate::request::{DoorRequest, Stage, UploadState};
 use crate::socket::Poller;
 use crate::storm::Storms;
 use crate::timers::{Timer, Timers};
-use crate::timing::NOTE_KEPT_AWAY_EVERY;
+use crate::timing::{NOTE_KEPT_AWAY_EVERY, RENEW_DATE_EVERY};
+use crate::values::ConnectionId;
 use crate::{Arrival, Body, BodyError, Notice, RequestHandle, RequestId};
-
-/// How often the `Date` header is made anew.
-const RENEW_DATE_EVERY: Duration = Duration::from_millis(100);
 
 /// One thread's side of a port. Every method ignores a request that is over.
 pub struct Door {
@@ -45,8 +40,8 @@ pub struct Door {
     poller: Option<Poller>,
     now: Instant,
     date: (Instant, Date),
-    connections: Slab<Box<Connection>>,
-    requests: Slab<Request>,
+    connections: Slab<Box<DoorConnection>>,
+    requests: Slab<DoorRequest>,
     /// The last generation that a request or a connection has got.
     generation: u32,
     timers: Timers,
@@ -56,7 +51,7 @@ pub struct Door {
     handshakes: VecDeque<(ConnectionId, Instant)>,
     /// The connections to be settled at the end of this turn.
     touched: Vec<u32>,
-    deliveries: VecDeque<Delivery>,
+    news: VecDeque<PendingNews>,
     /// An empty list, to exchange for the mailbox's.
     spare_orders: Vec<Order>,
     /// When the application may next hear that clients are kept away.
@@ -71,35 +66,7 @@ pub struct Door {
     is_shutting_down: bool,
 }
 
-struct Request {
-    generation: u32,
-    connection: u32,
-    stream: framing::RequestId,
-    tenant: Tenant,
-    arrival: Arrival,
-    stage: Stage,
-    upload: Upload,
-    /// `None` if nothing of the response waits for the client.
-    unsent: Option<Box<Unsent>>,
-    /// Whether its sender is to hear when nothing waits any more.
-    wants_room: bool,
-    /// Whether it is in its connection's list of blocked responses.
-    is_listed: bool,
-    /// Whether its response is produced over time.
-    is_live: bool,
-}
-
-enum Stage {
-    Application,
-    /// The handler is taken out while it is polled.
-    Handler(Option<Box<Handler>>),
-    /// The response is complete, and some of it waits for the client.
-    Sending,
-    /// The request keeps its index until the application has heard of its end.
-    Gone,
-}
-
-pub(crate) enum Delivery {
+pub(crate) enum PendingNews {
     Notice(RequestId, Notice),
     Body(RequestId, Result<Body<'static>, BodyError>),
     KeptAway,
@@ -176,15 +143,7 @@ impl Door {
     pub fn handle(&self, request: RequestId) -> Option<RequestHandle> {
         self.is_open(request).then(|| self.handle_at(request.index))
     }
-}
 
-impl Request {
-    fn is_open(&self) -> bool {
-        matches!(self.stage, Stage::Application | Stage::Handler(_))
-    }
-}
-
-impl Door {
     pub(crate) fn new(
         mailbox: Arc<Mailbox>,
         tls: Option<Arc<ServerConfig>>,
@@ -206,7 +165,7 @@ impl Door {
             storms: Storms::default(),
             handshakes: VecDeque::new(),
             touched: Vec::new(),
-            deliveries: VecDeque::new(),
+            news: VecDeque::new(),
             spare_orders: Vec::new(),
             next_kept_away: now,
             has_new_handler: false,
@@ -239,7 +198,7 @@ impl Door {
             || !(self.ready.is_empty()
                 && self.handshakes.is_empty()
                 && self.touched.is_empty()
-                && self.deliveries.is_empty())
+                && self.news.is_empty())
     }
 
     pub(crate) fn earliest_timer(&self) -> Option<Instant> {
@@ -256,17 +215,17 @@ impl Door {
         self.generation
     }
 
-    fn find(&self, request: RequestId) -> Option<&Request> {
+    fn find(&self, request: RequestId) -> Option<&DoorRequest> {
         self.requests.get(request.index()).filter(|it| it.generation == request.generation)
     }
 
     /// The request and its connection, if the request is still to be answered.
-    fn open(&mut self, request: RequestId) -> Option<(&mut Request, &mut Connection)> {
+    fn open(&mut self, request: RequestId) -> Option<(&mut DoorRequest, &mut DoorConnection)> {
         self.is_open(request).then(|| self.at(request.index))
     }
 
     /// The request at this index, which must not be gone, and its connection.
-    fn at(&mut self, index: u32) -> (&mut Request, &mut Connection) {
+    fn at(&mut self, index: u32) -> (&mut DoorRequest, &mut DoorConnection) {
         let request = &mut self.requests[index as usize];
         debug_assert!(!matches!(request.stage, Stage::Gone));
         let connection = &mut self.connections[request.connection as usize];
@@ -291,14 +250,14 @@ impl Door {
         let (generation, index) = (self.next_generation(), self.requests.vacant_key() as u32);
         let arrival =
             self.connections[connection as usize].add_request(stream, index, head, self.now);
-        self.requests.insert(Request {
+        self.requests.insert(DoorRequest {
             generation,
             connection,
             stream,
             tenant: self.first_tenant,
             arrival,
             stage: Stage::Application,
-            upload: Upload::new(head),
+            upload: UploadState::new(head),
             unsent: None,
             wants_room: false,
             is_listed: false,
@@ -350,7 +309,7 @@ impl Door {
         match self.requests[index as usize].stage {
             Stage::Application => {
                 self.requests[index as usize].stage = Stage::Gone;
-                self.deliveries.push_back(Delivery::Notice(self.id_at(index), Notice::Gone));
+                self.news.push_back(PendingNews::Notice(self.id_at(index), Notice::Gone));
             }
             Stage::Handler(_) | Stage::Sending | Stage::Gone => {
                 drop(self.requests.remove(index as usize))
@@ -359,22 +318,22 @@ impl Door {
     }
 
     /// The next thing that the application must hear.
-    pub(crate) fn next_delivery(&mut self) -> Option<Delivery> {
+    pub(crate) fn next_news(&mut self) -> Option<PendingNews> {
         loop {
-            let delivery = self.deliveries.pop_front()?;
-            match delivery {
-                Delivery::KeptAway => {}
-                Delivery::Notice(request, Notice::Gone) => {
+            let news = self.news.pop_front()?;
+            match news {
+                PendingNews::KeptAway => {}
+                PendingNews::Notice(request, Notice::Gone) => {
                     drop(self.requests.remove(request.index()))
                 }
-                Delivery::Notice(request, _) | Delivery::Body(request, _) => {
+                PendingNews::Notice(request, _) | PendingNews::Body(request, _) => {
                     if !self.find(request).is_some_and(|it| matches!(it.stage, Stage::Application))
                     {
                         continue;
                     }
                 }
             }
-            return Some(delivery);
+            return Some(news);
         }
     }
 
@@ -382,7 +341,7 @@ impl Door {
     fn note_kept_away(&mut self) {
         if self.now >= self.next_kept_away {
             self.next_kept_away = self.now + NOTE_KEPT_AWAY_EVERY / 2;
-            self.deliveries.push_back(Delivery::KeptAway);
+            self.news.push_back(PendingNews::KeptAway);
         }
     }
 
@@ -390,7 +349,7 @@ impl Door {
     pub(crate) fn fire_timer(&mut self) -> bool {
         match self.timers.pop_due(self.now) {
             Some(Timer::Deadline(index)) => {
-                self.deliveries.push_back(Delivery::Notice(self.id_at(index), Notice::Deadline));
+                self.news.push_back(PendingNews::Notice(self.id_at(index), Notice::Deadline));
             }
             Some(Timer::Upload(index)) => self.time_out_upload(index),
             Some(Timer::Connection(index)) => self.check_connection(index),
@@ -439,14 +398,14 @@ impl Door {
                 }
             }
             Order::Dismiss { group } => self.dismiss(Some(group)),
-            Order::NoteKeptAway => self.deliveries.push_back(Delivery::KeptAway),
+            Order::NoteKeptAway => self.news.push_back(PendingNews::KeptAway),
             Order::ShutDown => {
                 self.is_shutting_down = true;
                 self.dismiss(None);
                 self.mailbox.shutdown.cancel();
-                for (index, &Request { generation, .. }) in &self.requests {
+                for (index, &DoorRequest { generation, .. }) in &self.requests {
                     let request = RequestId { index: index as u32, generation };
-                    self.deliveries.push_back(Delivery::Notice(request, Notice::ShuttingDown));
+                    self.news.push_back(PendingNews::Notice(request, Notice::ShuttingDown));
                 }
             }
         }

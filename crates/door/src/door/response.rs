@@ -1,15 +1,14 @@
 //! Sends responses, and charges what their clients have not taken yet to the pool for responses.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use http::StatusCode;
 
-use super::{Delivery, Door, Stage};
+use super::{Door, PendingNews};
 use crate::framing::ResponseHead;
+use crate::request::{Stage, Unsent};
 use crate::timers::Timer;
-use crate::timing::REVIEW_RESPONSES_EVERY;
-use crate::{EvictableMemory, Notice, RequestId, priority};
+use crate::timing::MEASURE_PROGRESS_EVERY;
+use crate::{Notice, RequestId, priority};
 
 /// What a blocked response is charged besides its bytes.
 const BLOCKED_RESPONSE_BYTES: usize = 2 << 10;
@@ -19,16 +18,8 @@ const WRITE_EARLY_FROM_BYTES: usize = 48 << 10;
 const SMALL_PIECE_BYTES: usize = 16 << 10;
 /// What a response's head counts as among those bytes.
 const HEAD_BYTES: usize = 256;
-/// A connection with no more blocked responses than this has them reviewed whenever it is touched.
+/// A connection with no more blocked responses than this has them measured whenever it is touched.
 const FEW_BLOCKED: usize = 8;
-
-/// The part of a response that waits for its client.
-pub(super) struct Unsent {
-    /// All of the pieces that have waited since none did, since a piece is freed only as a whole.
-    memory: Arc<EvictableMemory>,
-    /// How much was left at the last review.
-    queued_bytes: usize,
-}
 
 impl Door {
     /// Sends a whole response. The rest of the request's body is discarded.
@@ -194,7 +185,7 @@ impl Door {
         match (&open.stage, std::mem::take(&mut open.wants_room)) {
             (Stage::Sending, _) => self.remove_request(request.index),
             (Stage::Application, true) => {
-                self.deliveries.push_back(Delivery::Notice(request, Notice::Room))
+                self.news.push_back(PendingNews::Notice(request, Notice::Room))
             }
             (Stage::Handler(_), true) => self.poll_handler(request),
             (Stage::Application | Stage::Handler(_) | Stage::Gone, _) => {}
@@ -202,14 +193,14 @@ impl Door {
     }
 
     /// Measures the progress of a connection's blocked responses. One that makes none is the first to be evicted.
-    pub(super) fn review_responses(&mut self, index: u32) {
+    pub(super) fn measure_progress(&mut self, index: u32) {
         let (connection, now) = (&mut *self.connections[index as usize], self.now);
         if connection.blocked.len() > FEW_BLOCKED
-            && now - connection.reviewed_at < REVIEW_RESPONSES_EVERY
+            && now - connection.measured_at < MEASURE_PROGRESS_EVERY
         {
             return;
         }
-        connection.reviewed_at = now;
+        connection.measured_at = now;
         connection.blocked.retain(|id| {
             let request =
                 self.requests.get_mut(id.index()).filter(|it| it.generation == id.generation);

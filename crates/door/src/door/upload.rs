@@ -8,87 +8,25 @@
 //! | Is whole | The pool for requests, once that has room |
 
 use std::borrow::Cow;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use freshet_admission::{Admission, ClientPool, MemoryPermit, Priority};
+use freshet_admission::MemoryPermit;
 use futures::FutureExt;
-use futures::future::BoxFuture;
 
-use super::{Delivery, Door};
-use crate::framing::Head;
+use super::{Door, PendingNews};
+use crate::handle::Eviction;
 use crate::mailbox::{BodySender, Order};
-use crate::memory::Eviction;
+use crate::request::{UploadNeed, UploadStage};
 use crate::timers::Timer;
 use crate::timing::{
     READ_AFTER_VAIN_PAUSE, SHARED_UPLOAD_MEMORY_WAIT, UPLOAD_MEMORY_WAIT, UPLOAD_TIMEOUT,
 };
-use crate::{Body, BodyError, EvictableMemory, RequestId, priority};
+use crate::{Body, BodyError, EvictableMemory, RequestId};
 
 /// The largest body that needs no charge of its own.
 pub const PREPAID_BYTES: usize = 1 << 10;
 /// The memory that a body of undeclared length takes first. If it outgrows that, it takes as much as its limit.
 const GUESSED_BYTES: usize = 256 << 10;
-
-pub(super) struct Upload {
-    stage: UploadStage,
-    is_whole: bool,
-    /// Whether the client sends nothing until it has got `100 Continue`.
-    is_withheld: bool,
-    /// Where an ordinary handler waits for the body.
-    sender: Option<BodySender>,
-    /// `None` until there are bytes or memory to keep.
-    partial: Option<Box<PartialBody>>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum UploadStage {
-    Unasked,
-    /// It was dropped for lack of memory before it was asked for.
-    Dropped,
-    Asked {
-        limit_bytes: usize,
-    },
-    Over,
-}
-
-#[derive(Default)]
-struct PartialBody {
-    bytes: Vec<u8>,
-    memory: Option<Arc<EvictableMemory>>,
-    /// How much of the body the client has been allowed to send, for which there is memory.
-    reserved_bytes: usize,
-    wait: Option<(Purpose, BoxFuture<'static, Option<MemoryPermit>>)>,
-    /// Whether its connection is not read for its sake.
-    is_pausing: bool,
-}
-
-/// What an upload needs memory for.
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    Arriving,
-    Whole,
-}
-
-impl Purpose {
-    fn pool(self, admission: &Admission, bytes: usize) -> (&ClientPool, Priority) {
-        match self {
-            Self::Arriving => (&admission.uploads, priority::of_body(bytes)),
-            Self::Whole => (&admission.requests, priority::MORE_REQUESTS),
-        }
-    }
-}
-
-impl Upload {
-    pub fn new(head: &Head) -> Self {
-        let (stage, is_withheld) = (UploadStage::Unasked, head.expects_continue());
-        Self { stage, is_whole: false, is_withheld, sender: None, partial: None }
-    }
-
-    fn held_bytes(&self) -> usize {
-        self.partial.as_ref().map_or(0, |it| it.bytes.len())
-    }
-}
 
 impl Door {
     /// Asks for the request's body, which may be empty. [`Application::body`](crate::Application::body) follows once,
@@ -139,7 +77,7 @@ impl Door {
                     && upload.sender.is_none()
                     && bytes.len() <= limit_bytes =>
             {
-                let (pool, priority) = Purpose::Whole.pool(&self.mailbox.admission, bytes.len());
+                let (pool, priority) = UploadNeed::Whole.pool(&self.mailbox.admission, bytes.len());
                 let is_prepaid = bytes.len() <= PREPAID_BYTES;
                 let memory = if is_prepaid {
                     None
@@ -185,7 +123,7 @@ impl Door {
         if upload.is_whole {
             return match held_bytes {
                 ..=PREPAID_BYTES => self.deliver_body(index, None),
-                _ => self.take_memory(index, Purpose::Whole, held_bytes),
+                _ => self.take_memory(index, UploadNeed::Whole, held_bytes),
             };
         }
         // Memory is taken only once the body has begun, since most bodies then turn out to be whole.
@@ -199,7 +137,7 @@ impl Door {
         if wanted_bytes
             > upload.partial.as_ref().map_or(0, |it| it.reserved_bytes).max(PREPAID_BYTES)
         {
-            self.take_memory(index, Purpose::Arriving, wanted_bytes);
+            self.take_memory(index, UploadNeed::Arriving, wanted_bytes);
         } else if upload.is_withheld {
             self.credit(index, 0);
         }
@@ -208,7 +146,7 @@ impl Door {
     /// Charges the bytes of a body whose request waits for something else, such as its tenant's limit.
     fn keep_unasked(&mut self, index: u32, held_bytes: usize) {
         let request = &self.requests[index as usize];
-        let (pool, priority) = Purpose::Arriving.pool(&self.mailbox.admission, held_bytes);
+        let (pool, priority) = UploadNeed::Arriving.pool(&self.mailbox.admission, held_bytes);
         if !request.arrival.is_multiplexed {
             self.set_pausing(index, !request.upload.is_whole);
         } else if !pool.admits(request.tenant, priority) {
@@ -234,14 +172,14 @@ impl Door {
     }
 
     /// Takes memory, or begins to wait for it.
-    fn take_memory(&mut self, index: u32, purpose: Purpose, bytes: usize) {
+    fn take_memory(&mut self, index: u32, purpose: UploadNeed, bytes: usize) {
         let (tenant, now) = (self.requests[index as usize].tenant, self.now);
         let (pool, priority) = purpose.pool(&self.mailbox.admission, bytes);
         if let Some(memory) = pool.try_take(tenant, bytes, priority) {
             return self.use_memory(index, purpose, memory);
         }
         let (_, connection) = self.at(index);
-        let is_shared = purpose == Purpose::Arriving && connection.requests.len() > 1;
+        let is_shared = purpose == UploadNeed::Arriving && connection.requests.len() > 1;
         // The connection's other uploads may hold that memory, and only reading them frees it. If every new upload
         // paused the connection, a client that goes on sending would never be read.
         if is_shared && now < connection.unpaused_until {
@@ -252,13 +190,13 @@ impl Door {
             async move { purpose.pool(&admission, bytes).0.take(tenant, bytes, priority).await };
         let partial = self.requests[index as usize].upload.partial.get_or_insert_default();
         partial.wait = Some((purpose, wait.boxed()));
-        if purpose == Purpose::Whole {
+        if purpose == UploadNeed::Whole {
             self.charge_held(index);
         }
         // The wait is not the client's fault.
         let partial = self.requests[index as usize].upload.partial.iter();
         partial.flat_map(|it| &it.memory).for_each(|it| it.end_transfer());
-        self.set_pausing(index, purpose == Purpose::Arriving);
+        self.set_pausing(index, purpose == UploadNeed::Arriving);
         let limit = if is_shared { SHARED_UPLOAD_MEMORY_WAIT } else { UPLOAD_MEMORY_WAIT };
         self.timers.set(Timer::Upload(index), now + limit);
         self.poll_upload(self.id_at(index));
@@ -278,8 +216,8 @@ impl Door {
         }
     }
 
-    fn use_memory(&mut self, index: u32, purpose: Purpose, memory: MemoryPermit) {
-        if purpose == Purpose::Whole {
+    fn use_memory(&mut self, index: u32, purpose: UploadNeed, memory: MemoryPermit) {
+        if purpose == UploadNeed::Whole {
             return self.deliver_body(index, Some(memory));
         }
         let (bytes, pool) = (memory.bytes(), &self.mailbox.admission.uploads);
@@ -355,7 +293,7 @@ impl Door {
         match sender {
             // That fails only if the handler has stopped waiting.
             Some(sender) => drop(sender.send(outcome)),
-            None => self.deliveries.push_back(Delivery::Body(self.id_at(index), outcome)),
+            None => self.news.push_back(PendingNews::Body(self.id_at(index), outcome)),
         }
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_admission::{Admission, ClientMemory, Tenant};
 use freshet_door::framing::{Head, ResponseHead};
 use freshet_door::{
-    Application, Body, BodyError, Door, Notice, Port, RequestHandle, RequestId, Response,
+    Application, Body, BodyError, Door, Doors, HandlerResponse, Notice, RequestHandle, RequestId,
     ResponseBody,
 };
 use freshet_host::{Host, RealMachine};
@@ -126,7 +126,7 @@ impl Application for TestApplication {
 /// | `/flood` | Pieces of the budget's size without end |
 /// | `/kept` | One piece, and keeps something until the connection closes |
 /// | Any other | 204 |
-async fn handle(path: String, request: RequestHandle) -> Response {
+async fn handle(path: String, request: RequestHandle) -> HandlerResponse {
     let (mut status, mut body) = (StatusCode::OK, ResponseBody::default());
     match &*path {
         "/late" => {
@@ -159,11 +159,11 @@ async fn handle(path: String, request: RequestHandle) -> Response {
         }
         _ => status = StatusCode::NO_CONTENT,
     }
-    Response { head: ResponseHead::new(status), body }
+    HandlerResponse { head: ResponseHead::new(status), body }
 }
 
 pub struct Rig {
-    pub port: Port,
+    pub port: Doors,
     pub admission: Arc<Admission>,
     pub seen: Arc<Mutex<Seen>>,
 }
@@ -182,7 +182,7 @@ impl Rig {
             Admission::new(&Host::new(RealMachine::on_current_runtime()), doors, memory);
         let seen = Arc::<Mutex<Seen>>::default();
         let port =
-            Port::open(admission.clone(), tls, (0..doors).map(|_| TestApplication(seen.clone())));
+            Doors::open(admission.clone(), tls, (0..doors).map(|_| TestApplication(seen.clone())));
         Self { port, admission, seen }
     }
 

@@ -47,7 +47,7 @@ pub async fn serve(port: Port, routes: Router<AdminState>, state: AdminState) {
     let routes = routes.with_state(state.clone());
     let port = AdminPort(AdminHandler { routes, state, auth_cache, origins, hosts }.into());
     let admission = Admission::new(&Host::new(RealMachine::on_current_runtime()), 1, MEMORY);
-    freshet_door::Port::open(admission, tls, [port]).serve_shedding_forever(listener).await
+    freshet_door::Doors::open(admission, tls, [port]).serve_shedding_forever(listener).await
 }
 
 struct AdminPort(Arc<AdminHandler>);

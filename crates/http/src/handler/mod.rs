@@ -12,7 +12,7 @@ use freshet_admission::{Patience, Tenant, cost};
 pub use freshet_door::EvictableMemory;
 use freshet_door::framing::{Head, Name};
 pub use freshet_door::priority::SMALL_BODY_BYTES;
-use freshet_door::{Door, RequestId, Response, priority};
+use freshet_door::{Door, HandlerResponse, RequestId, priority};
 use futures::{FutureExt, StreamExt};
 use http::StatusCode;
 
@@ -57,7 +57,7 @@ pub fn hand_over<F>(
 
 /// Charges the response's body to its subject's account. A 401 goes without its body while too many of those lie
 /// unread: they cannot be refused, and would keep others waiting for evictions.
-fn meter(response: ResponseBuilder, context: Arc<RequestContext>) -> Response {
+fn meter(response: ResponseBuilder, context: Arc<RequestContext>) -> HandlerResponse {
     let (head, body) = response.into_parts();
     let lacks_room = head.status == StatusCode::UNAUTHORIZED
         && !context
@@ -81,7 +81,7 @@ fn meter(response: ResponseBuilder, context: Arc<RequestContext>) -> Response {
             whole
         }
     };
-    Response { head, body }
+    HandlerResponse { head, body }
 }
 
 /// The patience that the client declares with `Prefer: wait=SECONDS` (RFC 7240). Any other client waits.

@@ -16,6 +16,8 @@ use crate::violation::Violation;
 /// Each of these types is one mechanism with one state, and its files are that mechanism's steps.
 /// A type whose files would each use their own fields is several types, and does not belong here.
 const DIRECTORY_WIDE_TYPES: &[(&str, &str)] = &[
+    ("crates/door/src/door/", "Door"),
+    ("crates/http/src/turn/", "TurnWork"),
     ("crates/storage/src/lsm/compaction/", "Compaction"),
     ("crates/storage/src/lsm/reader/", "RunReader"),
     ("crates/storage/src/store/retrying/", "RetryingStore"),
