@@ -108,6 +108,7 @@ impl DoorConnection {
         self.has_flooded |= self.turn_requests.max(self.requests.len() as u32) > FLOOD_REQUESTS;
         Arrival {
             received_at: self.queued_at.unwrap_or(now),
+            behind_since: self.behind_since.unwrap_or(now),
             is_multiplexed: head.version() == Version::HTTP_2,
             is_alone: self.requests.len() == 1,
             has_accept_backlog: now < self.backlog_until,

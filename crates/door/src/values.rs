@@ -35,6 +35,8 @@ impl RequestId {
 pub struct Arrival {
     /// When the door saw that its bytes were there, which may be some turns before it read them.
     pub received_at: Instant,
+    /// Since when its connection has had unread bytes without a break. It may have lain in its socket from before then.
+    pub behind_since: Instant,
     /// Whether it came over HTTP/2.
     pub is_multiplexed: bool,
     /// Whether no other request was open on its connection.

@@ -30,7 +30,7 @@ pub fn is_unsafe_when_late(op: &Op, terms: &Terms) -> bool {
 
 /// Fails if the request may have waited out any pause that the node has noticed. Call it once the body has arrived.
 pub fn refuse_if_held(node: &Node, context: &RequestContext) -> Result<(), ApiError> {
-    match node.may_have_held_briefly(context.received_at()) {
+    match node.may_have_held_briefly(context.behind_since()) {
         true => Err(Refusal::Unavailable.into()),
         false => Ok(()),
     }

@@ -355,6 +355,7 @@ impl Application for ClientDoor {
                 ..tenant.into()
             },
             received_at: door.arrival(request).received_at,
+            behind_since: door.arrival(request).behind_since,
             is_read: head.method().is_safe(),
             outline: RequestOutline::of(head),
             cors: router.origins.cors(head),
@@ -462,8 +463,8 @@ impl ClientRouter {
             }
             // A proxy need not pass on that its client has hung up, and a late deletion could hit a later stream.
             let may_be_late = || match deletes || matches!(route, Ok(ParsedRequest::Erasure(_))) {
-                true => node.may_have_held_briefly(context.received_at()),
-                false => node.may_have_held(context.received_at()),
+                true => node.may_have_held_briefly(context.behind_since()),
+                false => node.may_have_held(context.behind_since()),
             };
             if !is_read && route.is_ok() && may_be_late() {
                 route = Err(Refusal::Unavailable.into());

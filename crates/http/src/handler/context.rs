@@ -171,9 +171,9 @@ impl RequestContext {
         }
     }
 
-    /// When the request reached the node, which may be before it was parsed.
-    pub fn received_at(&self) -> freshet_host::Instant {
-        self.arrival.received_at
+    /// The time by which to judge whether the request [has lain through a pause](crate::held).
+    pub fn behind_since(&self) -> freshet_host::Instant {
+        self.arrival.behind_since
     }
 
     /// The requester for the calls of a request that has waited so long for CPU. Most of a long wait does not count

@@ -118,7 +118,7 @@ impl TurnWork {
         let call = if request.counter.is_some() { change.call.clone() } else { change.call.take() };
         let (op, terms) = call.expect("only a producer's append begins twice");
         request.envelope.access.check_unexpired()?;
-        pauses.refuse_if_held(&self.node, request.envelope.received_at, &op, &terms)?;
+        pauses.refuse_if_held(&self.node, request.envelope.behind_since, &op, &terms)?;
         // The relay charges the records from here on.
         if change.body_bytes > CHANGE_BYTES {
             change.memory.resize(CHANGE_BYTES);
