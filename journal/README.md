@@ -102,6 +102,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 
 ## HTTP, clients and security
 
+- [The door](the-door.md): clients are served in turns, by one task for each request thread. Handshakes and storms of retries go newest first.
 - [What a client can make a node hold](http-door.md): unsent frames are counted, and a connection that leaves one unread is closed.
 - [Tokens](tokens.md): tokens are signed with public-key cryptography, verified once, and cached.
 - [Tenants](tenants.md): settings and usage are streams of the cluster's own, and nodes share a limit by reporting their use of it.
