@@ -41,7 +41,7 @@ pub struct StreamDetails {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ViewedStream {
+pub struct StreamInView {
     pub listed: ListedStream,
     /// `None` unless the view includes it.
     pub meta: Option<Meta>,
@@ -50,8 +50,8 @@ pub struct ViewedStream {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ViewPage {
-    pub streams: Vec<ViewedStream>,
+pub struct PageOfView {
+    pub streams: Vec<StreamInView>,
     /// As in [a listing](crate::listing::ListPage::next_after). An ordered view has none.
     pub next_after: Option<StreamName>,
 }

@@ -13,7 +13,7 @@ use freshet_core::feed::{
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
-use freshet_core::view::{View, ViewError, ViewPage};
+use freshet_core::view::{PageOfView, View, ViewError};
 use freshet_core::{Offset, StreamId, StreamName, StreamTag};
 use freshet_membership::refusals::RefusedStreams;
 use freshet_peer::admission::Requester;
@@ -120,7 +120,7 @@ impl<'a> Streams<'a> {
         names: NameRange,
         limit: usize,
         view: View,
-    ) -> Result<ViewPage, ViewError> {
+    ) -> Result<PageOfView, ViewError> {
         let hides_log = !names.prefix.starts_with(StreamName::SYSTEM_PREFIX);
         let mut page = self.relay.lists.view(self.requester, names, limit, view).await?;
         page.streams.retain(|it| !(hides_log && it.listed.name.as_str() == erasure_log::NAME));

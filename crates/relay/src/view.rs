@@ -6,7 +6,7 @@ use freshet_core::cluster::ClusterVersion;
 use freshet_core::listing::{ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::{Answer, Op, Paging, Read, Refusal, Start};
 use freshet_core::view::{
-    MAX_LAST_BYTES, MAX_ORDERED, View, ViewError, ViewPage, ViewedStream, keep_newest,
+    MAX_LAST_BYTES, MAX_ORDERED, PageOfView, StreamInView, View, ViewError, keep_newest,
 };
 use freshet_core::{Seq, Span, StreamId};
 use freshet_peer::admission::Requester;
@@ -22,7 +22,7 @@ impl ListClient {
         names: NameRange,
         limit: usize,
         view: View,
-    ) -> Result<ViewPage, ViewError> {
+    ) -> Result<PageOfView, ViewError> {
         let context = &self.calls.context;
         if context.map().version() < ClusterVersion::V3 {
             return Err(Refusal::NotFinalised.into());
@@ -53,10 +53,13 @@ impl ListClient {
                     true => self.read_last(requester, &listed, details.id).await?,
                     false => None,
                 };
-                Ok::<_, Refusal>(ViewedStream { listed, meta, last })
+                Ok::<_, Refusal>(StreamInView { listed, meta, last })
             };
             let streams = try_join_all(streams.into_iter().map(complete)).await?;
-            Ok::<_, Refusal>(Ok(ViewPage { streams, next_after: gathered.page.next_after.take() }))
+            Ok::<_, Refusal>(Ok(PageOfView {
+                streams,
+                next_after: gathered.page.next_after.take(),
+            }))
         };
         self.until_deadline(requester, page).await?
     }

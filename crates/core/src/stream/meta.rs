@@ -21,7 +21,7 @@ pub enum BadMeta {
     TooLarge,
 }
 
-type Members<'a> = BTreeMap<String, &'a RawValue>;
+type JsonMembers<'a> = BTreeMap<String, &'a RawValue>;
 
 impl Meta {
     /// The most bytes of UTF-8 in a stream's metadata, and in one patch, without spaces between the tokens.
@@ -55,11 +55,11 @@ impl Meta {
         text
     }
 
-    fn members(&self) -> Members<'_> {
+    fn members(&self) -> JsonMembers<'_> {
         serde_json::from_str(&self.0).expect("it was made from members")
     }
 
-    fn of(members: &Members) -> Result<Self, BadMeta> {
+    fn of(members: &JsonMembers) -> Result<Self, BadMeta> {
         let mut text = serde_json::to_string(members).expect("the keys are strings");
         let (mut is_quoted, mut is_escaped) = (false, false);
         text.retain(|character| {
@@ -85,7 +85,7 @@ impl FromStr for Meta {
         if text.len() > 16 * Self::MAX_BYTES {
             return Err(BadMeta::TooLarge);
         }
-        let members: Members = serde_json::from_str(text).map_err(|_| BadMeta::NotAnObject)?;
+        let members: JsonMembers = serde_json::from_str(text).map_err(|_| BadMeta::NotAnObject)?;
         let unescaped = Vec::from_iter(members.values().map(|value| unescape(value.get())));
         let values = unescaped.iter().map(|it| serde_json::from_str(it).expect("it is as valid"));
         Self::of(&members.keys().cloned().zip(values).collect())

@@ -9,6 +9,7 @@
 //!
 //! A head is only ever changed by applying entries, so replaying the WAL rebuilds it exactly.
 
+mod annotation_rules;
 mod annotations;
 mod answer;
 mod claim;
@@ -39,7 +40,8 @@ pub mod skips;
 mod terms;
 mod ttl;
 
-pub use annotations::{Annotate, Annotations, SnapshotMark, annotate};
+pub use annotation_rules::annotate;
+pub use annotations::{Annotate, Annotations, SnapshotMark};
 pub use answer::{Ack, Answer, Chunk, Outcome, Page, Refusal, Shortage, add_salts};
 pub use configure::shortened_retention;
 pub use decision::{Context, Decision};

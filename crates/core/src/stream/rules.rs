@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::annotations::resolve_snapshot;
+use super::annotation_rules::resolve_snapshot;
 use super::claim::{check_holder, claim};
 use super::configure::configure;
 use super::fork::StreamAncestry;

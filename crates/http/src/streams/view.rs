@@ -5,7 +5,7 @@ use std::slice;
 use freshet_core::StreamName;
 use freshet_core::listing::ListedStream;
 use freshet_core::stream::Meta;
-use freshet_core::view::{View, ViewPage, ViewedStream};
+use freshet_core::view::{PageOfView, StreamInView, View};
 use schemars::JsonSchema;
 use serde::Serialize;
 
@@ -64,9 +64,9 @@ struct JsonViewedStream<'a> {
     last: Option<JsonRecordList<'a>>,
 }
 
-impl<'a> From<&'a ViewPage> for JsonViewPage<'a> {
-    fn from(page: &'a ViewPage) -> Self {
-        let stream = |ViewedStream { listed, meta, last }: &'a ViewedStream| {
+impl<'a> From<&'a PageOfView> for JsonViewPage<'a> {
+    fn from(page: &'a PageOfView) -> Self {
+        let stream = |StreamInView { listed, meta, last }: &'a StreamInView| {
             let records =
                 |span| JsonRecordList::of(slice::from_ref(span), listed.content_type.is_json());
             JsonViewedStream { listed, meta: meta.as_ref(), last: last.as_ref().map(records) }
