@@ -420,6 +420,7 @@ impl Connection {
             let (written, took_all) = output.write_to(socket)?;
             total += written;
             if !took_all {
+                self.output.release_shared();
                 break;
             }
         }
@@ -431,7 +432,8 @@ impl Connection {
 
     /// Whether all has been written, and the socket should be closed.
     pub fn is_finished(&self) -> bool {
-        self.has_protocol_finished() && !self.wants_write()
+        let has_tls_ended = self.tls.as_ref().is_some_and(|tls| tls.has_ended());
+        (has_tls_ended || self.has_protocol_finished()) && !self.wants_write()
     }
 
     /// The bytes of responses that have not been written, whether they wait for the socket or for a window.

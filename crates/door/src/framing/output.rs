@@ -9,6 +9,8 @@ use bytes::{Buf, Bytes};
 /// A smaller piece is cheaper to copy than to keep apart.
 const SHARE_FROM_BYTES: usize = 4096;
 const FIRST_BUFFER_BYTES: usize = 1024;
+/// More than either protocol has unwritten of responses that are not blocked.
+const RELEASE_UP_TO_BYTES: usize = 512 << 10;
 const MAX_SLICES: usize = 64;
 
 /// A part of a response's body.
@@ -38,6 +40,14 @@ pub struct Output {
 }
 
 impl Output {
+    /// With no room to spare, since there may be thousands of them.
+    pub fn of(piece: Piece) -> Self {
+        let mut output = Self::default();
+        output.copied.reserve_exact(piece.len().clamp(1, FIRST_BUFFER_BYTES));
+        output.push(piece);
+        output
+    }
+
     #[inline]
     pub fn len(&self) -> usize {
         self.copied.len() - self.start + self.shared_bytes
@@ -88,6 +98,14 @@ impl Output {
             [&self.copied[std::mem::replace(&mut start, *position)..*position], shared]
         });
         pairs.chain([last]).filter(|slice| !slice.is_empty())
+    }
+
+    /// Copies the shared pieces, if there is little in all. Each may be the last slice of a large buffer,
+    /// which it would keep alive, though the caller no longer counts that buffer.
+    pub fn release_shared(&mut self) {
+        if !self.shared.is_empty() && self.len() <= RELEASE_UP_TO_BYTES {
+            *self = Self { copied: Vec::from_iter(self.slices()).concat(), ..Self::default() };
+        }
     }
 
     /// Drops the first `bytes` bytes.

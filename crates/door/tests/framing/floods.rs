@@ -1,6 +1,7 @@
 //! Clients that try to make a connection hold much memory, or work for nothing. None of them reads,
 //! unless its test says so.
 
+use bytes::Bytes;
 use freshet_door::framing::{Limits, RequestId};
 
 use crate::rig::*;
@@ -173,4 +174,22 @@ fn settings_that_touch_every_stream_are_tolerated_far_less() {
     let round = |bytes| settings(&[(INITIAL_WINDOW_SIZE, 65_535 + bytes)]);
     assert_eq!(flood(&mut server, 1 << 20, round, |_, _| rounds += 1), End::Failed);
     assert!(rounds < 50, "{rounds}");
+}
+
+#[test]
+fn the_unread_end_of_a_large_response_does_not_keep_all_of_it_alive() {
+    const BYTES: usize = 8 << 20;
+    let mut wide = Server::http2(Limits::default(), &[(INITIAL_WINDOW_SIZE, 1 << 30)]);
+    wide.receive([window_update(0, 1 << 30), post(1, END_STREAM, &[])].concat());
+    let mut old = Server::new();
+    old.receive("GET / HTTP/1.1\r\n\r\n");
+    for mut server in [wide, old] {
+        let body = Bytes::from(vec![7; BYTES]);
+        server.begin(1, Some(BYTES as u64));
+        server.connection.send(RequestId(1), body.clone(), true);
+        server.connection.write_to(&mut &mut vec![0; BYTES - 30_000][..]).unwrap();
+        assert!(!server.connection.is_blocked(RequestId(1)));
+        assert!(body.is_unique());
+        assert!(server.written().iter().filter(|&&byte| byte == 7).count() >= 30_000);
+    }
 }

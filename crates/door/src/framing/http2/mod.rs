@@ -770,7 +770,10 @@ impl Http2 {
             }
         } else {
             self.queued_bytes += length;
-            stream.queue.get_or_insert_default().push(piece);
+            match &mut stream.queue {
+                Some(queue) => queue.push(piece),
+                None => stream.queue = Some(Box::new(Output::of(piece))),
+            }
             stream.line_up(id, &mut self.ready);
         }
     }
