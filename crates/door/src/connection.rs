@@ -25,12 +25,12 @@ const FLOOD_REQUESTS: u32 = 16;
 pub(crate) struct DoorConnection {
     pub generation: u32,
     pub socket: Socket,
-    pub framing: framing::Connection,
+    pub framing: framing::Framer,
     pub status: Arc<ConnectionStatus>,
     pub phase: ConnectionPhase,
     pub group: u8,
     /// The index of each request that is open, or whose response waits for the client.
-    pub requests: foldhash::HashMap<framing::RequestId, u32>,
+    pub requests: foldhash::HashMap<framing::WireId, u32>,
     pub live_responses: u32,
     /// The requests whose responses have been blocked since the last measurement.
     pub blocked: Vec<RequestId>,
@@ -97,7 +97,7 @@ impl DoorConnection {
 
     pub fn add_request(
         &mut self,
-        stream: framing::RequestId,
+        stream: framing::WireId,
         index: u32,
         head: &Head,
         now: Instant,
@@ -116,7 +116,7 @@ impl DoorConnection {
         }
     }
 
-    pub fn remove_request(&mut self, stream: framing::RequestId, is_live: bool, now: Instant) {
+    pub fn remove_request(&mut self, stream: framing::WireId, is_live: bool, now: Instant) {
         self.requests.remove(&stream);
         self.live_responses -= u32::from(is_live);
         self.last_used = now;

@@ -15,7 +15,7 @@ use crate::{Arrival, EvictableMemory, HandlerResponse, priority};
 pub(crate) struct DoorRequest {
     pub generation: u32,
     pub connection: u32,
-    pub stream: framing::RequestId,
+    pub stream: framing::WireId,
     pub tenant: Tenant,
     pub arrival: Arrival,
     pub stage: Stage,

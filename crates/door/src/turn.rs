@@ -9,7 +9,7 @@ use freshet_host::Instant;
 use rustls::ServerConfig;
 
 use crate::door::{PendingNews, Reading, Tally};
-use crate::framing::{Event, Workspace};
+use crate::framing::{ClientEvent, Workspace};
 use crate::mailbox::Mailbox;
 use crate::timing::{HANDSHAKE_SLICE, NOTE_KEPT_AWAY_EVERY};
 use crate::values::ConnectionId;
@@ -148,7 +148,7 @@ impl<A: Application> Turns<A> {
         while door.read_cost < CONNECTION_COST && door.may_decode(connection, tenant) {
             let Some(event) = door.framing(connection).next_event(&mut input) else { return };
             match event {
-                Event::Request { id, head, body } => {
+                ClientEvent::Request { id, head, body } => {
                     if clients.len() <= connection as usize {
                         clients.resize_with(connection as usize + 1, || None);
                     }
@@ -163,24 +163,24 @@ impl<A: Application> Turns<A> {
                         take_piece(door, application, request, bytes, true);
                     }
                 }
-                Event::Body { id, bytes, is_last } => {
+                ClientEvent::Body { id, bytes, is_last } => {
                     if let Some(request) = door.request_of(connection, id) {
                         take_piece(door, application, request, bytes, is_last);
                     }
                 }
-                Event::Reset(id) => {
+                ClientEvent::Reset(id) => {
                     if let Some(request) = door.request_of(connection, id) {
                         tally.cancelled_reads += u32::from(door.is_read(request));
                         door.read_cost += REQUEST_COST;
                         door.lose_request(request.index);
                     }
                 }
-                Event::Unblocked(id) => {
+                ClientEvent::Unblocked(id) => {
                     if let Some(request) = door.request_of(connection, id) {
                         door.unblock(request);
                     }
                 }
-                Event::Failed(reason) => {
+                ClientEvent::Failed(reason) => {
                     tracing::debug!(reason, "closing a client's connection");
                     door.fail_connection(connection);
                 }

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use freshet_door::framing::{
-    Connection, Date, Event, Limits, Name, RequestId, ResetReason, ResponseHead, Workspace,
+    ClientEvent, Date, Framer, Limits, Name, ResetReason, ResponseHead, WireId, Workspace,
 };
 use http::request::Parts;
 use http::{HeaderMap, Method, Response, StatusCode};
@@ -96,7 +96,7 @@ fn is_odd(request: &Request) -> bool {
 /// The stream whose block makes the door end the connection.
 fn undecodable_stream(bytes: &[u8]) -> u32 {
     let (mut connection, mut workspace) =
-        (Connection::new(Limits::default(), None), Workspace::default());
+        (Framer::new(Limits::default(), None), Workspace::default());
     let mut input = connection.receive(&mut workspace, bytes);
     while connection.next_event(&mut input).is_some() {}
     let mut written = Vec::new();
@@ -137,19 +137,19 @@ fn date() -> Date {
 /// Also returns whether the connection has failed.
 fn with_door(bytes: &[u8], piece_bytes: usize) -> (Requests, bool) {
     let (mut connection, mut workspace) =
-        (Connection::new(Limits::default(), None), Workspace::default());
+        (Framer::new(Limits::default(), None), Workspace::default());
     let (mut open, mut whole, mut has_failed) = (BTreeMap::new(), Requests::new(), false);
     for piece in bytes.chunks(piece_bytes) {
         let mut input = connection.receive(&mut workspace, piece);
         while let Some(event) = connection.next_event(&mut input) {
             let (id, bytes, is_last) = match event {
-                Event::Request { id, head, body } => {
+                ClientEvent::Request { id, head, body } => {
                     open.insert(id, (head.to_parts(), head.declared_bytes(), Vec::new()));
                     (id, body.unwrap_or_default(), body.is_some())
                 }
-                Event::Body { id, bytes, is_last } => (id, bytes, is_last),
-                Event::Reset(_) | Event::Unblocked(_) => continue,
-                Event::Failed(_) => {
+                ClientEvent::Body { id, bytes, is_last } => (id, bytes, is_last),
+                ClientEvent::Reset(_) | ClientEvent::Unblocked(_) => continue,
+                ClientEvent::Failed(_) => {
                     has_failed = true;
                     continue;
                 }
@@ -253,7 +253,7 @@ fn with_h2(bytes: &[u8]) -> Requests {
 /// Mixes a client's frames with the server's calls, for which the unknown kinds of frame stand. The
 /// events must keep the interface's promises, and the output the protocol's rules.
 fn converse(input: &[u8]) -> Option<()> {
-    let (mut connection, mut workspace) = (Connection::new(LIMITS, None), Workspace::default());
+    let (mut connection, mut workspace) = (Framer::new(LIMITS, None), Workspace::default());
     // For each open request: whether its body has ended, and whether its response has begun.
     let mut open = BTreeMap::new();
     // For each response: the bytes given and the bytes written, and whether its end has been given and written.
@@ -262,7 +262,7 @@ fn converse(input: &[u8]) -> Option<()> {
     for sent in [PREFACE.to_vec()].into_iter().chain(frames(input)) {
         let (kind, flags, stream, payload) =
             parse(&sent[if sent == PREFACE { 24 } else { 0 }..]).next()?;
-        let (id, is_last) = (RequestId(stream), flags & 1 != 0);
+        let (id, is_last) = (WireId(stream), flags & 1 != 0);
         match kind {
             10 if let Some((_, has_begun @ false)) = open.get_mut(&id) => {
                 *has_begun = true;
@@ -291,20 +291,20 @@ fn converse(input: &[u8]) -> Option<()> {
         let mut input = connection.receive(&mut workspace, if kind < 10 { &sent } else { &[] });
         while let Some(event) = connection.next_event(&mut input) {
             match event {
-                Event::Request { id, head, .. } if head.method() == Method::HEAD => {
+                ClientEvent::Request { id, head, .. } if head.method() == Method::HEAD => {
                     connection.reset(id, ResetReason::Cancelled);
                 }
-                Event::Request { id, body, .. } => {
+                ClientEvent::Request { id, body, .. } => {
                     assert!(open.insert(id, (body.is_some(), false)).is_none())
                 }
-                Event::Body { id, is_last, .. } => {
+                ClientEvent::Body { id, is_last, .. } => {
                     assert!(!std::mem::replace(&mut open.get_mut(&id).unwrap().0, is_last))
                 }
-                Event::Reset(id) => {
+                ClientEvent::Reset(id) => {
                     assert!(open.remove(&id).is_some() || responses[&id.0].1 == [true, false])
                 }
-                Event::Unblocked(id) => assert!(!connection.is_blocked(id)),
-                Event::Failed(_) => open.clear(),
+                ClientEvent::Unblocked(id) => assert!(!connection.is_blocked(id)),
+                ClientEvent::Failed(_) => open.clear(),
             }
         }
         assert!(open.len() <= LIMITS.open_requests as usize);
@@ -320,7 +320,7 @@ fn converse(input: &[u8]) -> Option<()> {
             *has_written_end = flags & 1 != 0;
             assert_eq!(*has_written_end, *has_ended && written == given);
         }
-        let queued = responses.keys().map(|&id| connection.queued_bytes(RequestId(id)));
+        let queued = responses.keys().map(|&id| connection.queued_bytes(WireId(id)));
         assert_eq!(connection.unsent_bytes(), queued.sum::<usize>());
     }
     responses.values().any(|(_, [_, has_written_end])| *has_written_end).then_some(())

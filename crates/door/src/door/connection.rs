@@ -75,7 +75,7 @@ impl Door {
         self.connections.insert(Box::new(DoorConnection {
             generation: id.generation,
             socket,
-            framing: framing::Connection::new(LIMITS, self.tls.clone()),
+            framing: framing::Framer::new(LIMITS, self.tls.clone()),
             status,
             phase,
             group,
@@ -282,7 +282,7 @@ impl Door {
         None
     }
 
-    pub(crate) fn framing(&mut self, index: u32) -> &mut framing::Connection {
+    pub(crate) fn framing(&mut self, index: u32) -> &mut framing::Framer {
         &mut self.connections[index as usize].framing
     }
 

@@ -244,7 +244,7 @@ impl Door {
     pub(crate) fn begin_request(
         &mut self,
         connection: u32,
-        stream: framing::RequestId,
+        stream: framing::WireId,
         head: &Head,
     ) -> RequestId {
         let (generation, index) = (self.next_generation(), self.requests.vacant_key() as u32);
@@ -268,11 +268,7 @@ impl Door {
     }
 
     /// The request that the framing names so, if it has not been removed.
-    pub(crate) fn request_of(
-        &self,
-        connection: u32,
-        stream: framing::RequestId,
-    ) -> Option<RequestId> {
+    pub(crate) fn request_of(&self, connection: u32, stream: framing::WireId) -> Option<RequestId> {
         self.connections[connection as usize].requests.get(&stream).map(|&index| self.id_at(index))
     }
 

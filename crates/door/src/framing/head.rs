@@ -29,13 +29,13 @@ pub struct Head {
     authority: String,
     /// The headers' values, and their unknown names.
     text: Vec<u8>,
-    fields: Vec<Field>,
+    fields: Vec<HeaderSpan>,
     /// For each [`Name`], the position of its first field plus one, or 0.
     first: [u8; Name::ALL.len()],
 }
 
 #[derive(Clone, Debug)]
-struct Field {
+struct HeaderSpan {
     known: Option<Name>,
     /// An unknown name lies from here to the value's start.
     start: u32,
@@ -104,7 +104,7 @@ impl Head {
         self.declared_bytes
     }
 
-    /// Whether the client sends no body until it has got [credit](super::Connection::credit).
+    /// Whether the client sends no body until it has got [credit](super::Framer::credit).
     pub fn expects_continue(&self) -> bool {
         self.version != Version::HTTP_10
             && self.get(Name::Expect).is_some_and(|it| it.eq_ignore_ascii_case(b"100-continue"))
@@ -177,7 +177,7 @@ impl Head {
     }
 
     #[inline]
-    fn value(&self, field: &Field) -> &[u8] {
+    fn value(&self, field: &HeaderSpan) -> &[u8] {
         &self.text[field.value.start as usize..field.value.end as usize]
     }
 
@@ -261,7 +261,7 @@ impl Head {
         let value_start = self.text.len() as u32;
         self.text.extend_from_slice(value);
         let value = value_start..self.text.len() as u32;
-        self.fields.push(Field { known, start: start as u32, value });
+        self.fields.push(HeaderSpan { known, start: start as u32, value });
         if let Some(name) = known
             && !self.contains(name)
         {

@@ -14,12 +14,12 @@ const RELEASE_UP_TO_BYTES: usize = 512 << 10;
 const MAX_SLICES: usize = 64;
 
 /// A part of a response's body.
-pub enum Piece<'a> {
+pub enum BodyPiece<'a> {
     Borrowed(&'a [u8]),
     Shared(Bytes),
 }
 
-impl Piece<'_> {
+impl BodyPiece<'_> {
     pub fn len(&self) -> usize {
         match self {
             Self::Borrowed(bytes) => bytes.len(),
@@ -30,7 +30,7 @@ impl Piece<'_> {
 
 /// It holds no memory while it is empty.
 #[derive(Default)]
-pub struct Output {
+pub struct OutputQueue {
     copied: Vec<u8>,
     /// How much of `copied` has been taken.
     start: usize,
@@ -39,9 +39,9 @@ pub struct Output {
     shared_bytes: usize,
 }
 
-impl Output {
+impl OutputQueue {
     /// With no room to spare, since there may be thousands of them.
-    pub fn of(piece: Piece) -> Self {
+    pub fn of(piece: BodyPiece) -> Self {
         let mut output = Self::default();
         output.copied.reserve_exact(piece.len().clamp(1, FIRST_BUFFER_BYTES));
         output.push(piece);
@@ -79,11 +79,11 @@ impl Output {
     }
 
     #[inline]
-    pub fn push(&mut self, piece: Piece) {
+    pub fn push(&mut self, piece: BodyPiece) {
         match piece {
-            Piece::Borrowed(bytes) => self.copy(bytes),
-            Piece::Shared(bytes) if bytes.len() < SHARE_FROM_BYTES => self.copy(&bytes),
-            Piece::Shared(bytes) => {
+            BodyPiece::Borrowed(bytes) => self.copy(bytes),
+            BodyPiece::Shared(bytes) if bytes.len() < SHARE_FROM_BYTES => self.copy(&bytes),
+            BodyPiece::Shared(bytes) => {
                 self.shared_bytes += bytes.len();
                 self.shared.push_back((self.copied.len(), bytes));
             }
@@ -118,7 +118,7 @@ impl Output {
     }
 
     /// Takes the first `bytes` bytes.
-    pub fn take(&mut self, mut bytes: usize, mut to: impl FnMut(Piece)) {
+    pub fn take(&mut self, mut bytes: usize, mut to: impl FnMut(BodyPiece)) {
         assert!(bytes <= self.len());
         while bytes > 0 {
             let piece = match self.shared.front_mut() {
@@ -126,13 +126,13 @@ impl Output {
                     let piece = shared.split_to(bytes.min(shared.len()));
                     self.shared_bytes -= piece.len();
                     self.shared.pop_front_if(|(_, shared)| !shared.has_remaining());
-                    Piece::Shared(piece)
+                    BodyPiece::Shared(piece)
                 }
                 next => {
                     let end = next.map_or(self.copied.len(), |(position, _)| *position);
                     let piece = &self.copied[self.start..end.min(self.start + bytes)];
                     self.start += piece.len();
-                    Piece::Borrowed(piece)
+                    BodyPiece::Borrowed(piece)
                 }
             };
             bytes -= piece.len();

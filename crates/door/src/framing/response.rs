@@ -22,7 +22,7 @@ pub struct ResponseHead {
     asks_to_close: bool,
 }
 
-/// A [`Field`] whose bytes are the next ones in the head's text.
+/// A [`ResponseField`] whose bytes are the next ones in the head's text.
 #[derive(Clone, Copy, Debug)]
 enum Stored {
     Constant(Name, &'static str),
@@ -31,7 +31,7 @@ enum Stored {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Field<'a> {
+pub(super) enum ResponseField<'a> {
     Constant(Name, &'static str),
     Varying(Name, &'a [u8]),
     Unknown(&'a [u8], &'a [u8]),
@@ -109,15 +109,15 @@ impl ResponseHead {
     /// The value of the first header with this name.
     pub fn get(&self, wanted: Name) -> Option<&[u8]> {
         self.fields().find_map(|field| match field {
-            Field::Constant(name, value) => (name == wanted).then_some(value.as_bytes()),
-            Field::Varying(name, value) => (name == wanted).then_some(value),
-            Field::Unknown(..) => None,
+            ResponseField::Constant(name, value) => (name == wanted).then_some(value.as_bytes()),
+            ResponseField::Varying(name, value) => (name == wanted).then_some(value),
+            ResponseField::Unknown(..) => None,
         })
     }
 
     /// Every header's name and value.
     pub fn headers(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        self.fields().map(Field::as_bytes)
+        self.fields().map(ResponseField::as_bytes)
     }
 
     /// Makes this the last response of an HTTP/1.1 connection.
@@ -145,18 +145,18 @@ impl ResponseHead {
     }
 
     #[inline]
-    pub(super) fn fields(&self) -> impl Iterator<Item = Field<'_>> {
+    pub(super) fn fields(&self) -> impl Iterator<Item = ResponseField<'_>> {
         let mut text = &self.text[..];
         let mut next = move |bytes: u32| text.split_off(..bytes as usize).unwrap_or_default();
         self.fields.iter().map(move |field| match *field {
-            Stored::Constant(name, value) => Field::Constant(name, value),
-            Stored::Varying(name, value) => Field::Varying(name, next(value)),
-            Stored::Unknown(name, value) => Field::Unknown(next(name), next(value)),
+            Stored::Constant(name, value) => ResponseField::Constant(name, value),
+            Stored::Varying(name, value) => ResponseField::Varying(name, next(value)),
+            Stored::Unknown(name, value) => ResponseField::Unknown(next(name), next(value)),
         })
     }
 }
 
-impl<'a> Field<'a> {
+impl<'a> ResponseField<'a> {
     #[inline]
     pub fn as_bytes(self) -> (&'a [u8], &'a [u8]) {
         match self {

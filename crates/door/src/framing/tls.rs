@@ -6,7 +6,7 @@ use rustls::ServerConfig;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
 
-use super::output::Output;
+use super::output::OutputQueue;
 
 /// The most that is encrypted ahead of the socket.
 const SEAL_BYTES: usize = 64 << 10;
@@ -26,7 +26,7 @@ pub struct Tls {
     /// Received bytes that rustls has not finished with.
     unfinished: Vec<u8>,
     /// Records to write.
-    pub sealed: Output,
+    pub sealed: OutputQueue,
     has_client_closed: bool,
     /// Whether nothing more is encrypted, because an alert has been.
     has_ended: bool,
@@ -37,7 +37,7 @@ impl Tls {
         Self {
             session: UnbufferedServerConnection::new(config).expect("fragments have no set size"),
             unfinished: Vec::new(),
-            sealed: Output::default(),
+            sealed: OutputQueue::default(),
             has_client_closed: false,
             has_ended: false,
         }
@@ -117,7 +117,7 @@ impl Tls {
 
     /// Encrypts the first bytes of `plain`, and takes them from it. If `plain` is empty, it tells the
     /// client that nothing more will come.
-    pub fn seal(&mut self, plain: &mut Output) {
+    pub fn seal(&mut self, plain: &mut OutputQueue) {
         let bytes = plain.len().min(SEAL_BYTES);
         let mut gathered = Vec::new();
         let first = plain.slices().next().unwrap_or_default();

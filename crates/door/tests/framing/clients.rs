@@ -1,4 +1,4 @@
-//! Other people's clients, against a server that answers each request with its body and its `x-` headers.
+//! Other people's clients, against a server that answers each request with its body, its token and its `x-` headers.
 
 use std::collections::HashMap;
 use std::io::{Read, Write};
@@ -10,8 +10,9 @@ use std::time::SystemTime;
 use std::{io, thread};
 
 use bytes::Bytes;
-use freshet_door::framing::{Connection, Date, Event, Limits, Name, ResponseHead, Workspace};
+use freshet_door::framing::{ClientEvent, Date, Framer, Limits, Name, ResponseHead, Workspace};
 use futures::future::join_all;
+use http::header::AUTHORIZATION;
 use http::{HeaderMap, Request, StatusCode};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::{http1, http2};
@@ -33,14 +34,14 @@ fn start(tls: Option<Arc<ServerConfig>>) -> SocketAddr {
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for socket in listener.incoming() {
-            let connection = Connection::new(Limits::default(), tls.clone());
+            let connection = Framer::new(Limits::default(), tls.clone());
             thread::spawn(|| echo(socket?, connection));
         }
     });
     address
 }
 
-fn echo(mut socket: TcpStream, mut connection: Connection) -> io::Result<()> {
+fn echo(mut socket: TcpStream, mut connection: Framer) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let (mut workspace, mut buffer, mut open) = (Workspace::default(), [0; 50_000], HashMap::new());
     while !connection.is_finished() {
@@ -53,9 +54,11 @@ fn echo(mut socket: TcpStream, mut connection: Connection) -> io::Result<()> {
         let mut input = connection.receive(&mut workspace, &buffer[..bytes]);
         while let Some(event) = connection.next_event(&mut input) {
             let (id, bytes, is_last) = match event {
-                Event::Request { id, head, body } => {
+                ClientEvent::Request { id, head, body } => {
                     let headers = head.to_parts().map(|parts| parts.headers).unwrap_or_default();
-                    let own = headers.iter().filter(|(name, _)| name.as_str().starts_with("x-"));
+                    let own = headers.iter().filter(|(name, _)| {
+                        name.as_str().starts_with("x-") || *name == AUTHORIZATION
+                    });
                     let own = HeaderMap::from_iter(
                         own.map(|(name, value)| (name.clone(), value.clone())),
                     );
@@ -67,8 +70,10 @@ fn echo(mut socket: TcpStream, mut connection: Connection) -> io::Result<()> {
                     open.insert(id, (response, Vec::new()));
                     (id, body.unwrap_or_default(), body.is_some())
                 }
-                Event::Body { id, bytes, is_last } => (id, bytes, is_last),
-                Event::Reset(_) | Event::Unblocked(_) | Event::Failed(_) => continue,
+                ClientEvent::Body { id, bytes, is_last } => (id, bytes, is_last),
+                ClientEvent::Reset(_) | ClientEvent::Unblocked(_) | ClientEvent::Failed(_) => {
+                    continue;
+                }
             };
             connection.credit(id, bytes.len());
             open.get_mut(&id).unwrap().1.extend(bytes);
@@ -122,7 +127,9 @@ async fn exchange(
         );
         let request = Request::post(format!("http://localhost/{number}"))
             .header(format!("x-{}", number % 5), value);
-        request.body(body).unwrap()
+        // Each token comes three times, and some begin with the one before.
+        let token = format!("Bearer {}{}", number / 6, "x".repeat(number / 3));
+        request.header(AUTHORIZATION, token).body(body).unwrap()
     });
     let check =
         async |request: Request<Bytes>,
@@ -178,7 +185,7 @@ async fn hyper_gets_back_what_it_sent_over_every_version() {
 #[test]
 fn tls_takes_its_bytes_singly_changes_keys_holds_no_buffers_and_announces_its_end() {
     let (server, client) = tls(&TLS13);
-    let mut server = Server::of(Connection::new(Limits::default(), Some(server)));
+    let mut server = Server::of(Framer::new(Limits::default(), Some(server)));
     let mut client = ClientConnection::new(client, "localhost".try_into().unwrap()).unwrap();
     let mut text = Vec::new();
     for round in 0..6 {
@@ -212,7 +219,7 @@ fn tls_takes_its_bytes_singly_changes_keys_holds_no_buffers_and_announces_its_en
 
 #[test]
 fn plain_text_on_a_tls_port_gets_an_alert() {
-    let mut server = Server::of(Connection::new(Limits::default(), Some(tls(&TLS13).0)));
+    let mut server = Server::of(Framer::new(Limits::default(), Some(tls(&TLS13).0)));
     assert_eq!(server.receive("GET / HTTP/1.1\r\n\r\n"), [Seen::Failed]);
     assert_eq!(server.written()[0], 21);
     assert!(server.connection.is_finished());

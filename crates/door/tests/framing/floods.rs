@@ -2,7 +2,7 @@
 //! unless its test says so.
 
 use bytes::Bytes;
-use freshet_door::framing::{Limits, RequestId};
+use freshet_door::framing::{Limits, WireId};
 
 use crate::rig::*;
 
@@ -159,7 +159,7 @@ fn responses_behind_a_closed_window_are_counted_and_leave_nothing_when_they_are_
         server.receive(post(id, END_STREAM, &[]));
         server.answer(id, [0; 100]);
         server.written();
-        assert_eq!(server.connection.queued_bytes(RequestId(id)), 100);
+        assert_eq!(server.connection.queued_bytes(WireId(id)), 100);
         assert_eq!(server.connection.unsent_bytes(), 100);
         assert_eq!(server.receive(cancel(id)), [Seen::Reset(id)]);
         assert!(server.memory_bytes() < 2048);
@@ -186,9 +186,9 @@ fn the_unread_end_of_a_large_response_does_not_keep_all_of_it_alive() {
     for mut server in [wide, old] {
         let body = Bytes::from(vec![7; BYTES]);
         server.begin(1, Some(BYTES as u64));
-        server.connection.send(RequestId(1), body.clone(), true);
+        server.connection.send(WireId(1), body.clone(), true);
         server.connection.write_to(&mut &mut vec![0; BYTES - 30_000][..]).unwrap();
-        assert!(!server.connection.is_blocked(RequestId(1)));
+        assert!(!server.connection.is_blocked(WireId(1)));
         assert!(body.is_unique());
         assert!(server.written().iter().filter(|&&byte| byte == 7).count() >= 30_000);
     }

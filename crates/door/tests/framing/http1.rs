@@ -1,6 +1,6 @@
 //! HTTP/1.1, byte by byte.
 
-use freshet_door::framing::{Limits, RequestId, ResetReason};
+use freshet_door::framing::{Limits, ResetReason, WireId};
 
 use crate::rig::{DATE, Seen, Server, request};
 
@@ -145,7 +145,7 @@ fn a_client_that_expects_100_gets_it_with_credit_or_else_loses_its_connection() 
     let mut server = Server::new();
     server.receive(head);
     assert_eq!(server.text(), "");
-    server.connection.credit(RequestId(1), 0);
+    server.connection.credit(WireId(1), 0);
     assert_eq!(server.text(), "HTTP/1.1 100 Continue\r\n\r\n");
     assert_eq!(server.receive("a"), [Seen::Body(1, "a".into(), true)]);
     server.answer(1, "");
@@ -163,7 +163,7 @@ fn a_body_beyond_its_window_waits_for_credit_and_then_the_socket_is_not_read() {
     server.receive("POST / HTTP/1.1\r\ncontent-length: 200000\r\n\r\n");
     assert_eq!(server.receive([1; 200_000]), [Seen::Body(1, vec![1; 100_000], false)]);
     assert!(!server.connection.wants_input());
-    server.connection.credit(RequestId(1), 100_000);
+    server.connection.credit(WireId(1), 100_000);
     assert_eq!(server.events(), [Seen::Body(1, vec![1; 100_000], true)]);
     assert!(server.connection.wants_input());
 }
@@ -186,7 +186,7 @@ fn a_live_response_is_framed_as_its_client_can_read_it() {
         server.receive(head);
         server.begin(1, None);
         for (piece, is_last) in [("0123456789abcdef", false), ("", false), ("last", true)] {
-            server.connection.send_copy(RequestId(1), piece.as_bytes(), is_last);
+            server.connection.send_copy(WireId(1), piece.as_bytes(), is_last);
         }
         assert_eq!(server.text(), response);
         assert_eq!(server.connection.is_finished(), is_finished, "{head:?}");
@@ -222,8 +222,8 @@ fn a_response_that_is_reset_or_has_the_wrong_length_ends_the_connection() {
         server.receive(GET.repeat(2));
         server.begin(1, Some(2));
         match sent {
-            Some(sent) => server.connection.send_copy(RequestId(1), sent.as_bytes(), true),
-            None => server.connection.reset(RequestId(1), ResetReason::Cancelled),
+            Some(sent) => server.connection.send_copy(WireId(1), sent.as_bytes(), true),
+            None => server.connection.reset(WireId(1), ResetReason::Cancelled),
         }
         server.written();
         assert!(server.events().is_empty() && server.connection.is_finished());
@@ -235,7 +235,7 @@ fn a_large_response_is_blocked_until_it_is_written_and_only_then_comes_the_next_
     let mut server = Server::new();
     server.receive(GET.repeat(2));
     server.answer(1, [b'x'; 1 << 20]);
-    assert!(server.connection.is_blocked(RequestId(1)));
+    assert!(server.connection.is_blocked(WireId(1)));
     assert_eq!(server.events(), []);
     assert!(server.text().ends_with(&"x".repeat(1 << 20)));
     assert_eq!(server.events(), [Seen::Unblocked(1), request(2, "GET /next", Some(""))]);

@@ -1,6 +1,6 @@
 //! What the caller relies on over HTTP/2, frame by frame. The outside suite checks the protocol's errors.
 
-use freshet_door::framing::{Limits, RequestId, ResetReason};
+use freshet_door::framing::{Limits, ResetReason, WireId};
 
 use crate::rig::*;
 
@@ -69,7 +69,7 @@ fn only_credit_widens_a_bodys_window() {
     let window = frame(DATA, 0, 1, &[0; 1 << 14]).repeat(4);
     assert_eq!(server.receive([post(1, 0, &[]), window.clone()].concat()).len(), 5);
     assert_eq!(server.frames(), []);
-    server.connection.credit(RequestId(1), 1 << 16);
+    server.connection.credit(WireId(1), 1 << 16);
     assert_eq!(server.frames(), [Frame::of_number(WINDOW_UPDATE, 1, 1 << 16)]);
     assert_eq!(server.receive(window).len(), 4);
     assert_eq!(server.receive(frame(DATA, 0, 1, b"x")), [Seen::Reset(1)]);
@@ -92,7 +92,7 @@ fn the_rest_of_an_answered_request_is_discarded_and_its_stream_is_then_free() {
 fn a_client_that_expects_100_gets_it_with_credit_or_else_a_reset_after_the_response() {
     let mut server = Server::http2(Limits::default(), &[]);
     server.receive([1, 3].map(|id| post(id, 0, &[("expect", "100-continue")])).concat());
-    server.connection.credit(RequestId(1), 0);
+    server.connection.credit(WireId(1), 0);
     assert_eq!(server.frames()[0].payload, b"\x08\x03100");
     server.answer(3, "");
     assert_eq!(server.frames()[1], Frame::of_number(RST_STREAM, 3, 0));
@@ -108,7 +108,7 @@ fn a_response_waits_for_both_windows_and_is_then_unblocked() {
     assert_eq!(data_bytes(&server.frames(), 1), 5);
     server.receive(settings(&[(INITIAL_WINDOW_SIZE, 1 << 20)]));
     assert_eq!(data_bytes(&server.frames(), 1), 65_535 - 15);
-    assert_eq!(server.connection.queued_bytes(RequestId(1)), 100_000 - 65_535);
+    assert_eq!(server.connection.queued_bytes(WireId(1)), 100_000 - 65_535);
     assert_eq!(server.receive(window_update(0, 1 << 20)), []);
     assert_eq!(server.frames().last().unwrap().flags, END_STREAM);
     assert_eq!(server.events(), [Seen::Unblocked(1)]);
@@ -135,9 +135,7 @@ fn a_reset_frees_the_queue_and_says_refused_only_before_a_response() {
     server.answer(5, "queued");
     server.written();
     assert_eq!(server.receive(cancel(5)), [Seen::Reset(5)]);
-    [1, 3, 5]
-        .into_iter()
-        .for_each(|id| server.connection.reset(RequestId(id), ResetReason::Refused));
+    [1, 3, 5].into_iter().for_each(|id| server.connection.reset(WireId(id), ResetReason::Refused));
     assert_eq!(
         server.frames(),
         [Frame::of_number(RST_STREAM, 1, 7), Frame::of_number(RST_STREAM, 3, 8)]

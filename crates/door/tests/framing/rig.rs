@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::time::SystemTime;
 
-use freshet_door::framing::{Connection, Date, Event, Limits, RequestId, ResponseHead, Workspace};
+use freshet_door::framing::{ClientEvent, Date, Framer, Limits, ResponseHead, WireId, Workspace};
 use http::StatusCode;
 
 pub const DATE: &str = "date: Thu, 01 Jan 1970 00:00:00 GMT";
@@ -23,7 +23,7 @@ pub fn request(id: u32, line: &str, body: Option<&str>) -> Seen {
 }
 
 pub struct Server {
-    pub connection: Connection,
+    pub connection: Framer,
     workspace: Workspace,
 }
 
@@ -33,10 +33,10 @@ impl Server {
     }
 
     pub fn with(limits: Limits) -> Self {
-        Self::of(Connection::new(limits, None))
+        Self::of(Framer::new(limits, None))
     }
 
-    pub fn of(connection: Connection) -> Self {
+    pub fn of(connection: Framer) -> Self {
         Self { connection, workspace: Workspace::default() }
     }
 
@@ -53,14 +53,14 @@ impl Server {
         let mut seen = Vec::new();
         while let Some(event) = self.connection.next_event(&mut input) {
             seen.push(match event {
-                Event::Request { id, head, body } => {
+                ClientEvent::Request { id, head, body } => {
                     let line = format!("{} {}", head.method(), head.path_and_query());
                     Seen::Request(id.0, line, body.map(Vec::from))
                 }
-                Event::Body { id, bytes, is_last } => Seen::Body(id.0, bytes.into(), is_last),
-                Event::Reset(id) => Seen::Reset(id.0),
-                Event::Unblocked(id) => Seen::Unblocked(id.0),
-                Event::Failed(_) => Seen::Failed,
+                ClientEvent::Body { id, bytes, is_last } => Seen::Body(id.0, bytes.into(), is_last),
+                ClientEvent::Reset(id) => Seen::Reset(id.0),
+                ClientEvent::Unblocked(id) => Seen::Unblocked(id.0),
+                ClientEvent::Failed(_) => Seen::Failed,
             });
         }
         assert!(!self.connection.has_events());
@@ -77,12 +77,12 @@ impl Server {
 
     pub fn begin(&mut self, id: u32, body_bytes: Option<u64>) {
         let (head, date) = (ResponseHead::new(StatusCode::OK), Date::from(SystemTime::UNIX_EPOCH));
-        self.connection.respond(RequestId(id), &head, body_bytes, &date);
+        self.connection.respond(WireId(id), &head, body_bytes, &date);
     }
 
     pub fn answer(&mut self, id: u32, body: impl AsRef<[u8]>) {
         self.begin(id, Some(body.as_ref().len() as u64));
-        self.connection.send(RequestId(id), body.as_ref().to_vec().into(), true);
+        self.connection.send(WireId(id), body.as_ref().to_vec().into(), true);
     }
 
     /// All that it has to write, taken by a socket that takes little at a time.

@@ -5,7 +5,7 @@ use http::StatusCode;
 
 use super::{FIELD_OVERHEAD_BYTES, STATIC_TABLE, TABLE_BYTES};
 use crate::framing::Name;
-use crate::framing::response::Field;
+use crate::framing::response::ResponseField;
 
 /// A name enters the table together with a value, which is of no further use. So that must be short.
 const MAX_USELESS_BYTES: usize = 128;
@@ -64,12 +64,12 @@ impl Encoder {
     }
 
     #[inline]
-    pub fn field(&mut self, field: Field, block: &mut Vec<u8>) {
+    pub fn field(&mut self, field: ResponseField, block: &mut Vec<u8>) {
         let (text, value) = field.as_bytes();
         let (name, constant) = match field {
-            Field::Constant(name, value) => (name, Some(value)),
-            Field::Varying(name, _) => (name, None),
-            Field::Unknown(..) => return literal(0, 4, None, text, value, block),
+            ResponseField::Constant(name, value) => (name, Some(value)),
+            ResponseField::Varying(name, _) => (name, None),
+            ResponseField::Unknown(..) => return literal(0, 4, None, text, value, block),
         };
         let first = usize::from(self.first[name as usize]).checked_sub(1);
         let index_of = |position: usize| STATIC_TABLE.len() + self.entries.len() - position;

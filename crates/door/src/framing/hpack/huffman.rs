@@ -24,18 +24,18 @@ const LENGTHS: [u8; END_OF_STRING + 1] = [
 struct Words {
     first: u32,
     count: u32,
-    /// The position of the first word's symbol in [`Code::symbols`].
+    /// The position of the first word's symbol in [`HuffmanCode::symbols`].
     position: u32,
 }
 
-struct Code {
+struct HuffmanCode {
     by_length: [Words; LONGEST + 1],
     symbols: [u16; END_OF_STRING + 1],
 }
 
-static CODE: Code = {
+static CODE: HuffmanCode = {
     let none = Words { first: 0, count: 0, position: 0 };
-    let mut code = Code { by_length: [none; _], symbols: [0; _] };
+    let mut code = HuffmanCode { by_length: [none; _], symbols: [0; _] };
     let (mut length, mut first, mut position) = (1, 0, 0);
     while length <= LONGEST {
         let (mut symbol, mut count) = (0, 0);

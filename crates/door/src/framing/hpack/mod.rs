@@ -4,7 +4,7 @@ mod decoder;
 mod encoder;
 mod huffman;
 
-pub use decoder::{Decoder, Field, Kind, Scratch};
+pub use decoder::{DecodedField, Decoder, Kind, Scratch};
 pub use encoder::Encoder;
 
 /// The size of both tables at the start. Neither ever grows.

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use crate::framing::Cursor;
+use crate::framing::events::InputCursor;
 use crate::framing::head::{BadHead, is_token, is_value};
-use crate::framing::output::{Output, Piece};
+use crate::framing::output::{BodyPiece, OutputQueue};
 
 /// The most bytes of chunk extensions and trailers in a request. All of them are ignored.
 const MAX_EXTRA_BYTES: usize = 16 << 10;
@@ -25,7 +25,7 @@ enum Next {
     Trailer,
 }
 
-pub enum Part {
+pub enum ChunkPart {
     Data(Range<usize>),
     Framing,
     End,
@@ -38,17 +38,21 @@ impl Chunked {
     }
 
     /// Takes one line, or up to `window` bytes of data.
-    pub fn next(&mut self, input: &mut Cursor, window: usize) -> Result<Part, BadHead> {
+    pub fn next(&mut self, input: &mut InputCursor, window: usize) -> Result<ChunkPart, BadHead> {
         if let Next::Data(left) = self.next {
             let bytes = input.take_up_to(left.min(window as u64));
             let left = left - bytes.len() as u64;
             self.next = if left == 0 { Next::DataEnd } else { Next::Data(left) };
-            return Ok(Part::Data(bytes));
+            return Ok(ChunkPart::Data(bytes));
         }
         let most = MAX_EXTRA_BYTES + MAX_SIZE_DIGITS + 2;
         let rest = &input.rest()[..input.rest().len().min(most)];
         let Some(end) = memchr::memchr(b'\n', rest) else {
-            return if rest.len() < most { Ok(Part::Incomplete) } else { Err(BadHead::Malformed) };
+            return if rest.len() < most {
+                Ok(ChunkPart::Incomplete)
+            } else {
+                Err(BadHead::Malformed)
+            };
         };
         let line = rest[..end].strip_suffix(b"\r").ok_or(BadHead::Malformed)?;
         input.take_up_to(end as u64 + 1);
@@ -67,11 +71,15 @@ impl Chunked {
                 self.next = if size == 0 { Next::Trailer } else { Next::Data(size) };
             }
             Next::DataEnd if line.is_empty() => self.next = Next::Size,
-            Next::Trailer if line.is_empty() => return Ok(Part::End),
+            Next::Trailer if line.is_empty() => return Ok(ChunkPart::End),
             Next::Trailer if is_header(line) => self.extra_bytes += line.len(),
             Next::Data(_) | Next::DataEnd | Next::Trailer => return Err(BadHead::Malformed),
         }
-        if self.extra_bytes > MAX_EXTRA_BYTES { Err(BadHead::Malformed) } else { Ok(Part::Framing) }
+        if self.extra_bytes > MAX_EXTRA_BYTES {
+            Err(BadHead::Malformed)
+        } else {
+            Ok(ChunkPart::Framing)
+        }
     }
 }
 
@@ -80,14 +88,14 @@ fn is_header(line: &[u8]) -> bool {
 }
 
 /// Takes the body, if all of it has come and it has one chunk at most. Node.js sends such bodies.
-pub fn take_single_chunk(input: &mut Cursor) -> Option<Range<usize>> {
+pub fn take_single_chunk(input: &mut InputCursor) -> Option<Range<usize>> {
     let (mut chunked, mut ahead, mut data) = (Chunked::default(), *input, None);
     loop {
         match chunked.next(&mut ahead, usize::MAX).ok()? {
-            Part::Data(bytes) if data.is_none() => data = Some(bytes),
-            Part::Framing => {}
-            Part::Data(_) | Part::Incomplete => return None,
-            Part::End => {
+            ChunkPart::Data(bytes) if data.is_none() => data = Some(bytes),
+            ChunkPart::Framing => {}
+            ChunkPart::Data(_) | ChunkPart::Incomplete => return None,
+            ChunkPart::End => {
                 *input = ahead;
                 return Some(data.unwrap_or_default());
             }
@@ -95,7 +103,7 @@ pub fn take_single_chunk(input: &mut Cursor) -> Option<Range<usize>> {
     }
 }
 
-pub fn encode(piece: Piece, is_last: bool, output: &mut Output) {
+pub fn encode(piece: BodyPiece, is_last: bool, output: &mut OutputQueue) {
     // An empty chunk would end the body.
     if let Some(highest_bit) = piece.len().checked_ilog2() {
         let digit = |place: u32| b"0123456789abcdef"[piece.len() >> (4 * place) & 15];

@@ -9,15 +9,13 @@ use std::io::Write;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use chunked::{Chunked, Part};
+use chunked::{ChunkPart, Chunked};
 use http::{Method, StatusCode, Uri, Version};
 
+use super::events::{InputCursor, Limits, MAX_DISCARDED_BYTES, Step, WireId};
 use super::head::BadHead;
-use super::output::{Output, Piece};
-use super::{
-    Cursor, Date, Head, Limits, MAX_DISCARDED_BYTES, MAX_HEADERS, Name, RequestId, ResponseHead,
-    Step,
-};
+use super::output::{BodyPiece, OutputQueue};
+use super::{Date, Head, MAX_HEADERS, Name, ResponseHead};
 
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
 /// With this much unwritten, a response is blocked, and a pipelined request waits.
@@ -26,7 +24,7 @@ const FULL_OUTPUT_BYTES: usize = 64 << 10;
 pub struct Http1 {
     body_window_bytes: u32,
     /// The latest request.
-    id: RequestId,
+    id: WireId,
     incoming: Incoming,
     outgoing: Outgoing,
     /// How much more of the body may be decoded: the credit, or after the response what may be discarded.
@@ -72,7 +70,7 @@ impl Http1 {
     pub fn new(limits: Limits) -> Self {
         Self {
             body_window_bytes: limits.body_window_bytes,
-            id: RequestId(0),
+            id: WireId(0),
             incoming: Incoming::Head { seen: 0 },
             outgoing: Outgoing::Nothing,
             window: 0,
@@ -86,7 +84,7 @@ impl Http1 {
         }
     }
 
-    fn is_open(&self, id: RequestId) -> bool {
+    fn is_open(&self, id: WireId) -> bool {
         id == self.id && self.outgoing != Outgoing::Nothing
     }
 
@@ -106,7 +104,7 @@ impl Http1 {
         self.outgoing == Outgoing::Nothing && matches!(self.incoming, Incoming::Nothing)
     }
 
-    pub fn queued_bytes_of(&self, id: RequestId, output: &Output) -> usize {
+    pub fn queued_bytes_of(&self, id: WireId, output: &OutputQueue) -> usize {
         if self.is_blocked && id == self.id {
             (output.len() + 1).saturating_sub(FULL_OUTPUT_BYTES)
         } else {
@@ -114,12 +112,12 @@ impl Http1 {
         }
     }
 
-    pub fn has_notice(&self, output: &Output) -> bool {
+    pub fn has_notice(&self, output: &OutputQueue) -> bool {
         self.is_blocked && output.len() < FULL_OUTPUT_BYTES
     }
 
     /// Whether it would decode input now.
-    pub fn takes_input(&self, output: &Output) -> bool {
+    pub fn takes_input(&self, output: &OutputQueue) -> bool {
         match self.incoming {
             Incoming::Head { .. } => {
                 self.outgoing == Outgoing::Nothing && output.len() < FULL_OUTPUT_BYTES
@@ -132,7 +130,12 @@ impl Http1 {
         }
     }
 
-    pub fn next_step(&mut self, input: &mut Cursor, head: &mut Head, output: &mut Output) -> Step {
+    pub fn next_step(
+        &mut self,
+        input: &mut InputCursor,
+        head: &mut Head,
+        output: &mut OutputQueue,
+    ) -> Step {
         if self.has_notice(output) {
             self.is_blocked = false;
             return Step::Unblocked(self.id);
@@ -158,10 +161,10 @@ impl Http1 {
                     (bytes, *left == 0)
                 }
                 Incoming::Chunked(chunked) => match chunked.next(input, window) {
-                    Ok(Part::Data(bytes)) => (bytes, false),
-                    Ok(Part::Framing) => continue,
-                    Ok(Part::End) => (0..0, true),
-                    Ok(Part::Incomplete) => return Step::Starved,
+                    Ok(ChunkPart::Data(bytes)) => (bytes, false),
+                    Ok(ChunkPart::Framing) => continue,
+                    Ok(ChunkPart::End) => (0..0, true),
+                    Ok(ChunkPart::Incomplete) => return Step::Starved,
                     Err(fault) => return self.fail(fault, output),
                 },
                 Incoming::Nothing => {
@@ -183,7 +186,7 @@ impl Http1 {
     fn decode_head(
         &mut self,
         seen: usize,
-        input: &mut Cursor,
+        input: &mut InputCursor,
         head: &mut Head,
     ) -> Result<Step, BadHead> {
         let blank = input.rest().iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count();
@@ -205,7 +208,7 @@ impl Http1 {
             return Err(BadHead::Malformed);
         }
         input.take_up_to(length as u64);
-        self.id = RequestId(self.id.0 + 1);
+        self.id = WireId(self.id.0 + 1);
         self.keeps_alive = has_plain_lines
             && self.id.0 < u32::MAX
             && !has_option(head.get_all(Name::Connection), b"close")
@@ -234,7 +237,7 @@ impl Http1 {
             if self.keeps_alive { Incoming::Head { seen: 0 } } else { Incoming::Nothing };
     }
 
-    fn fail(&mut self, fault: BadHead, output: &mut Output) -> Step {
+    fn fail(&mut self, fault: BadHead, output: &mut OutputQueue) -> Step {
         let (status, why) = match fault {
             BadHead::Malformed => (StatusCode::BAD_REQUEST, "the request is not valid HTTP/1.1"),
             BadHead::TooLarge => {
@@ -254,7 +257,7 @@ impl Http1 {
         self.is_blocked = false;
     }
 
-    pub fn credit(&mut self, id: RequestId, bytes: usize, output: &mut Output) {
+    pub fn credit(&mut self, id: WireId, bytes: usize, output: &mut OutputQueue) {
         if self.is_open(id) {
             self.window = self.window.saturating_add(bytes as u64);
             if std::mem::take(&mut self.awaits_continue) {
@@ -265,11 +268,11 @@ impl Http1 {
 
     pub fn respond(
         &mut self,
-        id: RequestId,
+        id: WireId,
         head: &ResponseHead,
         body_bytes: Option<u64>,
         date: &Date,
-        output: &mut Output,
+        output: &mut OutputQueue,
     ) {
         if id != self.id || self.outgoing != Outgoing::Head {
             return;
@@ -323,7 +326,7 @@ impl Http1 {
         }
     }
 
-    pub fn send(&mut self, id: RequestId, piece: Piece, is_last: bool, output: &mut Output) {
+    pub fn send(&mut self, id: WireId, piece: BodyPiece, is_last: bool, output: &mut OutputQueue) {
         let bytes = piece.len() as u64;
         match &mut self.outgoing {
             _ if id != self.id => return,
@@ -351,9 +354,9 @@ impl Http1 {
         }
     }
 
-    pub fn reset(&mut self, id: RequestId, output: &mut Output) {
+    pub fn reset(&mut self, id: WireId, output: &mut OutputQueue) {
         if id == self.id && (self.is_open(id) || self.is_discarding() || !output.is_empty()) {
-            *output = Output::default();
+            *output = OutputQueue::default();
             self.abort();
         }
     }

@@ -1,6 +1,6 @@
 //! HTTP/2's frames and their constants (RFC 9113, sections 4, 6 and 7).
 
-use crate::framing::output::Output;
+use crate::framing::output::OutputQueue;
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 pub const HEADER_BYTES: usize = 9;
@@ -39,7 +39,7 @@ pub mod setting {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Code {
+pub enum ErrorCode {
     NoError = 0,
     Protocol = 1,
     FlowControl = 3,
@@ -85,7 +85,7 @@ pub fn u31(bytes: [u8; 4]) -> u32 {
     u32::from_be_bytes(bytes) & MAX_STREAM
 }
 
-pub fn write(kind: u8, flags: u8, stream: u32, payload: &[u8], output: &mut Output) {
+pub fn write(kind: u8, flags: u8, stream: u32, payload: &[u8], output: &mut OutputQueue) {
     output.copy(&Header { length: payload.len(), kind, flags, stream }.to_bytes());
     output.copy(payload);
 }
@@ -95,7 +95,7 @@ pub fn write(kind: u8, flags: u8, stream: u32, payload: &[u8], output: &mut Outp
 pub fn write_headers(
     stream: u32,
     is_last: bool,
-    output: &mut Output,
+    output: &mut OutputQueue,
     encode: impl FnOnce(&mut Vec<u8>),
 ) {
     let text = output.tail();

@@ -19,17 +19,15 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 pub use frame::PREFACE;
-use frame::{Code, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES, MAX_WINDOW, flag, setting};
+use frame::{ErrorCode, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES, MAX_WINDOW, flag, setting};
 use http::{Method, StatusCode};
 use request::HeadBuilder;
 
+use super::events::{InputCursor, Limits, MAX_DISCARDED_BYTES, ResetReason, Step, WireId};
 use super::head::BadHead;
-use super::output::{Output, Piece};
-use super::response::Field;
-use super::{
-    Cursor, Date, Head, Limits, MAX_DISCARDED_BYTES, Name, RequestId, ResetReason, ResponseHead,
-    Step, hpack,
-};
+use super::output::{BodyPiece, OutputQueue};
+use super::response::ResponseField;
+use super::{Date, Head, Name, ResponseHead, hpack};
 
 /// The connection's window for bodies. It is widened as they arrive, so it only bounds what is in flight.
 const RECEIVE_WINDOW: u32 = 16 << 20;
@@ -48,23 +46,23 @@ const EARNED_TOLERANCE: usize = 8;
 const DISMISSAL: [u8; 8] = *b"good-bye";
 
 /// An error of the whole connection.
-struct Fault(Code, &'static str);
+struct Fault(ErrorCode, &'static str);
 
-const WRONG_SIZE: Fault = Fault(Code::FrameSize, "a frame has the wrong size");
-const WRONG_STREAM: Fault = Fault(Code::Protocol, "a frame is on the wrong stream");
-const WRONG_PADDING: Fault = Fault(Code::Protocol, "a frame's padding is too long");
-const WIDE_WINDOW: Fault = Fault(Code::FlowControl, "a window is too large");
+const WRONG_SIZE: Fault = Fault(ErrorCode::FrameSize, "a frame has the wrong size");
+const WRONG_STREAM: Fault = Fault(ErrorCode::Protocol, "a frame is on the wrong stream");
+const WRONG_PADDING: Fault = Fault(ErrorCode::Protocol, "a frame's padding is too long");
+const WIDE_WINDOW: Fault = Fault(ErrorCode::FlowControl, "a window is too large");
 
 /// `None` if a frame causes no event.
-type Outcome = Result<Option<Step>, Fault>;
+type FrameOutcome = Result<Option<Step>, Fault>;
 
 pub struct Http2 {
     limits: Limits,
     phase: Phase,
-    incoming: Incoming,
+    incoming: NextInput,
     decoder: hpack::Decoder,
     encoder: hpack::Encoder,
-    streams: HashMap<u32, Stream>,
+    streams: HashMap<u32, Http2Stream>,
     /// The highest stream that the client has begun.
     last_stream: u32,
     /// The highest stream that the server has reset or ignored. Frames for a closed stream up to this
@@ -96,7 +94,7 @@ enum Phase {
     Failed,
 }
 
-enum Incoming {
+enum NextInput {
     FirstSettings,
     Frame,
     /// The `CONTINUATION` of a block of headers.
@@ -123,20 +121,20 @@ struct BlockStart {
     depends_on_itself: bool,
 }
 
-struct Stream {
+struct Http2Stream {
     /// `None` once the request has ended.
-    upload: Option<Box<Upload>>,
+    upload: Option<Box<RequestBody>>,
     response: Response,
     is_head_request: bool,
     /// The window for the response, less the first one. So a change of that setting changes no stream.
     send_window_change: i64,
     /// The part of the response's body that waits. It is never empty.
-    queue: Option<Box<Output>>,
+    queue: Option<Box<OutputQueue>>,
     /// Whether the stream is in [`Http2::ready`].
     is_ready: bool,
 }
 
-struct Upload {
+struct RequestBody {
     /// What is missing of the declared length.
     left: Option<u64>,
     window: u32,
@@ -153,9 +151,9 @@ enum Response {
     Ended,
 }
 
-impl Upload {
+impl RequestBody {
     /// Tells the client of its credit, once that would double its window.
-    fn widen(&mut self, stream: u32, output: &mut Output) {
+    fn widen(&mut self, stream: u32, output: &mut OutputQueue) {
         let increment = self.owed.min((MAX_WINDOW - self.window).into()) as u32;
         let is_needed = self.left.is_none_or(|left| left >= self.window.into());
         if is_needed && increment >= self.window.max(1) {
@@ -168,7 +166,7 @@ impl Upload {
 
 impl Http2 {
     /// The client's preface has been read.
-    pub fn new(limits: Limits, output: &mut Output) -> Self {
+    pub fn new(limits: Limits, output: &mut OutputQueue) -> Self {
         let settings = [
             (setting::MAX_CONCURRENT_STREAMS, limits.open_requests),
             (setting::INITIAL_WINDOW_SIZE, limits.body_window_bytes),
@@ -182,7 +180,7 @@ impl Http2 {
         Self {
             limits,
             phase: Phase::Open,
-            incoming: Incoming::FirstSettings,
+            incoming: NextInput::FirstSettings,
             decoder: hpack::Decoder::default(),
             encoder: hpack::Encoder::default(),
             streams: HashMap::default(),
@@ -202,9 +200,9 @@ impl Http2 {
 
     pub fn is_inside_head(&self, rest: &[u8]) -> bool {
         match self.incoming {
-            Incoming::Block { .. } => true,
-            Incoming::Frame => rest.get(3) == Some(&frame::HEADERS),
-            Incoming::FirstSettings | Incoming::Data { .. } | Incoming::Skip { .. } => false,
+            NextInput::Block { .. } => true,
+            NextInput::Frame => rest.get(3) == Some(&frame::HEADERS),
+            NextInput::FirstSettings | NextInput::Data { .. } | NextInput::Skip { .. } => false,
         }
     }
 
@@ -212,7 +210,7 @@ impl Http2 {
         matches!(self.phase, Phase::Closing(_) | Phase::Failed) && self.streams.is_empty()
     }
 
-    pub fn queued_bytes_of(&self, id: RequestId) -> usize {
+    pub fn queued_bytes_of(&self, id: WireId) -> usize {
         if self.queued_bytes == 0 {
             return 0;
         }
@@ -223,7 +221,7 @@ impl Http2 {
         !self.unblocked.is_empty()
     }
 
-    pub fn takes_input(&self, output: &Output) -> bool {
+    pub fn takes_input(&self, output: &OutputQueue) -> bool {
         output.len() < MAX_OUTPUT_BYTES
     }
 
@@ -233,12 +231,12 @@ impl Http2 {
 
     pub fn held_bytes(&self) -> usize {
         let block =
-            if let Incoming::Block { block, .. } = &self.incoming { block.capacity() } else { 0 };
+            if let NextInput::Block { block, .. } = &self.incoming { block.capacity() } else { 0 };
         size_of::<Self>()
             + block
             + self.decoder.held_bytes()
             + self.encoder.held_bytes()
-            + self.streams.capacity() * (size_of::<(u32, Stream)>() + size_of::<Upload>())
+            + self.streams.capacity() * (size_of::<(u32, Http2Stream)>() + size_of::<RequestBody>())
             + (self.ready.capacity() + self.unblocked.capacity()) * size_of::<u32>()
     }
 
@@ -246,14 +244,14 @@ impl Http2 {
 
     pub fn next_step(
         &mut self,
-        input: &mut Cursor,
+        input: &mut InputCursor,
         head: &mut Head,
         scratch: &mut hpack::Scratch,
-        output: &mut Output,
+        output: &mut OutputQueue,
     ) -> Step {
         while let Some(id) = self.unblocked.pop_front() {
-            if self.queued_bytes_of(RequestId(id)) == 0 {
-                return Step::Unblocked(RequestId(id));
+            if self.queued_bytes_of(WireId(id)) == 0 {
+                return Step::Unblocked(WireId(id));
             }
         }
         loop {
@@ -266,7 +264,7 @@ impl Http2 {
                 return Step::Stalled;
             }
             let outcome = if self.tolerance == 0 || self.reply_bytes > MAX_REPLY_BYTES {
-                Err(Fault(Code::EnhanceYourCalm, "too many frames have had no use"))
+                Err(Fault(ErrorCode::EnhanceYourCalm, "too many frames have had no use"))
             } else {
                 self.decode(input, head, scratch, output)
             };
@@ -285,30 +283,30 @@ impl Http2 {
     /// Decodes one frame, or what has come of a `DATA` frame.
     fn decode(
         &mut self,
-        input: &mut Cursor,
+        input: &mut InputCursor,
         head: &mut Head,
         scratch: &mut hpack::Scratch,
-        output: &mut Output,
-    ) -> Outcome {
+        output: &mut OutputQueue,
+    ) -> FrameOutcome {
         match self.incoming {
-            Incoming::Data { .. } => return Ok(self.take_data(input)),
-            Incoming::Skip { left } => {
+            NextInput::Data { .. } => return Ok(self.take_data(input)),
+            NextInput::Skip { left } => {
                 self.skip(left - input.take_up_to(left as u64).len());
                 return Ok(None);
             }
-            Incoming::FirstSettings | Incoming::Frame | Incoming::Block { .. } => {}
+            NextInput::FirstSettings | NextInput::Frame | NextInput::Block { .. } => {}
         }
         let Some(header) = Header::parse(input.rest()) else { return Ok(Some(Step::Starved)) };
         let is_in_place = match &self.incoming {
-            Incoming::FirstSettings => header.kind == frame::SETTINGS && !header.has(flag::ACK),
-            Incoming::Block { start, .. } => {
+            NextInput::FirstSettings => header.kind == frame::SETTINGS && !header.has(flag::ACK),
+            NextInput::Block { start, .. } => {
                 header.kind == frame::CONTINUATION && header.stream == start.stream
             }
             _ if self.is_refused(header.stream) => true,
             _ => !matches!(header.kind, frame::CONTINUATION | frame::PUSH_PROMISE),
         };
         if !is_in_place {
-            return Err(Fault(Code::Protocol, "a frame is out of place"));
+            return Err(Fault(ErrorCode::Protocol, "a frame is out of place"));
         } else if header.length > MAX_PAYLOAD_BYTES {
             return Err(WRONG_SIZE);
         } else if self.is_refused(header.stream) {
@@ -330,20 +328,20 @@ impl Http2 {
             if header.has(flag::END_HEADERS) {
                 return self.on_block(start, block, input, head, scratch, output);
             }
-            self.incoming = Incoming::Block { start, block: block.to_vec() };
+            self.incoming = NextInput::Block { start, block: block.to_vec() };
             return Ok(None);
         }
         self.tolerate(1);
-        match std::mem::replace(&mut self.incoming, Incoming::Frame) {
-            Incoming::Block { block, .. } if block.len() + payload.len() > MAX_BLOCK_BYTES => {
-                Err(Fault(Code::EnhanceYourCalm, "a request's headers are too large"))
+        match std::mem::replace(&mut self.incoming, NextInput::Frame) {
+            NextInput::Block { block, .. } if block.len() + payload.len() > MAX_BLOCK_BYTES => {
+                Err(Fault(ErrorCode::EnhanceYourCalm, "a request's headers are too large"))
             }
-            Incoming::Block { start, mut block } => {
+            NextInput::Block { start, mut block } => {
                 block.extend_from_slice(payload);
                 if header.has(flag::END_HEADERS) {
                     return self.on_block(start, &block, input, head, scratch, output);
                 }
-                self.incoming = Incoming::Block { start, block };
+                self.incoming = NextInput::Block { start, block };
                 Ok(None)
             }
             _ => self.on_control(header, payload, output),
@@ -374,29 +372,33 @@ impl Http2 {
         &mut self,
         start: BlockStart,
         block: &[u8],
-        input: &mut Cursor,
+        input: &mut InputCursor,
         head: &mut Head,
         scratch: &mut hpack::Scratch,
-        output: &mut Output,
-    ) -> Outcome {
+        output: &mut OutputQueue,
+    ) -> FrameOutcome {
         let BlockStart { stream: id, is_last, depends_on_itself } = start;
         if matches!(self.phase, Phase::Closing(_)) {
             return self.on_trailers(id, is_last, output);
         }
         let mut builder = HeadBuilder::new(head);
-        self.decoder
-            .decode(block, MAX_DECODED_BYTES, scratch, |field| builder.add(field))
-            .ok_or(Fault(Code::Compression, "a request's headers are undecodable or too large"))?;
+        self.decoder.decode(block, MAX_DECODED_BYTES, scratch, |field| builder.add(field)).ok_or(
+            Fault(ErrorCode::Compression, "a request's headers are undecodable or too large"),
+        )?;
         if id <= self.last_stream {
             return self.on_trailers(id, is_last && builder.are_trailers(), output);
         }
         self.last_stream = id;
         let refusal = match builder.finish() {
-            _ if self.streams.len() >= self.limits.open_requests as usize => Code::RefusedStream,
-            _ if depends_on_itself => Code::Protocol,
-            Ok(()) if is_last && head.declared_bytes.is_some_and(|it| it > 0) => Code::Protocol,
+            _ if self.streams.len() >= self.limits.open_requests as usize => {
+                ErrorCode::RefusedStream
+            }
+            _ if depends_on_itself => ErrorCode::Protocol,
+            Ok(()) if is_last && head.declared_bytes.is_some_and(|it| it > 0) => {
+                ErrorCode::Protocol
+            }
             Ok(()) => return Ok(Some(self.open(id, is_last, input, head, output))),
-            Err(BadHead::Malformed) => Code::Protocol,
+            Err(BadHead::Malformed) => ErrorCode::Protocol,
             Err(BadHead::TooLarge) => {
                 self.write_status(id, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, true, output);
                 // It has cost as much as many other frames.
@@ -404,7 +406,7 @@ impl Http2 {
                 if is_last {
                     return Ok(None);
                 }
-                Code::NoError
+                ErrorCode::NoError
             }
         };
         Ok(self.refuse(id, refusal, output))
@@ -414,22 +416,22 @@ impl Http2 {
         &mut self,
         id: u32,
         is_last: bool,
-        input: &mut Cursor,
+        input: &mut InputCursor,
         head: &mut Head,
-        output: &mut Output,
+        output: &mut OutputQueue,
     ) -> Step {
         let body = if is_last { Some(0..0) } else { take_whole_body(id, head, input) };
         if let Some(body) = &body {
             head.declared_bytes = Some(body.len() as u64);
             self.note_received(body.len(), output);
         }
-        let upload = || Upload {
+        let upload = || RequestBody {
             left: head.declared_bytes,
             window: self.limits.body_window_bytes,
             owed: 0,
             awaits_continue: head.expects_continue(),
         };
-        let stream = Stream {
+        let stream = Http2Stream {
             upload: body.is_none().then(|| Box::new(upload())),
             response: Response::Awaited,
             is_head_request: head.method == Method::HEAD,
@@ -438,28 +440,33 @@ impl Http2 {
             is_ready: false,
         };
         self.streams.insert(id, stream);
-        Step::Request { id: RequestId(id), body }
+        Step::Request { id: WireId(id), body }
     }
 
     /// Handles a block of headers on a stream that is not new. Trailers only end the body.
-    fn on_trailers(&mut self, id: u32, are_valid: bool, output: &mut Output) -> Outcome {
+    fn on_trailers(&mut self, id: u32, are_valid: bool, output: &mut OutputQueue) -> FrameOutcome {
         self.tolerate(1);
         match self.streams.get(&id).map(|stream| stream.upload.as_deref()) {
             Some(Some(upload)) if are_valid && upload.left.unwrap_or(0) == 0 => {
                 Ok(self.pass_body(id, 0..0, true))
             }
-            Some(Some(_)) => Ok(self.refuse(id, Code::Protocol, output)),
-            Some(None) => Ok(self.refuse(id, Code::StreamClosed, output)),
+            Some(Some(_)) => Ok(self.refuse(id, ErrorCode::Protocol, output)),
+            Some(None) => Ok(self.refuse(id, ErrorCode::StreamClosed, output)),
             None if id <= self.last_reset => Ok(None),
             None if id == self.last_stream => {
-                Err(Fault(Code::StreamClosed, "the stream has ended"))
+                Err(Fault(ErrorCode::StreamClosed, "the stream has ended"))
             }
             None => Err(WRONG_STREAM),
         }
     }
 
     /// Checks a `DATA` frame by its header, before its payload has come.
-    fn on_data(&mut self, header: Header, input: &mut Cursor, output: &mut Output) -> Outcome {
+    fn on_data(
+        &mut self,
+        header: Header,
+        input: &mut InputCursor,
+        output: &mut OutputQueue,
+    ) -> FrameOutcome {
         let Header { stream: id, length, .. } = header;
         if self.is_idle(id) {
             return Err(WRONG_STREAM);
@@ -486,9 +493,9 @@ impl Http2 {
                 self.tolerate(usize::from(left < 256));
                 return Ok(None);
             }
-            None | Some((_, None)) => Code::StreamClosed,
-            Some((_, Some(upload))) if length > upload.window as usize => Code::FlowControl,
-            Some((_, Some(upload))) if !upload.left.is_none_or(fits) => Code::Protocol,
+            None | Some((_, None)) => ErrorCode::StreamClosed,
+            Some((_, Some(upload))) if length > upload.window as usize => ErrorCode::FlowControl,
+            Some((_, Some(upload))) if !upload.left.is_none_or(fits) => ErrorCode::Protocol,
             Some((is_answered, Some(upload))) => {
                 upload.left = upload.left.map(|missing| missing - left as u64);
                 upload.window -= length as u32;
@@ -499,21 +506,21 @@ impl Http2 {
                 }
                 if upload.window == 0 && is_answered && !is_last {
                     // As much has been discarded as will be.
-                    return Ok(self.write_reset(id, Code::NoError, output));
+                    return Ok(self.write_reset(id, ErrorCode::NoError, output));
                 }
                 match left {
                     0 if !is_last => self.tolerate(1),
                     _ => self.earn(),
                 }
-                self.incoming = Incoming::Data { stream: id, left, padding, is_last };
+                self.incoming = NextInput::Data { stream: id, left, padding, is_last };
                 return Ok(self.take_data(input));
             }
         };
         Ok(self.refuse(id, refusal, output))
     }
 
-    fn take_data(&mut self, input: &mut Cursor) -> Option<Step> {
-        let Incoming::Data { stream, left, padding, is_last } = &mut self.incoming else {
+    fn take_data(&mut self, input: &mut InputCursor) -> Option<Step> {
+        let NextInput::Data { stream, left, padding, is_last } = &mut self.incoming else {
             return None;
         };
         let bytes = input.take_up_to(*left as u64);
@@ -527,7 +534,7 @@ impl Http2 {
     }
 
     fn skip(&mut self, left: usize) {
-        self.incoming = if left == 0 { Incoming::Frame } else { Incoming::Skip { left } };
+        self.incoming = if left == 0 { NextInput::Frame } else { NextInput::Skip { left } };
     }
 
     fn pass_body(&mut self, id: u32, bytes: Range<usize>, is_last: bool) -> Option<Step> {
@@ -536,14 +543,14 @@ impl Http2 {
             stream.upload = None;
         }
         if stream.response != Response::Ended {
-            return Some(Step::Body { id: RequestId(id), bytes, is_last });
+            return Some(Step::Body { id: WireId(id), bytes, is_last });
         } else if is_last && stream.queue.is_none() {
             self.streams.remove(&id);
         }
         None
     }
 
-    fn note_received(&mut self, bytes: usize, output: &mut Output) {
+    fn note_received(&mut self, bytes: usize, output: &mut OutputQueue) {
         self.received_bytes += bytes as u32;
         if self.received_bytes >= RECEIVE_WINDOW / 4 {
             let increment = std::mem::take(&mut self.received_bytes);
@@ -552,7 +559,12 @@ impl Http2 {
     }
 
     /// Handles a frame that carries no part of a request.
-    fn on_control(&mut self, header: Header, payload: &[u8], output: &mut Output) -> Outcome {
+    fn on_control(
+        &mut self,
+        header: Header,
+        payload: &[u8],
+        output: &mut OutputQueue,
+    ) -> FrameOutcome {
         let Header { stream: id, kind, length, .. } = header;
         let (is_on_right_stream, has_right_size) = match kind {
             frame::PRIORITY => (id != 0, length == 5),
@@ -572,7 +584,7 @@ impl Http2 {
         let number = payload.first_chunk().copied().map_or(0, frame::u31);
         match kind {
             frame::PRIORITY if number == id => {
-                return Err(Fault(Code::Protocol, "a stream depends on itself"));
+                return Err(Fault(ErrorCode::Protocol, "a stream depends on itself"));
             }
             frame::RST_STREAM => {
                 self.cancellations = self.cancellations.saturating_add(1);
@@ -592,7 +604,7 @@ impl Http2 {
         Ok(None)
     }
 
-    fn on_settings(&mut self, payload: &[u8], output: &mut Output) -> Result<(), Fault> {
+    fn on_settings(&mut self, payload: &[u8], output: &mut OutputQueue) -> Result<(), Fault> {
         let before = self.first_send_window;
         for &[high, low, ref value @ ..] in payload.as_chunks::<6>().0 {
             let value = u32::from_be_bytes(*value);
@@ -604,7 +616,7 @@ impl Http2 {
                 (setting::INITIAL_WINDOW_SIZE, _) => return Err(WIDE_WINDOW),
                 (setting::ENABLE_PUSH, 2..)
                 | (setting::MAX_FRAME_SIZE, ..0x4000 | 0x100_0000..) => {
-                    return Err(Fault(Code::Protocol, "a setting is out of range"));
+                    return Err(Fault(ErrorCode::Protocol, "a setting is out of range"));
                 }
                 _ => {}
             }
@@ -625,11 +637,16 @@ impl Http2 {
         Ok(())
     }
 
-    fn on_window_update(&mut self, id: u32, increment: i64, output: &mut Output) -> Outcome {
+    fn on_window_update(
+        &mut self,
+        id: u32,
+        increment: i64,
+        output: &mut OutputQueue,
+    ) -> FrameOutcome {
         if id == 0 {
             self.send_window += increment;
             return match increment {
-                0 => Err(Fault(Code::Protocol, "a window has grown by nothing")),
+                0 => Err(Fault(ErrorCode::Protocol, "a window has grown by nothing")),
                 _ if self.send_window > MAX_WINDOW.into() => Err(WIDE_WINDOW),
                 _ => Ok(None),
             };
@@ -637,9 +654,9 @@ impl Http2 {
         let Some(stream) = self.streams.get_mut(&id) else { return Ok(None) };
         stream.send_window_change += increment;
         if increment == 0 {
-            return Ok(self.refuse(id, Code::Protocol, output));
+            return Ok(self.refuse(id, ErrorCode::Protocol, output));
         } else if self.first_send_window + stream.send_window_change > MAX_WINDOW.into() {
-            return Ok(self.refuse(id, Code::FlowControl, output));
+            return Ok(self.refuse(id, ErrorCode::FlowControl, output));
         }
         stream.line_up(id, &mut self.ready);
         Ok(None)
@@ -658,19 +675,26 @@ impl Http2 {
         self.tolerance = (self.tolerance + EARNED_TOLERANCE).min(MAX_TOLERANCE);
     }
 
-    fn reply(&mut self, kind: u8, flags: u8, stream: u32, payload: &[u8], output: &mut Output) {
+    fn reply(
+        &mut self,
+        kind: u8,
+        flags: u8,
+        stream: u32,
+        payload: &[u8],
+        output: &mut OutputQueue,
+    ) {
         self.reply_bytes += HEADER_BYTES + payload.len();
         frame::write(kind, flags, stream, payload, output);
     }
 
     /// Resets a stream because of what the client has sent.
-    fn refuse(&mut self, id: u32, code: Code, output: &mut Output) -> Option<Step> {
+    fn refuse(&mut self, id: u32, code: ErrorCode, output: &mut OutputQueue) -> Option<Step> {
         self.tolerate(1);
         self.reply_bytes += HEADER_BYTES + size_of::<u32>();
         self.write_reset(id, code, output)
     }
 
-    fn write_reset(&mut self, id: u32, code: Code, output: &mut Output) -> Option<Step> {
+    fn write_reset(&mut self, id: u32, code: ErrorCode, output: &mut OutputQueue) -> Option<Step> {
         frame::write(frame::RST_STREAM, 0, id, &(code as u32).to_be_bytes(), output);
         self.last_reset = self.last_reset.max(id);
         self.remove(id)
@@ -684,13 +708,14 @@ impl Http2 {
         if self.ready.len() > 2 * self.streams.len() {
             self.ready.retain(|id| self.streams.contains_key(id));
         }
-        (!stream.is_answered()).then_some(Step::Reset(RequestId(id)))
+        (!stream.is_answered()).then_some(Step::Reset(WireId(id)))
     }
 
     // What the server sends.
 
-    pub fn credit(&mut self, RequestId(id): RequestId, bytes: usize, output: &mut Output) {
-        let Some(Stream { upload: Some(upload), response, .. }) = self.streams.get_mut(&id) else {
+    pub fn credit(&mut self, WireId(id): WireId, bytes: usize, output: &mut OutputQueue) {
+        let Some(Http2Stream { upload: Some(upload), response, .. }) = self.streams.get_mut(&id)
+        else {
             return;
         };
         if *response != Response::Ended {
@@ -702,17 +727,23 @@ impl Http2 {
         }
     }
 
-    fn write_status(&mut self, id: u32, status: StatusCode, is_last: bool, output: &mut Output) {
+    fn write_status(
+        &mut self,
+        id: u32,
+        status: StatusCode,
+        is_last: bool,
+        output: &mut OutputQueue,
+    ) {
         frame::write_headers(id, is_last, output, |block| self.encoder.status(status, block));
     }
 
     pub fn respond(
         &mut self,
-        RequestId(id): RequestId,
+        WireId(id): WireId,
         head: &ResponseHead,
         body_bytes: Option<u64>,
         date: &Date,
-        output: &mut Output,
+        output: &mut OutputQueue,
     ) {
         let Some(stream) = self.streams.get_mut(&id).filter(|it| it.response == Response::Awaited)
         else {
@@ -727,9 +758,9 @@ impl Http2 {
             if let Some(length) = length {
                 let mut digits = itoa::Buffer::new();
                 let digits = digits.format(length).as_bytes();
-                encoder.field(Field::Varying(Name::ContentLength, digits), block);
+                encoder.field(ResponseField::Varying(Name::ContentLength, digits), block);
             }
-            encoder.field(Field::Varying(Name::Date, &date.0), block);
+            encoder.field(ResponseField::Varying(Name::Date, &date.0), block);
         });
         self.earn();
         if !has_body {
@@ -739,10 +770,10 @@ impl Http2 {
 
     pub fn send(
         &mut self,
-        RequestId(id): RequestId,
-        piece: Piece,
+        WireId(id): WireId,
+        piece: BodyPiece,
         is_last: bool,
-        output: &mut Output,
+        output: &mut OutputQueue,
     ) {
         let Some(stream) = self.streams.get_mut(&id).filter(|it| it.response == Response::Begun)
         else {
@@ -772,7 +803,7 @@ impl Http2 {
             self.queued_bytes += length;
             match &mut stream.queue {
                 Some(queue) => queue.push(piece),
-                None => stream.queue = Some(Box::new(Output::of(piece))),
+                None => stream.queue = Some(Box::new(OutputQueue::of(piece))),
             }
             stream.line_up(id, &mut self.ready);
         }
@@ -783,7 +814,7 @@ impl Http2 {
     }
 
     /// Moves queued bodies to the output, a frame from each stream in turn.
-    pub fn fill(&mut self, output: &mut Output) {
+    pub fn fill(&mut self, output: &mut OutputQueue) {
         while self.send_window > 0
             && output.len() < FULL_OUTPUT_BYTES
             && let Some(id) = self.ready.pop_front()
@@ -816,14 +847,14 @@ impl Http2 {
     /// Closes a stream whose response has left its queue, or begins to discard the rest of its request.
     ///
     /// The protocol allows a reset instead, but some clients then report that and not the response.
-    fn settle(&mut self, id: u32, output: &mut Output) {
+    fn settle(&mut self, id: u32, output: &mut OutputQueue) {
         let Some(mut stream) = self.streams.remove(&id) else { return };
         let Some(upload) = &mut stream.upload else { return };
         if upload.awaits_continue
             || matches!(self.phase, Phase::Closing(_))
             || upload.left.is_some_and(|left| left > MAX_DISCARDED_BYTES)
         {
-            self.write_reset(id, Code::NoError, output);
+            self.write_reset(id, ErrorCode::NoError, output);
         } else {
             upload.owed = MAX_DISCARDED_BYTES;
             upload.widen(id, output);
@@ -840,34 +871,34 @@ impl Http2 {
         }
     }
 
-    pub fn reset(&mut self, RequestId(id): RequestId, reason: ResetReason, output: &mut Output) {
+    pub fn reset(&mut self, WireId(id): WireId, reason: ResetReason, output: &mut OutputQueue) {
         let code = match (self.streams.get(&id), reason) {
             (None, _) => return,
-            (Some(stream), _) if stream.is_answered() => Code::NoError,
-            (Some(Stream { response: Response::Awaited, .. }), ResetReason::Refused) => {
-                Code::RefusedStream
+            (Some(stream), _) if stream.is_answered() => ErrorCode::NoError,
+            (Some(Http2Stream { response: Response::Awaited, .. }), ResetReason::Refused) => {
+                ErrorCode::RefusedStream
             }
-            (Some(_), _) => Code::Cancel,
+            (Some(_), _) => ErrorCode::Cancel,
         };
         self.write_reset(id, code, output);
     }
 
-    pub fn dismiss(&mut self, output: &mut Output) {
+    pub fn dismiss(&mut self, output: &mut OutputQueue) {
         if self.phase == Phase::Open {
             self.phase = Phase::Dismissed;
-            self.go_away(frame::MAX_STREAM, Code::NoError, "", output);
+            self.go_away(frame::MAX_STREAM, ErrorCode::NoError, "", output);
             frame::write(frame::PING, 0, 0, &DISMISSAL, output);
         }
     }
 
-    pub fn close(&mut self, output: &mut Output) {
+    pub fn close(&mut self, output: &mut OutputQueue) {
         if matches!(self.phase, Phase::Open | Phase::Dismissed) {
             self.phase = Phase::Closing(self.last_stream);
-            if matches!(self.incoming, Incoming::Block { start, .. } if self.is_refused(start.stream))
+            if matches!(self.incoming, NextInput::Block { start, .. } if self.is_refused(start.stream))
             {
-                self.incoming = Incoming::Frame;
+                self.incoming = NextInput::Frame;
             }
-            self.go_away(self.last_stream, Code::NoError, "", output);
+            self.go_away(self.last_stream, ErrorCode::NoError, "", output);
             let answered = self.streams.iter().filter(|(_, stream)| stream.is_answered());
             let mut answered = Vec::from_iter(answered.map(|(&id, _)| id));
             answered.sort_unstable();
@@ -884,18 +915,18 @@ impl Http2 {
         if let Phase::Closing(last) = self.phase { last } else { self.last_stream }
     }
 
-    fn go_away(&self, last_stream: u32, code: Code, why: &str, output: &mut Output) {
+    fn go_away(&self, last_stream: u32, code: ErrorCode, why: &str, output: &mut OutputQueue) {
         let payload = [&last_stream.to_be_bytes(), &(code as u32).to_be_bytes(), why.as_bytes()];
         frame::write(frame::GOAWAY, 0, 0, &payload.concat(), output);
     }
 
     fn abort(&mut self) {
-        (self.phase, self.incoming, self.queued_bytes) = (Phase::Failed, Incoming::Frame, 0);
+        (self.phase, self.incoming, self.queued_bytes) = (Phase::Failed, NextInput::Frame, 0);
         (self.streams, self.ready, self.unblocked) = Default::default();
     }
 }
 
-impl Stream {
+impl Http2Stream {
     /// Whether all of the response is in the output, or has been written.
     fn is_answered(&self) -> bool {
         self.response == Response::Ended && self.queue.is_none()
@@ -910,7 +941,7 @@ impl Stream {
 }
 
 /// Takes a request's body, if the next frame holds all of it. An empty frame after that may end it.
-fn take_whole_body(id: u32, head: &Head, input: &mut Cursor) -> Option<Range<usize>> {
+fn take_whole_body(id: u32, head: &Head, input: &mut InputCursor) -> Option<Range<usize>> {
     let mut ahead = *input;
     let mut next_data = || {
         let header = Header::parse(ahead.rest()).filter(|header| {

@@ -3,7 +3,7 @@
 use http::Version;
 
 use crate::framing::head::BadHead;
-use crate::framing::hpack::{Field, Kind};
+use crate::framing::hpack::{DecodedField, Kind};
 use crate::framing::{Head, Name};
 
 /// The most that a request's fields may add up to, counted as HPACK does.
@@ -31,19 +31,19 @@ impl<'a> HeadBuilder<'a> {
     }
 
     #[inline]
-    pub fn add(&mut self, field: Field) {
+    pub fn add(&mut self, field: DecodedField) {
         if self.outcome.is_ok() {
             self.outcome = self.try_add(field);
         }
     }
 
     #[inline]
-    fn try_add(&mut self, field: Field) -> Result<(), BadHead> {
+    fn try_add(&mut self, field: DecodedField) -> Result<(), BadHead> {
         self.size += field.size();
         if self.size > MAX_HEAD_BYTES {
             return Err(BadHead::TooLarge);
         }
-        let Field { kind, name, value, is_value_valid } = field;
+        let DecodedField { kind, name, value, is_value_valid } = field;
         let head = &mut *self.head;
         let (bit, outcome) = match kind {
             _ if !is_value_valid => return Err(BadHead::Malformed),
