@@ -1,6 +1,7 @@
 //! `small-cluster`: three nodes with default flags have one writer. It is killed, and then the load surges.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use freshet_harness::wait::wait_for;
 
 use crate::chaos::peak::report::Limit::{AtLeast, AtMost};
 use crate::chaos::peak::report::PeakReport;
@@ -28,6 +29,7 @@ pub async fn run(mut stage: Stage, surge_to: Option<u32>) -> Result<PeakReport> 
     let mut trial = Trial::start(stage).await?;
     let outcome = play(&mut trial, surge_to).await;
     let judge = async |report: &mut PeakReport| {
+        report.require("writers", report.figures.get("writers").copied(), AtMost(1.0));
         for (name, limit_s) in [(KILL, KILL_LIMIT_S), (SURGE, SURGE_LIMIT_S)] {
             let longest_s = report.phase(name).and_then(|phase| {
                 let seconds = report.tally.timeline.range(phase.unix_seconds.clone());
@@ -49,7 +51,8 @@ async fn play(trial: &mut Trial, surge_to: f64) -> Result<()> {
     trial.run_phase_for(size.seconds(1, 5)).await?;
     trial.be_quiet().await?;
 
-    let writer = only_writer(trial).await?;
+    let writers = trial.cluster.writers().await?;
+    let writer = writers[0];
     trial.phase(KILL).await;
     trial.hurt(&[writer], Harm::Kill).await?;
     trial.run_phase_for(size.seconds(3, 8)).await?;
@@ -58,8 +61,9 @@ async fn play(trial: &mut Trial, surge_to: f64) -> Result<()> {
     trial.cluster.wait_ready(writer).await?;
     trial.cluster.wait_balanced().await?;
     // The standbys that have taken the shards count as balanced until those are gathered.
-    let is_gathered = async || Ok(only_writer(trial).await.ok());
-    freshet_harness::wait::wait_for("one writer", is_gathered).await?;
+    let is_gathered =
+        async || Ok((trial.cluster.writers().await?.len() == writers.len()).then_some(()));
+    wait_for("as many writers as before", is_gathered).await?;
 
     trial.phase(SURGE).await;
     trial.load.set_rate(surge_to);
@@ -67,10 +71,4 @@ async fn play(trial: &mut Trial, surge_to: f64) -> Result<()> {
     let writers = trial.cluster.writers().await?.len();
     trial.note("writers_after_the_surge", writers as f64);
     Ok(())
-}
-
-async fn only_writer(trial: &Trial) -> Result<usize> {
-    let writers = trial.cluster.writers().await?;
-    ensure!(writers.len() == 1, "a small load has the writers {writers:?}");
-    Ok(writers[0])
 }
