@@ -30,6 +30,31 @@ Each writer computes its rate from its own calls and the number of writers, so n
 The rise to 100 for very busy writers is kept. It is the same one PUT for 750 calls, and so costs nothing beyond that budget.
 A store that answers within 12 ms keeps 50 batches a second: a wait of 50 ms would be nearly all of an append's time there, and its PUTs are free or cheap.
 
+## Measurements
+
+Three nodes with default flags but for their threads, in release builds, three runs each. The first two rows ran side by side with 0.3.0 on a very busy machine, where its p99 was 7 ms over the usual.
+The others ran in turn with it on 32 quiet cores.
+
+| | `68a9f1c4` | Now | Target |
+|---|---|---|---|
+| 50 appends a second: requests a month | $1,090; 1,064; 1,071 | $297; 293; 295 | $320 |
+| Delivery p99, ms | 197; 194; 196 | 247; 252; 251 | 260 |
+| 1,000 a second | $2,037; 2,033; 2,032 | $300; 299; 298 | $320 |
+| Delivery p99 | 185; 187; 186 | 257; **261**; 254 | 260 |
+| 10,000 a second | $2,022; 2,032; 2,027 | $678; 680; 681 | $750 |
+| Delivery p99 | 178; 179; 179 | 181; 182; 181 | As before |
+| The longest wait after a writer's kill, s | 0.96; 0.94; 1.13 | 1.15; 1.09; 1.25 | 1.5 |
+| In a surge from 100 to 100,000 a second | 0.41; 0.44; 0.49 | 1.79; 1.57; 1.87 | 2 |
+
+    freshet-lab bench steady --rate 50 --streams 2000 --tailers 2000 --workers 1 --warm-up 80s --duration 100s -- --threads 2
+    freshet-lab bench steady --rate 10000 --warm-up 40s --duration 30s -- --threads 2
+    freshet-lab chaos small-cluster
+
+At 1,000 a second, one writer by itself gives the 10,000 row's bill, and 20 batches save the rest. In the surge the count rose within 2 s, and ten shards were released 2 s later.
+The writer's CPU was then only half full, so the long waits are probably those of the move and its cold loads. A quicker move would shorten them.
+
+No seed failed of 140 fresh ones of `--suite peak`, or of 12 of `mass`, where 2 of the same 12 had failed before. Nor did any of 1,000 of `one-writer`, with the first version of the rule.
+
 ## What we got wrong
 
 | First version | What showed it | Now |

@@ -30,7 +30,7 @@ use crate::{Fault, demands, nemesis, scenario, simulate};
 
 const SEEDS_AT_ONCE: usize = 6;
 
-/// The default of `--writer-load` for one thread, scaled down as the cores are.
+/// What a writer with one thread takes by default, scaled down as the cores are.
 const REAL_WRITER_LOAD: u32 = 200;
 
 /// Clients that wait for their answers, and so are never refused for want of CPU.
