@@ -145,6 +145,8 @@ struct Lane {
     /// The number of turns for which the newest lines are favoured.
     hasty_turns: u32,
     turns: u32,
+    /// When a request last found room in the window.
+    had_room_at: Instant,
     /// When a request last found the window full.
     full_at: Option<Instant>,
     state: LaneState,
@@ -254,10 +256,10 @@ impl<T> Queue<T> {
         line.zip(entry.counter).is_some_and(|(line, counter)| line.has_any_before(counter))
     }
 
-    /// Whether the request would wait for its owner, and not only for CPU.
-    pub fn is_window_full(&self, entry: &Entry) -> bool {
-        let lane = self.lane_ids.get(&(entry.tenant, entry.owner));
-        lane.is_some_and(|&id| self.lanes[id as usize].in_window >= self.limits.window)
+    /// Since when the request's owner has had a full window, and has made no room in it.
+    pub fn stalled_since(&self, entry: &Entry) -> Option<Instant> {
+        let lane = &self.lanes[*self.lane_ids.get(&(entry.tenant, entry.owner))? as usize];
+        (lane.in_window >= self.limits.window).then_some(lane.had_room_at)
     }
 
     /// Takes the next request that may begin. Call [`Self::advance`] first.
@@ -352,6 +354,7 @@ impl<T> Queue<T> {
                 in_window: 0,
                 hasty_turns: 0,
                 turns: 0,
+                had_room_at: Instant::default(),
                 full_at: None,
                 state: LaneState::Idle,
             }) as u32
@@ -406,6 +409,8 @@ impl<T> Queue<T> {
                     overdue_at = Some(own.min(overdue_at.unwrap_or(own)));
                     continue;
                 }
+            } else {
+                lane.had_room_at = now;
             }
             let (Waiting { ticket, cost, .. }, is_turn_over) = line.take_next();
             if is_turn_over || line.is_empty() {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use super::Ticket;
 use super::retry_after::RetryAfter;
-use crate::timing::{GATHER_RETRIES_FOR, KEEP_PLACE_FOR, OWNER_WINDOW_WAIT};
+use crate::timing::{GATHER_RETRIES_FOR, KEEP_PLACE_FOR, OWNER_STALLED_AFTER, OWNER_WINDOW_WAIT};
 
 /// The [cost](freshet_admission::cost) of the requests that a door begins in one turn. The thread's other tasks then
 /// do the rest of their work, so requests begin only as fast as the node finishes them.
@@ -31,7 +31,9 @@ const WINDOW_PER_THREAD: usize = 16 << 10;
 const QUIET_BELOW: u32 = 64;
 
 /// How far a tenant may fill the pool for requests with any of them.
-const AMPLE: Priority = Priority::fraction(11, 16);
+const AMPLE: Priority = Priority::fraction(9, 16);
+/// From here on, busy connections are [held back](super::backpressure). A stalled owner's requests alone do not get so far.
+pub(super) const UNHINDERED: Priority = Priority::fraction(10, 16);
 /// The same for those that wait only for CPU, and not for a retry or their owner. It leaves room for the tenant's
 /// readers and other requests.
 const WAITING: Priority = Priority::fraction(13, 16);
@@ -206,7 +208,10 @@ impl QueueMember {
                 Need::Memory => match queue.standing(&entry) {
                     Standing::BehindVacancy => true,
                     Standing::Last if queue.len() >= SHORT_QUEUE => {
-                        !admits(WAITING) || queue.is_window_full(&entry)
+                        !admits(WAITING)
+                            || queue
+                                .stalled_since(&entry)
+                                .is_some_and(|since| now - since >= OWNER_STALLED_AFTER)
                     }
                     Standing::Last | Standing::Awaited => !admits(URGENT),
                 },
@@ -282,6 +287,11 @@ impl QueuedCount {
     pub(super) fn enter(&mut self) -> bool {
         self.is_counted = true;
         self.count.fetch_add(1, Relaxed) < QUIET_BELOW
+    }
+
+    /// Whether the connection has no request in the queue.
+    pub(super) fn is_zero(&self) -> bool {
+        self.count.load(Relaxed) == 0
     }
 
     pub(super) fn leave(&mut self) {
