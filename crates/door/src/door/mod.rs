@@ -139,30 +139,6 @@ impl Door {
         }
     }
 
-    /// Leaves the request's connection unread until [`Self::read_again`], so that its further requests wait at the
-    /// client. Gives `None` in a [storm](crate::storm), where they would be cancelled before they were read.
-    pub fn hold_back(&mut self, request: RequestId) -> Option<HeldConnection> {
-        let (index, tenant) = self.open(request).map(|(it, _)| (it.connection, it.tenant))?;
-        if self.has_storm(tenant) {
-            return None;
-        }
-        self.connections[index as usize].count_pause(true, self.now);
-        self.touch(index);
-        Some(HeldConnection(self.connections[index as usize].status.id()))
-    }
-
-    pub fn read_again(&mut self, HeldConnection(id): HeldConnection) {
-        let now = self.now;
-        if let Some(connection) = self.connection(id) {
-            connection.count_pause(false, now);
-            self.touch(id.index);
-        }
-    }
-
-    pub fn has_storm(&self, tenant: Tenant) -> bool {
-        self.storms.has_storm(tenant, self.now)
-    }
-
     /// A handle for other tasks. `None` if the request is over.
     pub fn handle(&self, request: RequestId) -> Option<RequestHandle> {
         self.is_open(request).then(|| self.handle_at(request.index))

@@ -75,14 +75,14 @@ impl TurnWork {
         }
         let access = &self.request(index).envelope.access;
         if access.knows_revocations() {
-            return self.enqueue(door, index);
+            return self.enqueue(index);
         }
         let access = access.clone();
         self.detour(
             index,
             async move { access.check_current().await },
             |this, door, index, checked| match checked {
-                Ok(()) => this.enqueue(door, index),
+                Ok(()) => this.enqueue(index),
                 Err(error) => this.respond(door, index, Err(error)),
             },
         );
@@ -134,7 +134,7 @@ impl TurnWork {
         {
             change.memory.resize(change.memory.bytes().max(CHANGE_BYTES + change.body_bytes));
             change.gap = Some(answered.into());
-            return self.enqueue(door, index);
+            return self.enqueue(index);
         }
         self.answer_change(door, index, answered);
     }

@@ -12,7 +12,6 @@
 //! A step that has to wait for anything else becomes a [detour](TurnWork::step): a future that the turn polls, and
 //! whose result goes back into the table. A tenant's limit, a catch-up read and a lack of memory are such steps.
 
-mod backpressure;
 mod changes;
 mod events;
 mod polls;
@@ -34,7 +33,6 @@ use futures::future::{AbortHandle, Abortable, BoxFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use self::backpressure::Backpressure;
 use self::changes::Change;
 use self::port_queue::QueueMember;
 pub use self::port_queue::{COST_PER_TURN, PortQueue, QueuedCount};
@@ -53,7 +51,6 @@ pub struct TurnWork {
     requests: Vec<Option<Box<Request>>>,
     next_serial: u32,
     queue: QueueMember,
-    backpressure: Backpressure,
     /// The calls that this turn has begun. It is kept for its buffers.
     submissions: Vec<Submission>,
     inbox: Arc<AnswerInbox>,
@@ -149,7 +146,6 @@ impl TurnWork {
             requests: Vec::new(),
             next_serial: 0,
             queue: queue.join(),
-            backpressure: Backpressure::default(),
             submissions: Vec::new(),
             inbox: Arc::default(),
             answers: Vec::new(),
@@ -189,7 +185,6 @@ impl TurnWork {
         self.take_updates(door, context);
         self.check_tokens(door, context);
         self.begin_requests(door, context);
-        self.backpressure.relieve(door);
         // This registers the waker with the detours that the turn has begun, and drops those that it has aborted.
         self.poll_detours(door, context);
         if self.queue.has_news() {

@@ -31,15 +31,15 @@ const WINDOW_PER_THREAD: usize = 16 << 10;
 const QUIET_BELOW: u32 = 64;
 
 /// How far a tenant may fill the pool for requests with any of them.
-const AMPLE: Priority = Priority::fraction(9, 16);
-/// From here on, busy connections are [held back](super::backpressure). A stalled owner's requests alone do not get so far.
-pub(super) const UNHINDERED: Priority = Priority::fraction(10, 16);
+const AMPLE: Priority = Priority::fraction(11, 16);
 /// The same for those that wait only for CPU, and not for a retry or their owner. It leaves room for the tenant's
 /// readers and other requests.
 const WAITING: Priority = Priority::fraction(13, 16);
-/// The same for a request that others wait for, and for any while the queue is short. Large bodies then hold the memory.
+/// The same for a request that others wait for, and for any while the queue is short.
 const URGENT: Priority = Priority::fraction(15, 16);
-const SHORT_QUEUE: usize = 256;
+/// The queue is short while the pool has this many bytes for each of its requests. If the pool is full all the same,
+/// batch calls or large bodies hold it, and those wait for their memory without being refused.
+const SHORT_QUEUE_BYTES_PER_REQUEST: usize = 2 << 10;
 
 pub struct PortQueue {
     admission: Arc<Admission>,
@@ -194,6 +194,8 @@ impl QueueMember {
     /// Tells the queue what has happened, and takes the requests that are to begin in this turn.
     pub fn exchange(&mut self, now: Instant, context: &mut Context<'_>) -> QueueNews {
         let mut placed = Vec::with_capacity(self.arrivals.len());
+        let short_queue =
+            self.port.admission.requests.memory().limit() / SHORT_QUEUE_BYTES_PER_REQUEST;
         let mut state = self.port.state.lock();
         let QueueState { queue, doors, retry_after } = &mut *state;
         self.ended.drain(..).for_each(|window| queue.end(window));
@@ -207,7 +209,7 @@ impl QueueMember {
                 Need::NoVacancy => queue.standing(&entry) == Standing::BehindVacancy,
                 Need::Memory => match queue.standing(&entry) {
                     Standing::BehindVacancy => true,
-                    Standing::Last if queue.len() >= SHORT_QUEUE => {
+                    Standing::Last if queue.len() >= short_queue => {
                         !admits(WAITING)
                             || queue
                                 .stalled_since(&entry)
@@ -287,11 +289,6 @@ impl QueuedCount {
     pub(super) fn enter(&mut self) -> bool {
         self.is_counted = true;
         self.count.fetch_add(1, Relaxed) < QUIET_BELOW
-    }
-
-    /// Whether the connection has no request in the queue.
-    pub(super) fn is_zero(&self) -> bool {
-        self.count.load(Relaxed) == 0
     }
 
     pub(super) fn leave(&mut self) {

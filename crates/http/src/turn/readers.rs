@@ -115,7 +115,7 @@ impl TurnWork {
         self.insert(request, Work::Read(reader));
         self.set_deadline(door, id.index());
         self.step(door, id.index(), admitting, |this, door, index, admitted| match admitted {
-            Ok(()) => this.enqueue(door, index),
+            Ok(()) => this.enqueue(index),
             Err(error) => this.refuse_reader(door, index, error),
         });
     }

@@ -32,7 +32,7 @@ impl TurnWork {
     }
 
     /// Has the request join the queue at the end of the turn.
-    pub(super) fn enqueue(&mut self, door: &mut Door, index: usize) {
+    pub(super) fn enqueue(&mut self, index: usize) {
         let request = self.requests[index].as_ref().expect("only open requests are worked on");
         let (cost, need) = match &request.work {
             Work::Change(change) => (change.cost(), change.need()),
@@ -40,11 +40,6 @@ impl TurnWork {
         };
         let (ticket, entry) = (request.ticket(), self.entry_of(request, cost));
         let entry = Entry { is_quiet: self.request(index).queued.enter(), ..entry };
-        if let (Need::Memory | Need::NoVacancy, false, Some(request)) =
-            (need, entry.is_quiet, &self.requests[index])
-        {
-            self.backpressure.apply(door, request);
-        }
         self.queue.arrive(Arrival { ticket, entry, need });
     }
 

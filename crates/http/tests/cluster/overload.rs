@@ -8,9 +8,7 @@ use freshet_node::Node;
 use freshet_rig::{Rig, create, name, read_all, soon};
 use futures::future::{join, join_all};
 use http_body_util::BodyExt;
-use hyper::client::conn::http2::handshake;
 use hyper::{Request, StatusCode};
-use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::json;
 
 use crate::http::{get, post, put, send_to};
@@ -98,31 +96,6 @@ async fn an_append_whose_predecessor_never_comes_is_refused_although_the_queue_n
         status = second => assert_eq!(status, 409),
         _ = on_slow_cpu(floods) => panic!("it waited for as long as the queue lasted"),
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_connection_that_sends_more_than_the_queue_holds_is_held_back_and_not_refused() {
-    let mut rig = Rig::new();
-    rig.config.memory_bytes = 128 << 20;
-    let node = &rig.start(1).await[0];
-    create(node, &name(0)).await;
-    let (port, (client, server)) =
-        (MemoryPort::open(node.clone(), 1, 1000), tokio::io::duplex(1 << 20));
-    drop(port.connect(server).await);
-    let (sender, connection) = handshake(TokioExecutor::new(), TokioIo::new(client)).await.unwrap();
-    tokio::spawn(connection);
-    let (appends, record) = (4000, "x".repeat(8000));
-    assert!(appends * record.len() > node.admission().requests.memory().limit());
-    let append = async |counter: usize| {
-        let request = Request::post(format!("http://node/v1/stream/{}", name(0)))
-            .header("content-type", "application/octet-stream")
-            .header("producer-id", "p")
-            .header("producer-epoch", "0")
-            .header("producer-seq", counter);
-        sender.clone().send_request(request.body(record.clone()).unwrap()).await.unwrap().status()
-    };
-    let statuses = on_slow_cpu(join_all((0..appends).map(append))).await;
-    assert_eq!(statuses.iter().filter(|&&status| status != 200).count(), 0);
 }
 
 #[tokio::test(start_paused = true)]
