@@ -23,3 +23,4 @@ mod text_positions;
 mod ttl;
 mod ttl_in_outages;
 mod ttl_of_waiting_clients;
+mod turns;
