@@ -121,6 +121,7 @@ pub struct Queue<T> {
     /// Buffers of lines that have ended, so that a request which begins at once allocates nothing.
     spare: Vec<VecDeque<Waiting<T>>>,
     waiting: usize,
+    waiting_cost: u64,
     vacant_lines: usize,
     next_serial: u64,
 }
@@ -192,6 +193,7 @@ impl<T> Queue<T> {
             returned: VecDeque::new(),
             spare: Vec::new(),
             waiting: 0,
+            waiting_cost: 0,
             vacant_lines: 0,
             next_serial: 0,
         }
@@ -200,6 +202,11 @@ impl<T> Queue<T> {
     /// The number of requests that wait.
     pub fn len(&self) -> usize {
         self.waiting
+    }
+
+    /// The sum of their costs.
+    pub fn cost(&self) -> u64 {
+        self.waiting_cost
     }
 
     pub fn is_empty(&self) -> bool {
@@ -219,14 +226,16 @@ impl<T> Queue<T> {
         }
         self.next_serial += 1;
         self.waiting += 1;
+        self.waiting_cost += u64::from(entry.cost);
         Place { line: id, counter, serial }
     }
 
     /// Removes a request whose client has given up, and keeps its place for the retry. Gives `None` if it has begun.
     pub fn cancel(&mut self, place: Place) -> Option<T> {
         let line = self.lines.get_mut(place.line as usize)?;
-        let ticket = line.remove(place.counter, place.serial)?.ticket;
+        let Waiting { ticket, cost, .. } = line.remove(place.counter, place.serial)?;
         self.waiting -= 1;
+        self.waiting_cost -= u64::from(cost);
         let lane = &mut self.lanes[line.lane as usize];
         lane.hasty_turns = (lane.hasty_turns + HASTY_TURNS_PER_CANCELLATION).min(MAX_HASTY_TURNS);
         self.vacant_lines += usize::from(line.is_empty());
@@ -418,6 +427,7 @@ impl<T> Queue<T> {
             }
             self.vacant_lines += usize::from(line.is_empty());
             self.waiting -= 1;
+            self.waiting_cost -= u64::from(cost);
             (lane.next_kind, lane.in_window) = (1 - kind, lane.in_window + 1);
             let has_waited_for_owner = lane.full_at.is_some_and(|at| at >= arrived);
             return Some(Begun {

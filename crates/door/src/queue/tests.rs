@@ -221,6 +221,10 @@ impl Checked {
             Step::Cancel(_) | Step::End(_) => {}
         }
         assert_eq!(self.queue.len(), self.waiting.len());
+        assert_eq!(
+            self.queue.cost(),
+            self.waiting.values().map(|it| u64::from(it.0.cost)).sum::<u64>()
+        );
         let vacant = self.queue.lines.iter().filter(|(_, line)| line.is_empty());
         assert_eq!(self.queue.vacant_lines, vacant.count());
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Waker};
 
-use freshet_admission::{Admission, Priority};
+use freshet_admission::{Admission, Priority, cost};
 use freshet_door::queue::{Begun, Entry, Place, Queue, QueueLimits, Standing, WindowPlace};
 use freshet_host::Instant;
 use freshet_node::Node;
@@ -37,9 +37,9 @@ const AMPLE: Priority = Priority::fraction(11, 16);
 const WAITING: Priority = Priority::fraction(13, 16);
 /// The same for a request that others wait for, and for any while the queue is short.
 const URGENT: Priority = Priority::fraction(15, 16);
-/// The queue is short while the pool has this many bytes for each of its requests. If the pool is full all the same,
+/// The queue is short while its cost is below that of storing this part of the pool. If the pool is full all the same,
 /// batch calls or large bodies hold it, and those wait for their memory without being refused.
-const SHORT_QUEUE_BYTES_PER_REQUEST: usize = 2 << 10;
+const SHORT_QUEUE_DIVISOR: usize = 3;
 
 pub struct PortQueue {
     admission: Arc<Admission>,
@@ -194,8 +194,8 @@ impl QueueMember {
     /// Tells the queue what has happened, and takes the requests that are to begin in this turn.
     pub fn exchange(&mut self, now: Instant, context: &mut Context<'_>) -> QueueNews {
         let mut placed = Vec::with_capacity(self.arrivals.len());
-        let short_queue =
-            self.port.admission.requests.memory().limit() / SHORT_QUEUE_BYTES_PER_REQUEST;
+        let pool_bytes = self.port.admission.requests.memory().limit();
+        let short_queue = u64::from(cost::of_storing(pool_bytes / SHORT_QUEUE_DIVISOR));
         let mut state = self.port.state.lock();
         let QueueState { queue, doors, retry_after } = &mut *state;
         self.ended.drain(..).for_each(|window| queue.end(window));
@@ -209,7 +209,7 @@ impl QueueMember {
                 Need::NoVacancy => queue.standing(&entry) == Standing::BehindVacancy,
                 Need::Memory => match queue.standing(&entry) {
                     Standing::BehindVacancy => true,
-                    Standing::Last if queue.len() >= short_queue => {
+                    Standing::Last if queue.cost() >= short_queue => {
                         !admits(WAITING)
                             || queue
                                 .stalled_since(&entry)
