@@ -35,6 +35,7 @@ mod streams;
 mod subscriptions;
 mod tenancy;
 mod timing;
+mod token_ends;
 mod turn;
 
 pub use admin::AdminServer;

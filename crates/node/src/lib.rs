@@ -27,7 +27,7 @@ pub use freshet_recovery::{
 pub use freshet_relay::streams::Streams;
 pub use freshet_relay::timeline::Timeline;
 pub use freshet_relay::{
-    AnswerInbox, Answered, BatchedCall, CallFuture, Feed, FeedPage, OrderedCalls, OutcomesFuture,
-    PageRest, SubmittedCalls, Tail, TailSet, UnsentCall,
+    AnswerInbox, AnsweredCall, BatchedCall, CallFuture, Feed, FeedPage, OrderedCalls,
+    OutcomesFuture, PageRest, SubmittedCalls, Tail, TailSet, UnsentCall,
 };
 pub use node::{Environment, Gauges, Node};

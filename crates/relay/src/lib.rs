@@ -43,8 +43,8 @@ use freshet_peer::wire::{CallAnswer, PeerResponse, Update};
 use futures::future::BoxFuture;
 
 pub use self::calls::{
-    AnswerInbox, Answered, BatchedCall, CallFuture, OrderedCalls, OutcomesFuture, SubmittedCalls,
-    UnsentCall,
+    AnswerInbox, AnsweredCall, BatchedCall, CallFuture, OrderedCalls, OutcomesFuture,
+    SubmittedCalls, UnsentCall,
 };
 use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;

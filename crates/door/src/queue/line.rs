@@ -4,8 +4,6 @@ use std::collections::VecDeque;
 
 use freshet_host::Instant;
 
-use super::Standing;
-
 /// The most buffers that are kept for later lines, and the most requests that such a buffer has room for.
 const MAX_SPARE_BUFFERS: usize = 1024;
 const MAX_SPARE_CAPACITY: usize = 8;
@@ -64,13 +62,13 @@ impl<T> Line<T> {
         self.vacancy.is_some()
     }
 
-    pub fn standing_of(&self, counter: u64) -> Standing {
+    pub fn standing_of(&self, counter: u64) -> LineStanding {
         if self.vacancy.is_some_and(|(lowest, _)| lowest < counter) {
-            Standing::BehindVacancy
+            LineStanding::BehindVacancy
         } else if self.requests.back().is_some_and(|last| last.counter > counter) {
-            Standing::Awaited
+            LineStanding::Awaited
         } else {
-            Standing::Last
+            LineStanding::Last
         }
     }
 
@@ -141,4 +139,13 @@ impl<T> Line<T> {
             spare.push(self.requests);
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LineStanding {
+    /// It could not begin before the retry of an earlier request has come.
+    BehindVacancy,
+    /// Later requests of its producer hold their memory until it has come.
+    Awaited,
+    Last,
 }

@@ -4,11 +4,11 @@
 //!
 //! | Level | Holds | Order |
 //! |---|---|---|
-//! | Tenant | A lane for each owner | Tenants take turns, each for an equal [cost](Entry::cost). |
+//! | Tenant | A lane for each owner | Tenants take turns, each for an equal [cost](QueueEntry::cost). |
 //! | Lane | Lines, and the *window* of requests that have begun and not ended | A tenant's lanes take turns. A lane whose window is full is passed, so a paused owner holds up no other. |
 //! | Line | One producer's requests | Lines are served oldest first, and a line's requests by their counters. |
 //!
-//! A lane keeps the lines of [quiet clients](Entry::is_quiet) apart from the others, and serves both kinds in turn. So
+//! A lane keeps the lines of [quiet clients](QueueEntry::is_quiet) apart from the others, and serves both kinds in turn. So
 //! a client that sends little passes its own tenant's flood.
 //!
 //! A producer's request that is cancelled or refused leaves a *vacancy* in its line. The line keeps its place, and the
@@ -30,6 +30,7 @@ use freshet_admission::Tenant;
 use freshet_host::Instant;
 use slab::Slab;
 
+pub use self::line::LineStanding;
 use self::line::{Line, Waiting};
 
 /// The cost that a tenant may begin in one turn, before the next tenant does.
@@ -56,7 +57,7 @@ pub struct QueueLimits {
 
 /// What the queue must know of a request.
 #[derive(Clone, Copy, Debug)]
-pub struct Entry {
+pub struct QueueEntry {
     pub tenant: Tenant,
     /// Names the stream's owner. A line stays in the lane of its first request, even if its stream moves.
     pub owner: u64,
@@ -70,18 +71,9 @@ pub struct Entry {
     pub cost: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
-    /// It could not begin before the retry of an earlier request has come.
-    BehindVacancy,
-    /// Later requests of its producer hold their memory until it has come.
-    Awaited,
-    Last,
-}
-
 /// Where a request waits. It is harmless once the request has left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct QueuePlace {
     line: u32,
     counter: u64,
     serial: u64,
@@ -108,7 +100,7 @@ pub struct Queue<T> {
     tenants: HashMap<Tenant, TenantTurns>,
     /// The keys of `tenants`, in the order of their turns.
     rota: VecDeque<Tenant>,
-    lanes: Slab<Lane>,
+    lanes: Slab<OwnerLane>,
     lane_ids: HashMap<(Tenant, u64), u32>,
     /// The lanes whose state is [`LaneState::Full`].
     full_lanes: Vec<u32>,
@@ -133,7 +125,7 @@ struct TenantTurns {
     lanes: VecDeque<u32>,
 }
 
-struct Lane {
+struct OwnerLane {
     tenant: Tenant,
     owner: u64,
     /// The lines of quiet clients, and those of the others. Each is in the order of their turns.
@@ -163,7 +155,7 @@ enum LaneState {
     Full(Instant),
 }
 
-impl Lane {
+impl OwnerLane {
     /// Puts the line that is served next at the front, in place of the one whose turn is over.
     fn end_turn(&mut self, kind: usize, is_empty: bool) {
         let lines = &mut self.lines[kind];
@@ -214,7 +206,7 @@ impl<T> Queue<T> {
     }
 
     /// Adds a request that has arrived `now`.
-    pub fn push(&mut self, entry: Entry, ticket: T, now: Instant) -> Place {
+    pub fn push(&mut self, entry: QueueEntry, ticket: T, now: Instant) -> QueuePlace {
         let id = self.line_for(entry);
         let (counter, serial) = (entry.counter.unwrap_or(0), self.next_serial);
         let line = &mut self.lines[id as usize];
@@ -227,11 +219,11 @@ impl<T> Queue<T> {
         self.next_serial += 1;
         self.waiting += 1;
         self.waiting_cost += u64::from(entry.cost);
-        Place { line: id, counter, serial }
+        QueuePlace { line: id, counter, serial }
     }
 
     /// Removes a request whose client has given up, and keeps its place for the retry. Gives `None` if it has begun.
-    pub fn cancel(&mut self, place: Place) -> Option<T> {
+    pub fn cancel(&mut self, place: QueuePlace) -> Option<T> {
         let line = self.lines.get_mut(place.line as usize)?;
         let Waiting { ticket, cost, .. } = line.remove(place.counter, place.serial)?;
         self.waiting -= 1;
@@ -246,7 +238,7 @@ impl<T> Queue<T> {
     }
 
     /// Keeps a place for the retry of a request that has been refused, and was never in the queue.
-    pub fn note_refusal(&mut self, entry: Entry) {
+    pub fn note_refusal(&mut self, entry: QueueEntry) {
         if let Some(counter) = entry.counter.filter(|_| self.vacant_lines < MAX_VACANT_LINES) {
             let id = self.line_for(entry);
             self.lines[id as usize].leave_vacancy(counter);
@@ -254,19 +246,20 @@ impl<T> Queue<T> {
     }
 
     /// How the request would stand in its line, which tells whether it is worth scarce memory.
-    pub fn standing(&self, entry: &Entry) -> Standing {
+    pub fn standing(&self, entry: &QueueEntry) -> LineStanding {
         let line = self.line_ids.get(&entry.line).map(|&id| &self.lines[id as usize]);
-        line.zip(entry.counter).map_or(Standing::Last, |(line, counter)| line.standing_of(counter))
+        line.zip(entry.counter)
+            .map_or(LineStanding::Last, |(line, counter)| line.standing_of(counter))
     }
 
     /// Whether an earlier request of the same producer waits here.
-    pub fn has_predecessor_of(&self, entry: &Entry) -> bool {
+    pub fn has_predecessor_of(&self, entry: &QueueEntry) -> bool {
         let line = self.line_ids.get(&entry.line).map(|&id| &self.lines[id as usize]);
         line.zip(entry.counter).is_some_and(|(line, counter)| line.has_any_before(counter))
     }
 
     /// Since when the request's owner has had a full window, and has made no room in it.
-    pub fn stalled_since(&self, entry: &Entry) -> Option<Instant> {
+    pub fn stalled_since(&self, entry: &QueueEntry) -> Option<Instant> {
         let lane = &self.lanes[*self.lane_ids.get(&(entry.tenant, entry.owner))? as usize];
         (lane.in_window >= self.limits.window).then_some(lane.had_room_at)
     }
@@ -349,12 +342,15 @@ impl<T> Queue<T> {
     }
 
     /// The request's line. A new one is empty, and last in its lane.
-    fn line_for(&mut self, Entry { tenant, owner, line, counter, is_quiet, .. }: Entry) -> u32 {
+    fn line_for(
+        &mut self,
+        QueueEntry { tenant, owner, line, counter, is_quiet, .. }: QueueEntry,
+    ) -> u32 {
         if let Some(&id) = self.line_ids.get(&line) {
             return id;
         }
         let lane_id = *self.lane_ids.entry((tenant, owner)).or_insert_with(|| {
-            self.lanes.insert(Lane {
+            self.lanes.insert(OwnerLane {
                 tenant,
                 owner,
                 lines: Default::default(),
@@ -468,7 +464,7 @@ impl<T> Queue<T> {
     }
 
     fn drop_lane_if_unused(&mut self, id: u32) {
-        let Lane { tenant, owner, line_count, in_window, state, .. } = self.lanes[id as usize];
+        let OwnerLane { tenant, owner, line_count, in_window, state, .. } = self.lanes[id as usize];
         if state == LaneState::Idle && line_count == 0 && in_window == 0 {
             self.lanes.remove(id as usize);
             self.lane_ids.remove(&(tenant, owner));

@@ -16,9 +16,9 @@ fn at(ms: u64) -> Instant {
     Instant(Duration::from_millis(ms))
 }
 
-fn entry(line: u64, counter: u64) -> Entry {
+fn entry(line: u64, counter: u64) -> QueueEntry {
     let tenant = Tenant::DEFAULT;
-    Entry { tenant, owner: 0, line, counter: Some(counter), is_quiet: false, cost: 25 }
+    QueueEntry { tenant, owner: 0, line, counter: Some(counter), is_quiet: false, cost: 25 }
 }
 
 /// The tickets of up to `count` requests that may begin. They stay in their windows.
@@ -58,8 +58,8 @@ fn a_retry_takes_the_place_of_its_cancelled_request_and_is_waited_for() {
     (2..9).for_each(|line| _ = queue.push(entry(line, 0), "other", at(0)));
     assert_eq!(queue.cancel(first), Some("first"));
     assert_eq!(take(&mut queue, 2, at(3000)), ["other"; 2]);
-    assert_eq!(queue.standing(&entry(1, 0)), Standing::Awaited);
-    assert_eq!(queue.standing(&entry(1, 2)), Standing::BehindVacancy);
+    assert_eq!(queue.standing(&entry(1, 0)), LineStanding::Awaited);
+    assert_eq!(queue.standing(&entry(1, 2)), LineStanding::BehindVacancy);
     queue.push(entry(1, 0), "retry", at(3500));
     assert_eq!(take(&mut queue, 3, at(3520)), ["retry", "successor", "other"]);
 }
@@ -94,8 +94,8 @@ fn a_full_window_holds_up_no_other_owner_or_tenant_and_no_request_for_ever() {
     let mut queue = Queue::new(LIMITS);
     (0..6).for_each(|line| _ = queue.push(entry(line, 0), "paused", at(0)));
     assert_eq!(take(&mut queue, 9, at(0)), ["paused"; 4]);
-    queue.push(Entry { owner: 1, ..entry(10, 0) }, "owner", at(1));
-    queue.push(Entry { tenant: Tenant::from_hash(1), ..entry(11, 0) }, "tenant", at(1));
+    queue.push(QueueEntry { owner: 1, ..entry(10, 0) }, "owner", at(1));
+    queue.push(QueueEntry { tenant: Tenant::from_hash(1), ..entry(11, 0) }, "tenant", at(1));
     assert_eq!(take(&mut queue, 9, at(1)), ["owner", "tenant"]);
     assert_eq!(queue.next_deadline(), Some(at(8000)));
     assert_eq!(take(&mut queue, 9, at(8000)), ["paused"; 2]);
@@ -106,13 +106,13 @@ fn tenants_get_equal_costs_and_a_quiet_client_passes_its_tenants_flood() {
     let mut queue = Queue::new(WIDE);
     for line in 0..2000 {
         queue.push(entry(line, 0), ("cheap", 25), at(0));
-        let dear = Entry { tenant: Tenant::from_hash(1), cost: 1000, ..entry(line + 2000, 0) };
+        let dear = QueueEntry { tenant: Tenant::from_hash(1), cost: 1000, ..entry(line + 2000, 0) };
         queue.push(dear, ("dear", 1000), at(0));
     }
     let served = take(&mut queue, 1000, at(0));
     let cost_of = |name| served.iter().filter(|it| it.0 == name).map(|it| it.1).sum::<u32>();
     assert!(cost_of("cheap").abs_diff(cost_of("dear")) <= 1300);
-    queue.push(Entry { is_quiet: true, ..entry(9000, 0) }, ("quiet", 25), at(0));
+    queue.push(QueueEntry { is_quiet: true, ..entry(9000, 0) }, ("quiet", 25), at(0));
     assert!(take(&mut queue, 3, at(0)).contains(&("quiet", 25)));
 }
 
@@ -133,8 +133,8 @@ fn most_requests_begin_in_time_although_their_clients_give_up_and_retry_elsewher
 
 #[derive(Clone, Debug)]
 enum Step {
-    Push(Entry),
-    Refuse(Entry),
+    Push(QueueEntry),
+    Refuse(QueueEntry),
     Cancel(prop::sample::Index),
     Pop,
     End(prop::sample::Index),
@@ -146,7 +146,7 @@ fn step() -> impl Strategy<Value = Step> {
         |(line, counter, is_quiet, cost)| {
             let (tenant, counter) =
                 (Tenant::from_hash(line % 2), (line % 4 != 0).then_some(counter));
-            Entry { tenant, owner: line % 3, line, counter, is_quiet, cost }
+            QueueEntry { tenant, owner: line % 3, line, counter, is_quiet, cost }
         },
     );
     prop_oneof![
@@ -163,17 +163,17 @@ fn step() -> impl Strategy<Value = Step> {
 struct Checked {
     queue: Queue<usize>,
     now: Instant,
-    places: Vec<Place>,
+    places: Vec<QueuePlace>,
     /// By ticket.
-    waiting: BTreeMap<usize, (Entry, Instant)>,
-    running: Vec<(Entry, WindowPlace)>,
+    waiting: BTreeMap<usize, (QueueEntry, Instant)>,
+    running: Vec<(QueueEntry, WindowPlace)>,
     /// The lines that have ever had a cancellation or a refusal.
     disturbed: BTreeSet<u64>,
 }
 
 impl Checked {
-    fn in_window_of(&self, entry: &Entry) -> usize {
-        let is_beside = |it: &Entry| (it.tenant, it.owner) == (entry.tenant, entry.owner);
+    fn in_window_of(&self, entry: &QueueEntry) -> usize {
+        let is_beside = |it: &QueueEntry| (it.tenant, it.owner) == (entry.tenant, entry.owner);
         self.running.iter().filter(|it| is_beside(&it.0)).count()
     }
 

@@ -138,7 +138,7 @@ impl VerifyingKey {
     pub fn retire(&self) {
         self.retired.store(true, Relaxed);
         self.retirement.cancel();
-        super::signal_token_ends();
+        crate::token_ends::signal_token_ends();
     }
 }
 

@@ -15,7 +15,6 @@ mod keyring;
 mod keys;
 mod origins;
 mod provider;
-mod token_ends;
 
 pub(crate) use access::{Access, SUBSCRIPTION_PREFIX};
 pub(crate) use authenticator::{AuthResult, Authentication, Authenticator, ConnectionAuthCache};
@@ -30,4 +29,3 @@ pub(crate) use origins::CorsPolicy;
 pub use origins::{AllowedOrigins, BadOrigin};
 pub(crate) use origins::{forbidden_origin, same_origin};
 pub use provider::IdentityProvider;
-pub(crate) use token_ends::{signal_token_ends, watch_token_ends};

@@ -18,7 +18,7 @@ use freshet_host::Instant;
 use freshet_metrics::{RequestKind, count_response};
 use freshet_node::{Node, Timeline};
 
-use self::summary::{RequestId, RequestSummary};
+use self::summary::{ReportedId, RequestSummary};
 use self::trace::CallersTrace;
 pub use self::trace::export_spans_to;
 use crate::response::ResponseBuilder;
@@ -65,7 +65,7 @@ impl RequestOutline {
         slow_from: Duration,
     ) -> RequestSummary {
         let summary = RequestSummary {
-            id: RequestId::random(),
+            id: ReportedId::random(),
             kind: self.kind,
             status: response.map(|it| it.head().status),
             refusal: response.and_then(ResponseBuilder::refusal),

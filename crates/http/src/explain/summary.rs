@@ -11,9 +11,9 @@ use smallvec::SmallVec;
 
 /// It is random, since a counter would tell each tenant of the others' traffic.
 #[derive(Clone, Copy)]
-pub struct RequestId(u64);
+pub struct ReportedId(u64);
 
-impl RequestId {
+impl ReportedId {
     pub fn random() -> Self {
         Self(rand::random())
     }
@@ -25,7 +25,7 @@ impl RequestId {
     }
 }
 
-impl Display for RequestId {
+impl Display for ReportedId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
     }
@@ -40,7 +40,7 @@ pub enum Mishap {
 }
 
 pub struct RequestSummary {
-    pub id: RequestId,
+    pub id: ReportedId,
     pub kind: RequestKind,
     /// `None` if the client has given up.
     pub status: Option<StatusCode>,

@@ -6,7 +6,6 @@ use freshet_core::stream::{Ack, Append, Expiry, Op, Stamp, Terms};
 use freshet_door::framing::Name;
 use http::StatusCode;
 
-use super::change::ChangeReply;
 use super::write::WriteHeaders;
 use crate::auth::Access;
 use crate::error::ApiError;
@@ -69,18 +68,18 @@ impl AppendRequest {
         self.append.stamp.as_ref()
     }
 
-    /// The call that appends the body's records.
+    /// The call that appends the body's records, and its producer's epoch.
     pub fn into_call(
         mut self,
         body: &[u8],
         record_bytes: usize,
-    ) -> Result<(Op, Terms, ChangeReply), ApiError> {
+    ) -> Result<(Op, Terms, Option<u64>), ApiError> {
         let terms = std::mem::take(&mut self.terms);
         let append = self.with_body(body, record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
         let op = Op::Append(append);
         check_annotate(&op, terms.annotate.as_deref())?;
-        Ok((op, terms, ChangeReply::Append { producer_epoch }))
+        Ok((op, terms, producer_epoch))
     }
 
     /// Splits the body into records of at most `record_bytes`, and adds them to the operation.

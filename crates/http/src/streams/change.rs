@@ -32,8 +32,14 @@ impl ChangeRequest {
         record_bytes: usize,
     ) -> Result<(Op, Terms, ChangeReply), ApiError> {
         match self {
-            Self::Append(append) => append.into_call(body, record_bytes),
-            Self::Create(create) => create.into_call(body, record_bytes),
+            Self::Append(append) => {
+                let (op, terms, producer_epoch) = append.into_call(body, record_bytes)?;
+                Ok((op, terms, ChangeReply::Append { producer_epoch }))
+            }
+            Self::Create(create) => {
+                let (op, terms, location) = create.into_call(body, record_bytes)?;
+                Ok((op, terms, ChangeReply::Create { location }))
+            }
         }
     }
 }

@@ -7,7 +7,6 @@ use freshet_door::framing::{Head, Name};
 use freshet_node::Node;
 use http::StatusCode;
 
-use super::change::ChangeReply;
 use super::describe::describe;
 use super::fork;
 use super::write::WriteHeaders;
@@ -58,19 +57,15 @@ impl CreateRequest {
         self.fork.is_some()
     }
 
-    /// The call that creates a stream which is no fork, with the body's records.
+    /// The call that creates a stream which is no fork, with the body's records, and the stream's URL.
     pub fn into_call(
         self,
         body: &[u8],
         record_bytes: usize,
-    ) -> Result<(Op, Terms, ChangeReply), ApiError> {
+    ) -> Result<(Op, Terms, Vec<u8>), ApiError> {
         let Self { settings, closed, terms, location, .. } = self;
         let bodies = records::split(body, &settings.content_type, record_bytes)?;
-        Ok((
-            Op::Create(Create { settings, bodies, closed }),
-            terms,
-            ChangeReply::Create { location },
-        ))
+        Ok((Op::Create(Create { settings, bodies, closed }), terms, location))
     }
 
     /// Reads the body, and creates the fork. That takes several calls, and so an ordinary handler.

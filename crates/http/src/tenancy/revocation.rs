@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 
-use crate::auth::signal_token_ends;
+use crate::token_ends::signal_token_ends;
 
 const STRIPES: usize = 4096;
 const NEVER_CHECKED: u64 = u64::MAX;

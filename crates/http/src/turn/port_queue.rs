@@ -11,14 +11,15 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Waker};
 
 use freshet_admission::{Admission, Priority, cost};
-use freshet_door::queue::{Begun, Entry, Place, Queue, QueueLimits, Standing, WindowPlace};
+use freshet_door::queue::{
+    Begun, LineStanding, Queue, QueueEntry, QueueLimits, QueuePlace, WindowPlace,
+};
 use freshet_host::Instant;
 use freshet_node::Node;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::Ticket;
 use super::retry_after::RetryAfter;
 use crate::timing::{GATHER_RETRIES_FOR, KEEP_PLACE_FOR, OWNER_STALLED_AFTER, OWNER_WINDOW_WAIT};
 
@@ -65,9 +66,9 @@ struct PassedTickets {
 }
 
 /// A request that is about to join the queue.
-pub(super) struct Arrival {
+pub(super) struct QueueArrival {
     pub ticket: Ticket,
-    pub entry: Entry,
+    pub entry: QueueEntry,
     pub need: Need,
 }
 
@@ -95,9 +96,9 @@ pub(super) enum NoPlace {
 pub(super) struct QueueMember {
     port: Arc<PortQueue>,
     door: usize,
-    arrivals: Vec<Arrival>,
-    cancelled: Vec<Place>,
-    refused: Vec<Entry>,
+    arrivals: Vec<QueueArrival>,
+    cancelled: Vec<QueuePlace>,
+    refused: Vec<QueueEntry>,
     ended: Vec<WindowPlace>,
     /// An empty buffer for the requests that begin in the next turn.
     pub spare: Vec<Begun<(usize, Ticket)>>,
@@ -107,7 +108,7 @@ pub(super) struct QueueMember {
 /// What a door has got from the queue.
 pub(super) struct QueueNews {
     /// Where each arrival has been put.
-    pub placed: Vec<(Ticket, Result<Place, NoPlace>)>,
+    pub placed: Vec<(Ticket, Result<QueuePlace, NoPlace>)>,
     pub begun: Vec<Begun<(usize, Ticket)>>,
     /// Whether more may be due, for which the next turn should follow at once.
     pub is_turn_full: bool,
@@ -152,15 +153,15 @@ impl QueueMember {
         self.port.hasher.hash_one(key)
     }
 
-    pub fn arrive(&mut self, arrival: Arrival) {
+    pub fn arrive(&mut self, arrival: QueueArrival) {
         self.arrivals.push(arrival);
     }
 
-    pub fn take_arrivals(&mut self) -> Vec<Arrival> {
+    pub fn take_arrivals(&mut self) -> Vec<QueueArrival> {
         std::mem::take(&mut self.arrivals)
     }
 
-    pub fn add_arrivals(&mut self, mut later: Vec<Arrival>) {
+    pub fn add_arrivals(&mut self, mut later: Vec<QueueArrival>) {
         later.splice(..0, self.arrivals.drain(..));
         self.arrivals = later;
     }
@@ -170,12 +171,12 @@ impl QueueMember {
         self.arrivals.retain(|arrival| is_open(arrival.ticket));
     }
 
-    pub fn cancel(&mut self, place: Place) {
+    pub fn cancel(&mut self, place: QueuePlace) {
         self.cancelled.push(place);
     }
 
     /// Notes a request that has been refused for memory before it could arrive.
-    pub fn note_refusal(&mut self, entry: Entry) {
+    pub fn note_refusal(&mut self, entry: QueueEntry) {
         self.refused.push(entry);
     }
 
@@ -201,21 +202,21 @@ impl QueueMember {
         self.ended.drain(..).for_each(|window| queue.end(window));
         self.cancelled.drain(..).for_each(|place| _ = queue.cancel(place));
         self.refused.drain(..).for_each(|entry| queue.note_refusal(entry));
-        for Arrival { ticket, entry, need } in self.arrivals.drain(..) {
+        for QueueArrival { ticket, entry, need } in self.arrivals.drain(..) {
             let admits = |priority| self.port.admission.requests.admits(entry.tenant, priority);
             let is_refused = match need {
                 Need::Nothing | Need::Predecessor { .. } => false,
                 Need::Memory | Need::NoVacancy if admits(AMPLE) => false,
-                Need::NoVacancy => queue.standing(&entry) == Standing::BehindVacancy,
+                Need::NoVacancy => queue.standing(&entry) == LineStanding::BehindVacancy,
                 Need::Memory => match queue.standing(&entry) {
-                    Standing::BehindVacancy => true,
-                    Standing::Last if queue.cost() >= short_queue => {
+                    LineStanding::BehindVacancy => true,
+                    LineStanding::Last if queue.cost() >= short_queue => {
                         !admits(WAITING)
                             || queue
                                 .stalled_since(&entry)
                                 .is_some_and(|since| now - since >= OWNER_STALLED_AFTER)
                     }
-                    Standing::Last | Standing::Awaited => !admits(URGENT),
+                    LineStanding::Last | LineStanding::Awaited => !admits(URGENT),
                 },
             };
             let place = match need {
@@ -226,7 +227,7 @@ impl QueueMember {
                 Need::Predecessor { expected } if !queue.has_predecessor_of(&entry) => {
                     // Otherwise the producer's later appends would fill the memory that the missing one needs.
                     if !admits(AMPLE) {
-                        queue.note_refusal(Entry { counter: Some(expected), ..entry });
+                        queue.note_refusal(QueueEntry { counter: Some(expected), ..entry });
                         queue.note_refusal(entry);
                     }
                     Err(NoPlace::NoPredecessor)
@@ -301,5 +302,24 @@ impl QueuedCount {
 impl Drop for QueuedCount {
     fn drop(&mut self) {
         self.leave();
+    }
+}
+
+/// Names a request of one door to the queue and the relay, which may hold it for longer than the request lasts.
+#[derive(Clone, Copy)]
+pub(super) struct Ticket {
+    pub index: u32,
+    pub serial: u32,
+}
+
+impl From<Ticket> for u64 {
+    fn from(Ticket { index, serial }: Ticket) -> Self {
+        Self::from(serial) << 32 | Self::from(index)
+    }
+}
+
+impl From<u64> for Ticket {
+    fn from(number: u64) -> Self {
+        Self { index: number as u32, serial: (number >> 32) as u32 }
     }
 }

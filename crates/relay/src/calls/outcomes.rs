@@ -14,7 +14,7 @@ use freshet_host::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
-use super::inbox::{AnswerInbox, Answered};
+use super::inbox::{AnswerInbox, AnsweredCall};
 use crate::timeline::{StepEnd, TimedStep};
 
 /// An outcome, and the tag that makes offsets of its numbers. A refusal does not name its stream.
@@ -87,7 +87,7 @@ impl BoardState {
         if let Some((inbox, tickets)) = &mut self.inbox {
             let Some(ticket) = tickets[place].take() else { return };
             let ((outcome, tag), timeline) = (outcome, self.step.into());
-            let submitter = inbox.put(Answered { ticket, outcome, tag, timeline });
+            let submitter = inbox.put(AnsweredCall { ticket, outcome, tag, timeline });
             self.submitter = submitter.or(self.submitter.take());
             return;
         }
@@ -217,5 +217,17 @@ impl Future for CallFuture {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
         self.poll_tagged(context).map(|(outcome, _)| outcome)
+    }
+}
+
+/// The calls of one submission to an inbox. Dropping it cancels none of them.
+#[derive(Clone)]
+pub struct SubmittedCalls(pub(super) Arc<OutcomeBoard>);
+
+impl SubmittedCalls {
+    /// Cancels the call that was submitted in this place, unless it has been sent. No answer to it is added to the
+    /// inbox from now on.
+    pub fn cancel(&self, place: usize) {
+        self.0.lock().cancel(place);
     }
 }

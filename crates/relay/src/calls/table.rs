@@ -21,8 +21,8 @@ use smallvec::SmallVec;
 use super::flights::{Arrivals, CallFlight, LinkFlights, Submission, is_tail};
 use super::group::OrderGroup;
 use super::hold_signal::HoldSignal;
-use super::inbox::{AnswerInbox, SubmittedCalls, UnsentCall};
-use super::outcomes::{CallFuture, OutcomeBoard, OutcomeSender, OutcomesFuture};
+use super::inbox::AnswerInbox;
+use super::outcomes::{CallFuture, OutcomeBoard, OutcomeSender, OutcomesFuture, SubmittedCalls};
 use super::pacer::CallPacer;
 use super::pending::{CallOrigin, RelayedCall, deadline_at_owner};
 use super::queue::CallQueue;
@@ -51,6 +51,19 @@ pub(super) struct NewCall {
     pub kind: CallKind,
     pub terms: Terms,
     pub is_in_group: bool,
+}
+
+/// A call that has yet to be submitted.
+pub struct UnsentCall(NewCall);
+
+impl UnsentCall {
+    pub fn new(name: StreamName, op: Op, terms: Terms) -> Self {
+        Self::of_kind(name, CallKind::Do(op), terms)
+    }
+
+    pub(crate) fn of_kind(name: StreamName, kind: CallKind, terms: Terms) -> Self {
+        Self(NewCall { name, kind, terms, is_in_group: false })
+    }
 }
 
 /// The calls of one submission that go to one owner at once.
