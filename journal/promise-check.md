@@ -95,7 +95,7 @@ Scripts that are not in this repository tried what no stage does:
 | Bug 260: a node with tokens, short of CPU for 18 s and for 36 s, under clients that wait | `7afdcd06` | It recovered within 8 s both times. Its queue had reached 8 and 12 s. |
 | The same, offered 17,000 and 19,000 appends a second while it could take about 14,000 | `7afdcd06` | **Two faults.** Small appends got 408 after 30 s in the node's own queue. And once the queue passed about 20 s, the node stored under 1,000 a second, and answered up to 10,000 with 409. |
 
-The 408 has since been fixed. The fall in throughput is [a known issue](../docs/known-issues.md#a-long-overload-takes-minutes-to-end).
+The 408 has since been fixed. The fall in throughput [has been too](one-queue.md).
 
 ### The second pass, at `bd2d0362`
 
