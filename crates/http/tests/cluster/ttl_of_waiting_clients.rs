@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::StreamName;
+use freshet_http::MemoryPort;
 use freshet_node::{Node, RefusedStreams};
 use freshet_rig::seeded::run_with_seed;
 use freshet_rig::ttl::exists;
@@ -16,7 +17,7 @@ use hyper::Request;
 use serde_json::json;
 use tokio::net::TcpStream;
 
-use crate::http::{batch, json_of, post, send};
+use crate::http::{batch, json_of, send, send_over};
 use crate::revocation::{keyring_and_issuer, serve_both_ports};
 
 /// A seed is also the time of day in nanoseconds.
@@ -101,8 +102,12 @@ async fn a_ttl_outlasts_a_shortage_of_cpu() {
 async fn a_ttl_outlasts_the_pause_that_an_overloaded_node_asks_for() {
     let Cluster { rig, nodes: [owner, relay], .. } = &Cluster::start().await;
     let (host, ttl, names) = (&rig.host, SECOND * 2, Vec::from_iter((0..4).map(name)));
+    let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
     let try_append = async |name: &StreamName| {
-        let response = post(relay, &format!("/v1/stream/{name}"), json!([1])).await;
+        let (client, server) = tokio::io::duplex(4096);
+        drop(port.connect(server).await);
+        let request = Request::post(format!("/v1/stream/{name}")).header("content-type", "application/json");
+        let response = send_over(client, request.body("1".into()).unwrap()).await;
         let wait = response
             .headers()
             .get("retry-after")
