@@ -30,6 +30,8 @@ const LIMITS: Limits = Limits {
 /// The bytes that one turn writes, if it has no more connections to write than leaves each the least.
 const TURN_WRITE_BYTES: usize = 1 << 20;
 const LEAST_WRITE_BYTES: usize = 64 << 10;
+/// The most sockets that one turn writes. An update for a crowd would otherwise keep the WAL's writer waiting.
+const TURN_WRITES: usize = 512;
 /// The most that is read and thrown away after a connection's last response.
 const LINGER_BYTES: usize = 256 << 10;
 /// A connection that has sent no more than this is too quiet to be refused in a storm.
@@ -399,7 +401,12 @@ impl Door {
     pub(crate) fn settle_connections(&mut self, mut on_removal: impl FnMut(u32)) {
         let mut touched = std::mem::take(&mut self.touched);
         let budget_bytes = (TURN_WRITE_BYTES / touched.len().max(1)).max(LEAST_WRITE_BYTES);
+        let (mut writes_left, mut unfinished) = (TURN_WRITES, Vec::new());
         touched.retain(|&index| {
+            if self.connections[index as usize].may_write() {
+                let Some(left) = writes_left.checked_sub(1) else { return true };
+                writes_left = left;
+            }
             let phase = self.settle(index, budget_bytes);
             if phase == ConnectionPhase::Broken {
                 self.remove_connection(index);
@@ -408,8 +415,10 @@ impl Door {
             }
             let connection = &mut self.connections[index as usize];
             connection.is_touched = connection.may_write();
-            connection.is_touched
+            unfinished.extend(connection.is_touched.then_some(index));
+            false
         });
+        touched.append(&mut unfinished);
         debug_assert!(self.touched.is_empty(), "settling a connection touches no other");
         self.touched = touched;
     }

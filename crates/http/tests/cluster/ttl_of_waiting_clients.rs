@@ -106,7 +106,8 @@ async fn a_ttl_outlasts_the_pause_that_an_overloaded_node_asks_for() {
     let try_append = async |name: &StreamName| {
         let (client, server) = tokio::io::duplex(4096);
         drop(port.connect(server).await);
-        let request = Request::post(format!("/v1/stream/{name}")).header("content-type", "application/json");
+        let request =
+            Request::post(format!("/v1/stream/{name}")).header("content-type", "application/json");
         let response = send_over(client, request.body("1".into()).unwrap()).await;
         let wait = response
             .headers()
