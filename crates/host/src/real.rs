@@ -13,7 +13,8 @@ use crate::{Instant, Machine, ThreadPool};
 
 thread_local! {
     static IS_CONTROL: Cell<bool> = const { Cell::new(false) };
-    static IS_STORE: Cell<bool> = const { Cell::new(false) };
+    /// Whether this thread's pool runs only short tasks, and so fires its timers in time.
+    static HAS_OWN_TIMERS: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(crate) fn is_on_control_thread() -> bool {
@@ -54,23 +55,15 @@ impl RealMachine {
     /// Runs requests on the current runtime, and each other pool on threads of its own.
     pub fn with_thread_pools(threads: usize) -> io::Result<Self> {
         let compute = pool("compute", threads, 0)?;
-        let helpers = if threads > 1 { pool("helper", threads, 0)? } else { Handle::current() };
+        let helpers = if threads > 1 {
+            prompt_pool("helper", ThreadPool::Helpers, threads)?
+        } else {
+            Handle::current()
+        };
         let background = pool("background", threads, 10)?;
-        let control = Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("control")
-            .on_thread_start(|| IS_CONTROL.set(true))
-            .enable_all()
-            .build()?;
-        let store = Builder::new_multi_thread()
-            .worker_threads(threads.div_ceil(2))
-            .thread_name("store")
-            .on_thread_start(|| IS_STORE.set(true))
-            .enable_all()
-            .build()?;
         Ok(Self {
-            control: leak_runtime(control),
-            store: leak_runtime(store),
+            control: prompt_pool("control", ThreadPool::Control, 1)?,
+            store: prompt_pool("store", ThreadPool::Store, threads.div_ceil(2))?,
             helpers,
             compute,
             background,
@@ -87,6 +80,20 @@ fn time_of_day() -> Timestamp {
 /// Leaks the runtime, so that its threads last as long as the process.
 fn leak_runtime(runtime: Runtime) -> Handle {
     Box::leak(Box::new(runtime)).handle().clone()
+}
+
+/// A pool of short tasks, which must not wait for the requests' threads, not even for a timer.
+fn prompt_pool(name: &str, pool: ThreadPool, threads: usize) -> io::Result<Handle> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name(name)
+        .on_thread_start(move || {
+            HAS_OWN_TIMERS.set(true);
+            IS_CONTROL.set(pool == ThreadPool::Control);
+        })
+        .enable_all()
+        .build()?;
+    Ok(leak_runtime(runtime))
 }
 
 /// A pool that computes. Its tasks may use sockets and TLS, as a recovery does to ask the WAL's witnesses.
@@ -146,12 +153,7 @@ impl Machine for RealMachine {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         // The pools that compute would fire timers late, so their tasks use the requests' timers.
-        let timers = match (IS_CONTROL.get(), IS_STORE.get()) {
-            (true, _) => &self.control,
-            (_, true) => &self.store,
-            _ => &self.requests,
-        };
-        let _timers = timers.enter();
+        let _timers = (!HAS_OWN_TIMERS.get()).then(|| self.requests.enter());
         Box::pin(tokio::time::sleep(duration))
     }
 

@@ -228,8 +228,8 @@ impl PeerConnection {
                     PeerResponse::Wal { durable, cuts, stamp } => {
                         remote.owner_clock.lock().note(stamp, host.now());
                         remote.durable_prefix.store(durable.0, Relaxed);
-                        remote.gathering.lock().schedule =
-                            cuts.map(|cuts| cuts.to_schedule(host.now()));
+                        let schedule = cuts.map(|cuts| cuts.to_schedule(host.now()));
+                        remote.gathering.lock().note_schedule(schedule);
                     }
                     PeerResponse::Pong => {
                         // A pong ends a round of the pacer, which must have heard of the round's refusals.
@@ -298,6 +298,8 @@ impl PeerConnection {
         let mut unused_ticks = 0;
         let mut jam = JamDetector::default();
         loop {
+            let nodes = self.context.map_watcher.peek(|map| map.members.len());
+            remote.gathering.lock().note_cluster_size(nodes);
             let jammed_ticks = jam.tick(remote);
             // The probe starts in the first tick, and has its answer in the second.
             if jammed_ticks > 0 && self.table.prober.probe(self.node).is_well() && jammed_ticks > 1
@@ -309,7 +311,7 @@ impl PeerConnection {
                 remote.seems_jammed.notify_one();
             }
             let mut pause = PEER_TICK;
-            let is_ping_due = unused_ticks % self.idle_ping_interval_ticks(remote) == 0
+            let is_ping_due = unused_ticks % self.idle_ping_interval_ticks(remote, nodes) == 0
                 || remote.expects_large_answer.load(Relaxed)
                 || jam.is_owner_receiving();
             if is_ping_due || remote.unanswered_ticks.load(Relaxed) > 0 {
@@ -347,7 +349,7 @@ impl PeerConnection {
         }
     }
 
-    fn idle_ping_interval_ticks(&self, remote: &RemoteLink) -> u32 {
+    fn idle_ping_interval_ticks(&self, remote: &RemoteLink, nodes: usize) -> u32 {
         let longest = if remote.carries_tails.load(Relaxed) {
             MAX_TAILED_PING_INTERVAL_TICKS
         } else {
@@ -356,7 +358,6 @@ impl PeerConnection {
         if self.table.count() > MANY_LINKS {
             return longest;
         }
-        let nodes = self.context.map_watcher.peek(|map| map.members.len());
         ((nodes / NODES_PER_PING_TICK) as u32).clamp(1, longest)
     }
 

@@ -4,22 +4,30 @@
 //! announces its schedule, and a relay sends what it has gathered shortly before each cut. From then
 //! until the cut it sends each append at once. An estimate that is too cautious thus costs packets,
 //! and not latency.
+//!
+//! An owner with many relays cannot afford those packets. Each of its links carries only a few calls in an interval, so
+//! nearly every call would be a packet, and the more so the busier the owner is. Such a *thin* link sends one packet for
+//! each cut, and what comes too late for that packet waits for the next.
 
 use std::time::Duration;
 
 use freshet_host::Instant;
 use freshet_membership::timing::relay::{MAX_GATHERING_DELAY, TIMER_RESOLUTION};
 use freshet_peer::cut_schedule::CutSchedule;
+use freshet_peer::wire::CallKind;
 
 /// The most cuts that are predicted from one announcement. An owner that has sent nothing for longer
 /// may have changed its schedule.
 const MAX_PREDICTED_CUTS: usize = 8;
+/// The links in a cluster of more nodes than this are thin. Below it, the packets cost an owner a few percent of a core.
+const THIN_ABOVE_NODES: usize = 16;
 
 /// What a relay knows of the timing of one owner and of the link to it.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct GatheringTimer {
-    /// The schedule in the owner's last packet.
-    pub schedule: Option<CutSchedule>,
+    /// The schedule that the owner has last announced.
+    schedule: Option<CutSchedule>,
+    is_thin: bool,
     /// The smoothed round-trip time of pings, which includes the queues at both ends.
     round_trip: Option<Duration>,
     /// The number of the ping that is being timed, and when it was sent.
@@ -27,6 +35,22 @@ pub(super) struct GatheringTimer {
 }
 
 impl GatheringTimer {
+    pub fn note_cluster_size(&mut self, nodes: usize) {
+        self.is_thin = nodes > THIN_ABOVE_NODES && std::env::var_os("X_THIN").is_some();
+    }
+
+    /// An owner announces no schedule when it is idle, but also when it is so busy that its cut is late. So a thin link
+    /// goes by the last schedule, for as long as that is predicted.
+    pub fn note_schedule(&mut self, schedule: Option<CutSchedule>) {
+        self.schedule = schedule.or(self.schedule.filter(|_| self.is_thin));
+    }
+
+    /// Whether a call may wait for the next packet. Every long-poll begins with a subscription, which seldom has a record to
+    /// answer with.
+    pub fn may_gather(&self, call: &CallKind) -> bool {
+        call.can_wait_for_cut() || self.is_thin && matches!(call, CallKind::Subscribe(..))
+    }
+
     pub fn note_ping(&mut self, number: u64, now: Instant) {
         self.timed_ping = Some((number, now));
     }
@@ -55,7 +79,7 @@ impl GatheringTimer {
                 return Some((until_cut - lead).min(MAX_GATHERING_DELAY));
             }
             // The owner's timer fires late too, so an append can catch a cut that is already due.
-            if now + round_trip / 2 < schedule.next_cut + TIMER_RESOLUTION {
+            if !self.is_thin && now + round_trip / 2 < schedule.next_cut + TIMER_RESOLUTION {
                 return None;
             }
             schedule.advance();

@@ -178,6 +178,7 @@ impl RemoteLink {
     fn send_calls<'a>(&self, calls: impl Iterator<Item = (&'a Call, Option<Instant>)>) {
         self.was_used.store(true, Relaxed);
         let owner_clock = *self.owner_clock.lock();
+        let gathering = *self.gathering.lock();
         let mut translate = remembering_last(|deadline| owner_clock.translate(deadline));
         let mut request = |call: &'a Call, deadline: Option<Instant>| {
             if matches!(call.kind, CallKind::Subscribe(..)) {
@@ -191,11 +192,9 @@ impl RemoteLink {
         let mut calls = calls.peekable();
         while calls.peek().is_some() {
             let small = from_fn(|| calls.next_if(|it| !is_sliced(it)));
-            self.send_buffer.send_all(
-                small.map(|(call, deadline)| {
-                    (request(call, deadline), !call.kind.can_wait_for_cut())
-                }),
-            );
+            self.send_buffer.send_all(small.map(|(call, deadline)| {
+                (request(call, deadline), !gathering.may_gather(&call.kind))
+            }));
             if let Some((call, deadline)) = calls.next_if(is_sliced) {
                 let substitute = PeerRequest::<Call>::Withdrawn(call.name.clone(), call.id.serial);
                 self.send_buffer.send_large_call(
