@@ -43,8 +43,9 @@ pub enum ThreadPool {
     Store,
     /// Clients' requests, and tasks that share their threads and so must not compute for long.
     Requests,
-    /// Pieces of work that a task [shares out](crate::map_in_parallel) and waits for. Each takes about a
-    /// millisecond, and must not queue behind a checkpoint. A node with one thread for requests uses that one.
+    /// The WAL's writer and acknowledger, and pieces of work that a task [shares out](crate::map_in_parallel) and waits
+    /// for. Each takes about a millisecond, and must queue neither behind a checkpoint nor behind requests. A node with one
+    /// thread for requests uses that one.
     Helpers,
     /// Long computations that something is waiting for, such as checkpoints and recoveries.
     Compute,

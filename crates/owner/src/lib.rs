@@ -153,10 +153,7 @@ impl Owner {
         let seal_watch = SealWatch::new(context, wal);
         // The writer's end shows as the acknowledger's, which first sends the answers that are due.
         let (acknowledger, stored) = Acknowledger::new(context, wal);
-        let _writer = host.spawn(
-            if std::env::var_os("X_WAL").is_some() { Helpers } else { Requests },
-            wal::run_writer(context.clone(), wal.clone(), stored),
-        );
+        let _writer = host.spawn(Helpers, wal::run_writer(context.clone(), wal.clone(), stored));
         let tasks = [
             host.spawn(Helpers, acknowledger.run(seal_watch.clone(), on_durable)),
             host.spawn(Requests, wal.rings.clone().make_keys_forever()),

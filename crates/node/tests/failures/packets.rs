@@ -9,7 +9,8 @@ use freshet_node::Node;
 use freshet_rig::wiretap::Wiretap;
 use freshet_rig::{Rig, append, create, name};
 use futures::future::join_all;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
+use futures::{StreamExt, stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, split};
 
 const APPENDS: u64 = 1000;
 
@@ -29,8 +30,13 @@ async fn counting_packets(tap: &Wiretap, work: impl AsyncFnOnce(&Cell<u64>)) {
             bytes.clear();
         }
     };
+    let other_links = stream::repeat(()).then(|()| tap.next_link());
+    let carry_others = other_links.for_each_concurrent(None, async |(mut near, mut far)| {
+        _ = copy_bidirectional(&mut near, &mut far).await;
+    });
     tokio::select! {
         biased;
+        () = carry_others => unreachable!("links never stop coming"),
         () = work(&packets) => {}
         () = forward => panic!("the link broke"),
         _ = copy(&mut from_owner, &mut to_relay) => panic!("the link broke"),
@@ -65,6 +71,37 @@ async fn appends_share_packets_and_are_acknowledged_as_soon_as_those_made_at_the
         assert!(packets.get() < APPENDS * 2 / 5, "{} packets", packets.get());
         // An append that is made in the millisecond of a cut catches it only at the owner.
         assert!(relayed < local + Duration::from_millis(2), "{relayed:?} against {local:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_large_cluster_a_link_sends_one_packet_for_each_cut_even_with_long_polls() {
+    let mut rig = Rig::new();
+    let tap = Wiretap::new(&mut rig).await;
+    counting_packets(&tap, async |packets| {
+        join_all((0..4).map(async |stream| create(&tap.relay, &name(stream)).await)).await;
+        let mut others = Vec::new();
+        for _ in 0..15 {
+            others.push(rig.try_start().await.unwrap());
+        }
+        append_steadily(&rig.host, &tap.relay, 0).await;
+        let poll_often = async {
+            for _ in 0..100 {
+                let poll = async { tap.relay.tail(name(3), Start::Oldest).next().await.unwrap() };
+                tokio::join!(poll, rig.host.sleep(Duration::from_millis(29)));
+            }
+        };
+
+        packets.set(0);
+        let (relayed, local, ()) = tokio::join!(
+            append_steadily(&rig.host, &tap.relay, 1),
+            append_steadily(&rig.host, &tap.owner, 2),
+            poll_often
+        );
+        // There are 150 cuts and 15 pings in those three seconds.
+        assert!(packets.get() < 200, "{} packets", packets.get());
+        assert!(relayed < local + Duration::from_millis(6), "{relayed:?} against {local:?}");
     })
     .await;
 }

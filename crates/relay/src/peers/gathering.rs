@@ -19,6 +19,10 @@ use freshet_peer::wire::CallKind;
 /// The most cuts that are predicted from one announcement. An owner that has sent nothing for longer
 /// may have changed its schedule.
 const MAX_PREDICTED_CUTS: usize = 8;
+/// The same for a thin link. After one interval in which no packet reached it, an owner announces nothing for 32 cuts. If
+/// its relays stopped gathering then, it would get the most packets just when it is short of CPU.
+const MAX_THIN_PREDICTED_CUTS: usize = 48;
+
 /// The links in a cluster of more nodes than this are thin. Below it, the packets cost an owner a few percent of a core.
 const THIN_ABOVE_NODES: usize = 16;
 
@@ -36,7 +40,7 @@ pub(super) struct GatheringTimer {
 
 impl GatheringTimer {
     pub fn note_cluster_size(&mut self, nodes: usize) {
-        self.is_thin = nodes > THIN_ABOVE_NODES && std::env::var_os("X_THIN").is_some();
+        self.is_thin = nodes > THIN_ABOVE_NODES;
     }
 
     /// An owner announces no schedule when it is idle, but also when it is so busy that its cut is late. So a thin link
@@ -73,7 +77,8 @@ impl GatheringTimer {
         // The schedule is late by the way here, and the packet needs the way back. Then the owner
         // needs time for the appends of a whole interval, which all of its relays send together.
         let lead = round_trip + TIMER_RESOLUTION + schedule.interval / 8;
-        for _ in 0..MAX_PREDICTED_CUTS {
+        let cuts = if self.is_thin { MAX_THIN_PREDICTED_CUTS } else { MAX_PREDICTED_CUTS };
+        for _ in 0..cuts {
             let until_cut = schedule.next_cut - now;
             if until_cut > lead {
                 return Some((until_cut - lead).min(MAX_GATHERING_DELAY));
@@ -121,8 +126,23 @@ mod tests {
     }
 
     #[test]
+    fn a_thin_link_gathers_for_an_owner_that_is_too_busy_to_answer_pings_or_to_cut_in_time() {
+        let [small, large] = [3, 80].map(|nodes| {
+            let mut timer = timer(12);
+            timer.note_cluster_size(nodes);
+            timer.note_schedule(None);
+            timer.delay(at(985), at(990))
+        });
+        assert_eq!(small, None);
+        assert!(large.is_some_and(|delay| delay < Duration::from_millis(16)), "{large:?}");
+    }
+
+    #[test]
     fn nothing_waits_on_a_quiet_link_or_for_an_old_schedule() {
         assert_eq!(timer(0).delay(at(970), at(990)), None);
         assert!((1200..1300).all(|ms| timer(0).delay(at(ms), at(ms)).is_none()));
+        let thin = GatheringTimer { is_thin: true, ..timer(0) };
+        assert_eq!(thin.delay(at(970), at(990)), None);
+        assert_eq!(thin.delay(at(2000), at(2000)), None);
     }
 }
