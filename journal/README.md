@@ -150,6 +150,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [The target load](the-target-load.md): eight machines carry 250,000 appends/s, and the runs that first failed say why.
 - [A thousand nodes](a-thousand-nodes.md): one PostgreSQL behind PgBouncer serves 1,000 nodes with about one core.
 - [Where the time goes](where-the-time-goes.md): the brief's load on 80 machines, by phase, step and resource.
+- [Thin links](thin-links.md): in a large cluster a link sends one packet for each cut, and the log's writer leaves the requests' threads.
 
 ## The code
 
