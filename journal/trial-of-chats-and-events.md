@@ -27,6 +27,10 @@ Page A edited a question, and its answer was stored. Page B's edit had been chec
 
 A continuation with approved calls still counts, since its tools are running and the chat must say so. Two such at once both run, and the later answer replaces the earlier. Only a function prevents that.
 
+**So chunks are now refused,** which removes this whole mechanism. `streamText` starts an approved tool before `storeAnswer` is called, so no rule inside `storeAnswer` can stop the second run.
+To refuse chunks only with an approval would be worse: the tool would have run, and the chat would not say so. A refusal of all chunks shows at a route's first request, long before any tool.
+The test is `a route that starts its model by itself is refused, and stores nothing`. It replaces two tests of overtaken chunks.
+
 ## Pieces did not fit smaller records
 
 A large message went into pieces of 250,000 characters. With `--max-record-size=128KiB` it was refused, and so was each later message of its page, which brought it along.

@@ -47,7 +47,7 @@ async function firstToken() {
   let stored;
   async function route(_, { body }) {
     const { id, messages } = JSON.parse(body);
-    const turn = { stream: `chats/${id}`, message: messages[0], answer: words(1) };
+    const turn = { stream: `chats/${id}`, message: messages[0], answer: () => words(1) };
     const begun = await storeAnswer({ producer: server.producer({ create: true }), ...turn });
     stored = begun.stored;
     return begun.response;
@@ -80,7 +80,7 @@ async function loading() {
   for (const turns of [20, 10_000]) {
     const id = crypto.randomUUID();
     const ask = async (number) => {
-      const turn = { stream: `chats/${id}`, message: question(`q${number}`), answer: words(200) };
+      const turn = { stream: `chats/${id}`, message: question(`q${number}`), answer: () => words(200) };
       await (await storeAnswer({ producer: server.producer({ create: true }), ...turn })).stored;
     };
     // The last turns are written one at a time, as a user's are.

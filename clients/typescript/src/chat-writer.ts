@@ -7,9 +7,7 @@ import { generateId, type UIMessage, type UIMessageChunk } from "ai";
 
 import { sendBatch } from "./batch.js";
 import { assemble, withMessageId } from "./chat-assembly.js";
-import { pendingApprovals } from "./chat-calls.js";
 import {
-  CHAT_HAS_GONE_ON,
   type ChatRecord,
   continuedBy,
   isOvertaken,
@@ -38,9 +36,9 @@ export interface StoreAnswerOptions {
   /**
    * Such as `(abortSignal) => streamText({ ..., abortSignal }).toUIMessageStream()`. It is called once the
    * message is stored, so that no tool runs for a turn that the chat lacks. The signal is aborted
-   * when the answer is stopped, or cannot be stored. Chunks that are given directly are only cancelled then.
+   * when the answer is stopped, or cannot be stored.
    */
-  answer: Chunks | ((signal: AbortSignal) => Chunks | Promise<Chunks>);
+  answer: (signal: AbortSignal) => Chunks | Promise<Chunks>;
   /** The answer's tokens expire once nobody has read or written them for this long: an hour by default. */
   tokenTtlSeconds?: number;
 }
@@ -63,15 +61,17 @@ export async function storeAnswer(
     const message = "give storeAnswer the last message that the page has posted, with its parts";
     throw new FreshetError({ code: "invalid", message });
   }
+  // A model that has begun runs its approved tools, whether or not another page's turn overtakes this one.
+  if (typeof options.answer !== "function") {
+    const message =
+      "give storeAnswer a function that starts the model: answer: (abortSignal) => streamText({ ..., abortSignal }).toUIMessageStream()";
+    throw new FreshetError({ code: "invalid", message });
+  }
   const writer = new TurnWriter(options);
   const stored = writer.write();
   // If the turn cannot begin, the caller gets that failure in place of `stored`.
   stored.catch(() => {});
-  const address = await writer.address;
-  // A page posts an overtaken turn again, which would start a second model beside one that is running already.
-  if (address.isOvertaken && typeof options.answer !== "function")
-    return { response: new Response(CHAT_HAS_GONE_ON, { status: 409 }), stored };
-  return { response: Response.json(address), stored };
+  return { response: Response.json(await writer.address), stored };
 }
 
 /**
@@ -172,20 +172,12 @@ class TurnWriter {
     const interrupted = new Promise<undefined>((resolve) => {
       signal.addEventListener("abort", () => resolve(void model.abort()));
     });
-    if (typeof answer === "function" && ((await this.address).isOvertaken || signal.aborted))
-      return;
-    const chunks = await Promise.race([
-      typeof answer === "function" ? answer(model.signal) : answer,
-      interrupted,
-    ]);
+    if ((await this.address).isOvertaken || signal.aborted) return;
+    const chunks = await Promise.race([answer(model.signal), interrupted]);
     if (!chunks) return;
     const iterator = iteratorOf(chunks);
-    const unwanted = new Promise<undefined>((resolve) => {
-      interrupted.then(resolve);
-      this.address.then((it) => it.isOvertaken && resolve(undefined)).catch(() => {});
-    });
     // A generator ends only at its next `yield`, so this is not awaited.
-    unwanted.then((): unknown => iterator.return?.()).catch(() => {});
+    interrupted.then((): unknown => iterator.return?.()).catch(() => {});
 
     // Every reader must give the answer the same ID, or it would be shown twice after a reload.
     // The SDK begins an answer afresh when its ID changes, so the first `start` has the last word.
@@ -193,7 +185,7 @@ class TurnWriter {
     const continued = continuedBy(message);
     let messageId = continued?.id ?? generateId();
     while (!signal.aborted) {
-      const next = await Promise.race([iterator.next(), unwanted]);
+      const next = await Promise.race([iterator.next(), interrupted]);
       if (!next || next.done) return;
       const chunk = next.value;
       if (this.#chunks.length === 0) {
@@ -267,11 +259,10 @@ class TurnWriter {
     posted: PostedMessage<UIMessage>,
     tokens: string,
   ): Promise<Pick<TurnAddress, "turn" | "isOvertaken">> {
-    const { producer, stream, answer } = this.#options;
+    const { producer, stream } = this.#options;
     const { follows, requests, drops, afterTurn, ifNext, ...message } = posted;
     const beside = { follows, requests, drops, afterTurn };
-    const mayBeVoid = typeof answer === "function" || mayRefuseThoughBegun(posted);
-    const head = { tokens, ifNext: mayBeVoid ? ifNext : undefined };
+    const head = { tokens, ifNext };
     const store = async (record: MessageRecord, pieces: string[] = []) => {
       const turn = await producer.append(stream, asTheSdkSends(record), { sequence: this.#inChat });
       const sequence = { ...this.#inChat, failure: undefined };
@@ -334,15 +325,6 @@ class TurnWriter {
       await producer.appendAll(stream, [...chunks, { turn, done: true }], { sequence });
     }
   }
-}
-
-/**
- * Whether an overtaken turn is void although its model is running. An edit, a regeneration or a continuation is,
- * since it could replace what has overtaken it. But approved tools are running too, and the chat must say so.
- */
-function mayRefuseThoughBegun(posted: PostedMessage<UIMessage>): boolean {
-  const continued = continuedBy(posted);
-  return continued ? pendingApprovals(continued).length === 0 : posted.drops !== undefined;
 }
 
 /** A stream's own iterator would cancel it only once a silent model has spoken again. */

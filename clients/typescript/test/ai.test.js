@@ -37,7 +37,9 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
       await stopAnswer({ client: routeClient(), stream: `chats/${id}`, turns });
       return new Response();
     }
-    const turn = { stream: `chats/${id}`, message: messages.at(-1), answer: answers.shift() };
+    const next = answers.shift();
+    const answer = typeof next === "function" ? next : () => next;
+    const turn = { stream: `chats/${id}`, message: messages.at(-1), answer };
     const { response, stored } = await storeAnswer({ producer, ...turn });
     outcomes.push(stored.catch((error) => error));
     return response;
@@ -318,7 +320,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
       yield* say("secret");
     }
     const message = { id: "old", role: "user", parts: [] };
-    const old = await storeAnswer({ producer, stream: "chats/cleared", message, answer: late() });
+    const old = await storeAnswer({ producer, stream: "chats/cleared", message, answer: late });
     await client.delete("chats/cleared");
     const next = await askAndStop(await open("cleared"), "Q");
     mayBegin = true;
@@ -690,7 +692,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
   );
 
   await t.test("a chat does not expire during an answer that outlasts its TTL", async () => {
-    const answer = say("a", () => sleep(6500, "b"));
+    const answer = () => say("a", () => sleep(6500, "b"));
     const brief = routeClient().producer({ create: true, ttlSeconds: 5 });
     const turn = { producer: brief, stream: "chats/brief", message: userMessage("Q"), answer };
     await (
@@ -769,7 +771,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
 
   await t.test("an answer that is too large for one record is kept whole", async () => {
     const words = range(9).map((number) => `${number}`.repeat(1 << 20));
-    const turn = { stream: "chats/huge", message: userMessage("Q"), answer: say(...words) };
+    const turn = { stream: "chats/huge", message: userMessage("Q"), answer: () => say(...words) };
     await (
       await storeAnswer({ producer, ...turn })
     ).stored;
@@ -885,7 +887,7 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
         const { messages, turns } = JSON.parse(body);
         const stream = `chats/${id}`;
         if (turns) return new Response(await stopAnswer({ client, stream, turns }));
-        const answer = say(...range(1e4).map((word) => () => sleep(100, `${word} `)));
+        const answer = () => say(...range(1e4).map((word) => () => sleep(100, `${word} `)));
         const producer = client.producer({ create: true });
         const begun = await storeAnswer({ producer, stream, message: messages[0], answer });
         stored = begun.stored;

@@ -342,29 +342,12 @@ const CASES = {
     await assertAgree(app, winners, [`${pages.indexOf(winners[0])}`, "ok"]);
   },
 
-  async "an overtaken edit or continuation replaces no turn, though its model is running"(app) {
-    app.startsModelAtOnce = true;
-    app.script.push([call("locate")]);
-    await (await app.open()).sendMessage({ text: "typo" });
-    const goOn = async (page, text) => {
-      await page.addToolOutput({ tool: "locate", toolCallId: "locate", output: text });
-      await page.sendMessage();
-    };
-    const edit = (page, text) => page.sendMessage({ text, messageId: page.messages[0].id });
-    for (const post of [goOn, edit]) {
-      const winner = await app.open();
-      const overtaken = async (...request) => {
-        app.script.push(words("first"), words("second"));
-        await post(winner, "A");
-        return app.route(...request);
-      };
-      const loser = await app.open({ fetch: overtaken });
-      await post(loser, "B");
-      const expected = post === edit ? ["A", "first"] : ["typo", "[locate output-available]first"];
-      await assertAgree(app, [winner], expected);
-      assert.match(`${loser.error}`, OUTDATED);
-    }
-    assert.deepEqual(await Promise.all(app.outcomes), Array(5).fill(undefined));
+  async "a route that starts its model by itself is refused, and stores nothing"(app) {
+    const message = { id: "q", role: "user", parts: [{ type: "text", text: "Q" }] };
+    const turn = { producer: app.client.producer({ create: true }), stream: app.stream, message };
+    for (const answer of [[], new ReadableStream(), undefined])
+      await assert.rejects(storeAnswer({ ...turn, answer }), { code: "invalid" });
+    assert.deepEqual(await app.history(), []);
   },
 
   async "a question that is larger than a record is stored by its own post"(app) {

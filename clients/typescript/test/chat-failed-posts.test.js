@@ -122,17 +122,6 @@ const CASES = {
     assert.equal(app.script.length, 1, "the model is not called");
   },
 
-  async "so does one whose model is running already"(app) {
-    const { chat, late } = await openFaulty(app);
-    await ask(chat, "A");
-    await chat.regenerate(LATE);
-    await ask(await app.open(), "B", "C");
-    app.script.push(words("anew"));
-    app.startsModelAtOnce = true;
-    await late[0]();
-    await assertHistory(app, "A ok B ok C ok");
-  },
-
   async "a late question stays away if an edit has dropped it"(app) {
     const { chat, late } = await openFaulty(app);
     await ask(chat, "typo");

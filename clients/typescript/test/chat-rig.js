@@ -63,8 +63,6 @@ export class App {
   payments = [];
   /** What has come of storing each answer. */
   outcomes = [];
-  /** Whether the route gives `storeAnswer` its chunks, instead of a function. */
-  startsModelAtOnce = false;
   tools = {
     pay: { needsApproval: true, execute: (_, { toolCallId }) => this.payments.push(toolCallId) },
     locate: {},
@@ -113,7 +111,7 @@ export class App {
       producer: client.producer({ create: true }),
       stream,
       message: messages.at(-1),
-      answer: this.startsModelAtOnce ? answer() : answer,
+      answer,
     });
     this.outcomes.push(stored.catch((error) => error));
     return response;
