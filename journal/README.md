@@ -725,6 +725,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 529](bug-529-tools-before-a-copys-first-start.md): a backup or a rebuild failed before a copy's first start.
 - [Bug 526: expired tokens work while every clock is slow](bug-526-tokens-on-one-slow-clock.md)
 - [Bugs 530 and 531](bug-530-clients-that-are-kept-away.md): every refusal renews its stream or becomes an outage, and a silent node counts as cut off.
+- [A TTL is judged in the past](judging-a-ttl-in-the-past.md): a stream expires only once every other node has been heard since.
 - [Bug 532](bug-532-key-retire-leaves-the-key.md): one function replaces files, through links and with their permissions.
 - [Bug 535](bug-535-revoked-token-at-a-cut-off-node.md): tokens are taken under a lease of 2 s, which the settings' shard or any of eight beacons renews.
 - [Bug 536](bug-536-stale-page-dropped-turns.md): an edit or a regeneration replaces only what its page has seen.

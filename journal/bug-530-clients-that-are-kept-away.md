@@ -44,7 +44,7 @@ While nodes of 0.3.0 run, an outage of the database is an outage for TTLs, since
 
 - A client that stays with a node that is cut from everything loses its stream five minutes and one grace after the seal. The owner sees the same as after the loss of that machine. The node fails `/ready` all that time.
 - A firewall that answers with a refusal makes a running node look dead.
-- An owner needs up to 6 s to notice a silent node, and a renewal can take a second. The outage is dated back, but a stream that lapses and is looked at within that time is deleted.
+- An owner needed up to 6 s to notice a silent node, and deleted a stream that lapsed in that time. [A TTL is now judged in the past](judging-a-ttl-in-the-past.md).
 - A request or a connection that is evicted for lack of memory renews nothing by itself. Its client's next attempt does, even if that is refused or cannot be accepted.
 
 ## Tests

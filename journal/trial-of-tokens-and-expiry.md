@@ -20,7 +20,7 @@ The first renewal still waits 0.5 s. If beacons were always asked at once, one c
 
 - **A short TTL can end before its owner has noticed a silent node.** Clients read each second at a relay, which was then paused for 12 s. If somebody asked for the streams at their owner meanwhile, those with a TTL of 2 to 6 s were lost, and those of 7 s or more were kept.
   If nobody asked, all were kept. 0.3.0 lost all, up to the longest of 10 s, in both cases. So a TTL must be 6 s longer than its client's pauses.
-  To close that, an owner would have to hear from every node *after* a lapse before it says 404. Every expiry would then be a heartbeat late.
+  To close that, an owner would have to hear from every node *after* a lapse before it says 404. Every expiry would then be a heartbeat late. [That has since been done](judging-a-ttl-in-the-past.md).
 - **One tenant at its limit can stop all expiry.** Its stream needs only a TTL that is shorter than its `Retry-After` and 2 s. With a TTL of 2 s, another tenant's TTL of 3 s had not ended after 25 s. With no TTL it ended on time.
   Repeated renewals would mend this case, at the risk of that stream, but not the refused batch of over 1,000 streams. That takes outages by tenant.
 - **A cut link and any revocation lock one node's clients out** until the link heals. 0.3.0 served them, and the revoked token too. Their streams, with a TTL of 8 s, outlasted 12 s of that.

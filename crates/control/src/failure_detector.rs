@@ -37,10 +37,8 @@ pub(super) struct FailureDetector {
     relay: Arc<Relay>,
     heartbeater: Arc<Heartbeater>,
     store_probe: Arc<StoreProbe>,
-    /// The result of the latest read.
-    heartbeats: Mutex<Arc<Heartbeats>>,
-    /// When that read began.
-    read_at: Mutex<Instant>,
+    /// The result of the latest read, and when that began.
+    last_read: Mutex<(Arc<Heartbeats>, Instant)>,
     /// When each node was first and last seen to be [partly isolated](partly_isolated).
     isolations: Mutex<BTreeMap<NodeEpoch, Range<Instant>>>,
 }
@@ -53,22 +51,19 @@ impl FailureDetector {
         heartbeater: Arc<Heartbeater>,
         store_probe: Arc<StoreProbe>,
     ) -> Self {
-        let read_at = Mutex::new(context.host.now());
-        Self {
-            context,
-            own,
-            relay,
-            heartbeater,
-            store_probe,
-            heartbeats: Mutex::default(),
-            read_at,
-            isolations: Mutex::default(),
-        }
+        let last_read = Mutex::new((Arc::default(), context.host.now()));
+        let isolations = Mutex::default();
+        Self { context, own, relay, heartbeater, store_probe, last_read, isolations }
     }
 
     /// Every node's heartbeat, as this node last read them.
     pub fn heartbeats(&self) -> Arc<Heartbeats> {
-        self.heartbeats.lock().clone()
+        self.last_read().0
+    }
+
+    /// The same, and when that read began.
+    pub fn last_read(&self) -> (Arc<Heartbeats>, Instant) {
+        self.last_read.lock().clone()
     }
 
     /// Reads the heartbeats at intervals, and sooner when a peer refuses connections. The same loop
@@ -133,7 +128,7 @@ impl FailureDetector {
         let Some(heartbeats) = self.read_heartbeats().await else { return };
         self.store_probe.note_heartbeats(&heartbeats);
         let map = context.map();
-        failover.note_heartbeats(&map, &heartbeats, *self.read_at.lock());
+        failover.note_heartbeats(&map, &heartbeats, self.last_read().1);
         self.relay.isolation.set_blamed(is_blamed_for_partition(&map, &heartbeats, self.own));
         let observer = self.observe(&map, &heartbeats, failover);
         let mut sealed = Vec::new();
@@ -169,8 +164,8 @@ impl FailureDetector {
         let NodeContext { host, metadata, .. } = &*self.context;
         let began = host.now();
         let heartbeats = Arc::new(metadata.read_heartbeats().await.ok()?);
-        let earlier = replace(&mut *self.heartbeats.lock(), heartbeats.clone());
-        let passed = host.now() - replace(&mut *self.read_at.lock(), began);
+        let (earlier, read_at) = replace(&mut *self.last_read.lock(), (heartbeats.clone(), began));
+        let passed = host.now() - read_at;
         let has_jumped = heartbeats.iter().any(|(node, heartbeat)| {
             earlier.get(node).is_some_and(|it| heartbeat.age > it.age + passed + HARMLESS_AGE_JUMP)
         });

@@ -1,13 +1,16 @@
 //! Gives this node's shards an [outage](freshet_membership::outage_log) while another node's clients may be unable to reach them.
 //!
-//! A node that is cut off cannot say so, but goes on telling its clients to try again. So a TTL runs only while every
-//! other node is accounted for, in one of these ways:
+//! A node that is cut off cannot say so, but goes on telling its clients to try again. So a TTL is judged as of the last
+//! time at which every other node was accounted for, in one of these ways:
 //!
 //! | The node | Shown by |
 //! |---|---|
 //! | Reaches this one | A timely heartbeat that does not call this node unreachable, or else [its own report](freshet_peer::wire::PeerRequest::Reaches) |
 //! | Has no process | Its address refuses connections, or a later member has that address. |
 //! | Has been gone for long | It has been sealed for [`SEALED_RELAY_AWAITED_FOR`]. A lost machine looks like one that is cut off for good. |
+//!
+//! Even a node that is heard may have clients whose trouble has only just begun. So the TTL is judged as of
+//! [`CLIENTS_TROUBLE_SHOWS_WITHIN`] before that time. By then their requests have arrived, or their wait is an outage.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,8 +21,8 @@ use freshet_core::cluster::{ClusterMap, Heartbeats};
 use freshet_core::timing::late_after;
 use freshet_host::{Instant, Task, ThreadPool};
 use freshet_membership::timing::control::{
-    CUT_OFF_RELAY_CHECK_INTERVAL, REPORT_REACH_AFTER, SEALED_RELAY_AWAITED_FOR,
-    UNHEARD_RELAY_IS_CUT_OFF_AFTER, UNHEARD_RELAY_IS_DOUBTED_AFTER,
+    CLIENTS_TROUBLE_SHOWS_WITHIN, RELAY_WATCH_INTERVAL, REPORT_REACH_AFTER,
+    SEALED_RELAY_AWAITED_FOR, UNHEARD_RELAY_IS_CUT_OFF_AFTER,
 };
 use freshet_owner::Owner;
 use freshet_peer::handshake::Dialer;
@@ -36,6 +39,8 @@ struct WatchedRelay {
     address: String,
     /// When the node was last known to reach this one.
     heard_at: Instant,
+    /// When this node last had no reason to doubt that. In a large cluster it reads the heartbeats only now and then.
+    trusted_at: Instant,
     /// When this node last saw it in the map, unsealed.
     live_at: Instant,
     presence: Presence,
@@ -48,6 +53,15 @@ enum Presence {
     NoProcess,
 }
 
+/// What is known of the other nodes that may have clients.
+#[derive(Default)]
+struct Roll {
+    /// The earliest of the times at which each was last heard. It is `None` if there is no such node.
+    all_heard_at: Option<Instant>,
+    /// The same for those that have been silent for too long.
+    cut_off_since: Option<Instant>,
+}
+
 impl RelayWatch {
     pub(super) async fn run_forever(
         &self,
@@ -57,74 +71,103 @@ impl RelayWatch {
     ) -> ! {
         let context = &dialer.context;
         loop {
-            let (map, heartbeats) = (context.map(), failure_detector.heartbeats());
+            let (map, (heartbeats, read_at)) = (context.map(), failure_detector.last_read());
             let says_so = heartbeats.iter().any(|(&node, heartbeat)| {
                 map.is_live(node) && heartbeat.report.unreachable.contains(&owner.epoch)
             });
-            if self.finds_unheard(dialer, &map, &heartbeats) || says_so {
+            if says_so {
                 owner.server.note_clients_kept_away(Duration::ZERO);
             }
+            let Roll { all_heard_at, cut_off_since } =
+                self.call(dialer, &map, &heartbeats, read_at);
+            if let Some(since) = cut_off_since {
+                let passed = context.host.now() - since;
+                owner
+                    .server
+                    .note_clients_away(passed + CLIENTS_TROUBLE_SHOWS_WITHIN, Duration::ZERO);
+            }
+            // This comes after the outages, so that no TTL is judged as of a time whose outage is yet to be noted.
+            owner.server.note_uses_known_until(
+                all_heard_at.map(|at| before(at, CLIENTS_TROUBLE_SHOWS_WITHIN)),
+            );
             // A node that leaves is sealed just before it exits, and its address may vanish soon after that.
             let has_lost_member = |next: &ClusterMap| map.live().any(|(it, _)| !next.is_live(it));
             let seal = context.map_watcher.wait_for(has_lost_member);
-            context.host.timeout(CUT_OFF_RELAY_CHECK_INTERVAL, seal).await;
+            context.host.timeout(RELAY_WATCH_INTERVAL, seal).await;
         }
     }
 
-    /// Takes in what is new, and returns whether some node is not accounted for.
-    fn finds_unheard(
+    /// Takes in what is new, such as the `heartbeats` from a read that began at `read_at`.
+    fn call(
         &self,
         dialer: &Arc<Dialer>,
         map: &ClusterMap,
         heartbeats: &Heartbeats,
-    ) -> bool {
+        read_at: Instant,
+    ) -> Roll {
         let context = &dialer.context;
         let (now, mut relays) = (context.host.now(), self.0.lock());
         let has_heartbeats = context.database_silence() < REPORT_REACH_AFTER;
         let late_after = late_after(map.members.len());
         // A node may be sealed, and even be gone, before this one has seen it live.
         for (&node, member) in &map.members {
+            let heartbeat = heartbeats.get(&node);
+            let written_at = heartbeat.map_or(read_at, |it| before(read_at, it.age));
             let relay = relays.entry(node).or_insert_with(|| WatchedRelay {
                 address: member.peer_address.clone(),
-                heard_at: now,
+                heard_at: written_at,
+                trusted_at: now,
                 live_at: now,
                 presence: Presence::Heard,
             });
             if !member.sealed {
                 relay.live_at = now;
-                let is_timely = heartbeats.get(&node).is_none_or(|it| it.lateness() <= late_after);
-                if has_heartbeats && is_timely {
-                    (relay.heard_at, relay.presence) = (now, Presence::Heard);
+                if has_heartbeats && heartbeat.is_none_or(|it| it.lateness() <= late_after) {
+                    relay.hear(written_at, now);
                 }
             }
         }
-        let reports = std::mem::take(&mut *context.reach_reports.lock());
-        for node in reports {
-            relays.entry(node).and_modify(|it| (it.heard_at, it.presence) = (now, Presence::Heard));
+        for (node, received_at) in std::mem::take(&mut *context.reach_reports.lock()) {
+            relays.entry(node).and_modify(|it| it.hear(received_at, received_at));
         }
         let is_awaited = |relay: &WatchedRelay| now - relay.live_at < SEALED_RELAY_AWAITED_FOR;
         relays.retain(|node, relay| map.members.contains_key(node) || is_awaited(relay));
 
         let latest_at =
             BTreeMap::from_iter(relays.iter().map(|(&it, at)| (at.address.clone(), it)));
-        let mut has_unheard = false;
+        let mut roll = Roll::default();
         for (&node, relay) in relays.iter_mut() {
             let is_replaced = latest_at[&relay.address] != node;
             if is_replaced || node == dialer.own_epoch() || !is_awaited(relay) {
                 relay.presence = Presence::NoProcess;
                 continue;
             }
-            let silence = now - relay.heard_at;
-            if !map.is_live(node) || silence >= UNHEARD_RELAY_IS_DOUBTED_AFTER {
-                has_unheard |= relay.may_have_process(node, dialer)
-                    && silence >= UNHEARD_RELAY_IS_CUT_OFF_AFTER;
+            let is_cut_off = now - relay.trusted_at >= UNHEARD_RELAY_IS_CUT_OFF_AFTER;
+            if (is_cut_off || !map.is_live(node)) && !relay.may_have_process(node, dialer) {
+                continue;
+            }
+            let earliest =
+                |so_far: Option<Instant>| so_far.into_iter().chain([relay.heard_at]).min();
+            roll.all_heard_at = earliest(roll.all_heard_at);
+            if is_cut_off {
+                roll.cut_off_since = earliest(roll.cut_off_since);
             }
         }
-        has_unheard
+        roll
     }
 }
 
+fn before(time: Instant, length: Duration) -> Instant {
+    Instant(time.0.saturating_sub(length))
+}
+
 impl WatchedRelay {
+    fn hear(&mut self, heard_at: Instant, trusted_at: Instant) {
+        self.heard_at = self.heard_at.max(heard_at);
+        self.trusted_at = self.trusted_at.max(trusted_at);
+        self.presence = Presence::Heard;
+    }
+
     fn may_have_process(&mut self, node: NodeEpoch, dialer: &Arc<Dialer>) -> bool {
         match &mut self.presence {
             Presence::Heard => {

@@ -1,6 +1,6 @@
 //! The services that every part of a node shares, for as long as the process lives.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -50,8 +50,8 @@ pub struct NodeContext {
     pub refusals: Refusals,
     /// The reports that this node's relay is to pass on: their owners, and when the clients will be back.
     pub cut_off_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
-    /// The nodes that have reported that they reach this one, since the controller last looked.
-    pub reach_reports: Mutex<BTreeSet<NodeEpoch>>,
+    /// The nodes that have reported that they reach this one, since the controller last looked, and when.
+    pub reach_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
     /// The last purge that had completed while this node was live, or 0. `None` before its first epoch.
     pub last_purge_seen: Mutex<Option<LogPosition>>,
     pub pause_detector: PauseDetector,

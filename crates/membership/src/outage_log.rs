@@ -37,7 +37,7 @@ pub struct OutageLog {
     epoch: StreamEpoch,
     outages: ShardOutages,
     /// The same, with those whose grace has only just ended. An outage is noted some seconds after it has begun, which
-    /// may have been within such a grace.
+    /// may have been within such a grace. And a TTL is judged as of some seconds ago.
     recent: ShardOutages,
     /// What the database has, or gets with the commit that is under way.
     stored: Vec<ShardOutage>,
@@ -90,7 +90,7 @@ impl OutageLog {
         self.recent.forget_past(wall - CALL_ENDS_WITHIN);
         self.outages.clone_from(&self.recent);
         self.outages.forget_past(wall);
-        &self.outages
+        &self.recent
     }
 
     /// Notes that the shard has kept calls waiting for this `length` of time, up to its `end`.

@@ -258,7 +258,9 @@ async fn serve_until_closed(
                 PeerRequest::Feed(poll) => owner.feeds.submit(poll, &caller),
                 PeerRequest::CutOff(from) => note_kept_away(owner, from, Duration::ZERO),
                 PeerRequest::KeptAway(from, left) => note_kept_away(owner, from, left),
-                PeerRequest::Reaches(node) => _ = owner.context.reach_reports.lock().insert(node),
+                PeerRequest::Reaches(node) => {
+                    _ = owner.context.reach_reports.lock().insert(node, host.now())
+                }
                 PeerRequest::Ping => caller.send(PeerResponse::Pong),
                 PeerRequest::Map(after) => owner.context.map_watcher.peek(|map| {
                     if map.position > after {

@@ -5,6 +5,8 @@
 //! finds the first entry without the second gives the readers a fixed time to reconnect.
 //! Clients that could not reach the shard at all are left to [`ShardOutages`].
 
+use std::time::Duration;
+
 use super::rules::deletion;
 use super::{Change, Context, Expiry, ShardOutages, StreamHead, TailState};
 
@@ -15,6 +17,8 @@ pub struct StreamUsage {
     pub tailed: TailState,
     /// When clients may have tried in vain. It matters only to a head with a deadline that has passed.
     pub outages: ShardOutages,
+    /// The time just past in which they may have, unknown to the owner. A TTL must have lapsed before that time.
+    pub unknown_for: Duration,
 }
 
 /// How the call that is being decided uses the stream.
@@ -49,7 +53,8 @@ pub fn due_expiry_change(
     let Some(ttl) = head.ttl() else { return is_overdue.then(|| deletion(head, context)) };
 
     let lifetime = ttl.lifetime();
-    let judged_at = context.steps.discount(usage.outages.rewind(now, lifetime), lifetime);
+    let served_until = usage.outages.rewind(now - usage.unknown_for, lifetime);
+    let judged_at = context.steps.discount(served_until, lifetime);
     let has_lapsed = |used| ttl.deadline(used) <= judged_at;
     let has_expired = match usage.tailed {
         TailState::No => has_lapsed(head.last_use()),

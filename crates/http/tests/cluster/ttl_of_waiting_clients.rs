@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::StreamName;
+use freshet_core::stream::{Op, Refusal};
 use freshet_http::MemoryPort;
 use freshet_node::{Node, RefusedStreams};
 use freshet_rig::seeded::run_with_seed;
@@ -187,6 +188,43 @@ async fn a_ttl_outlasts_a_port_that_has_no_memory_for_a_connection() {
 async fn a_ttl_outlasts_a_cut_of_which_its_clients_node_can_tell_nobody() {
     for fault in [Fault::CutFromPeersAndDatabase, Fault::CutWhileTheDatabaseIsDown] {
         assert!(keeps_streams_through(&[(fault, TTL * 4)], false).await >= SECOND);
+    }
+}
+
+/// The client's pauses are just shorter than the TTL, and somebody keeps asking the owner for the stream.
+#[tokio::test(start_paused = true)]
+async fn a_ttl_that_ends_just_after_its_clients_node_is_cut_off_is_not_judged_without_that_node() {
+    use Fault::*;
+    let kinds = [Overload, CutFromPeers, CutFromPeersAndDatabase, CutWhileTheDatabaseIsDown];
+    for (fault, length) in kinds.into_iter().flat_map(|it| [1, 2, 4, 12].map(|s| (it, SECOND * s)))
+    {
+        let cluster = Cluster::start().await;
+        let (host, [owner, relay]) = (&cluster.rig.host, &cluster.nodes);
+        let streams = [1, 2, 3, 5].map(|seconds| (name(seconds as _), SECOND * seconds));
+        let end = host.now() + SECOND * 10 + length;
+        let client = async |(name, ttl): &(StreamName, Duration)| {
+            create_with_ttl(relay, name, *ttl).await;
+            let uses = async {
+                while host.now() < end {
+                    let wait = try_append(relay, name, false).await;
+                    host.sleep(wait.unwrap_or(*ttl * 3 / 4)).await;
+                }
+            };
+            let looks = async {
+                while host.now() < end {
+                    let is_gone =
+                        owner.call(name.clone(), Op::Inspect).await == Err(Refusal::NotFound);
+                    assert!(!is_gone, "{ttl:?} ends in {length:?} of {fault:?}");
+                    host.sleep(SECOND / 10).await;
+                }
+            };
+            future::join(uses, looks).await
+        };
+        let inflict = async {
+            host.sleep(SECOND * 4 + Duration::from_millis(host.random() % 1000)).await;
+            cluster.inflict(fault, length).await;
+        };
+        future::join(join_all(streams.iter().map(client)), inflict).await;
     }
 }
 

@@ -248,21 +248,32 @@ pub const BALANCE_PAUSE_AFTER_FAILOVER: Duration = Duration::from_secs(1);
 pub const GATHER_SHARDS_AFTER_FAILOVER: Duration = Duration::from_secs(15);
 /// The longest that moves for balance wait. A node that stays behind may need to give up shards.
 pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
-/// How often an owner looks for nodes that cannot reach it. It must learn of one within its readers' grace.
-pub const CUT_OFF_RELAY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a relay's clients may have been trying in vain, when its heartbeat first shows the owner that.
+/// How often an owner looks for nodes that cannot reach it.
+pub const RELAY_WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a node tells the owners what they cannot see of its clients.
+pub const CUT_OFF_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a relay's clients may have been trying in vain, when its heartbeat or its report first shows the owner that.
 pub const CUT_OFF_RELAY_NOTICED_WITHIN: Duration = Duration::from_secs(8);
 /// How long a node must have been saturated before it tells all owners that its clients cannot get through. Each owner
-/// then commits an outage, which the usual backlog of a failover should not cause.
-pub const REPORT_SATURATION_AFTER: Duration = Duration::from_secs(6);
+/// then commits an outage once a second.
+pub const REPORT_SATURATION_AFTER: Duration = Duration::from_millis(1750);
 /// The silence of the database after which a node relies on no heartbeats, and tells the owners itself that it reaches them.
 pub const REPORT_REACH_AFTER: Duration = Duration::from_secs(1);
-/// How long a node must have shown no sign of reaching an owner, for that owner to test whether it has died.
-pub const UNHEARD_RELAY_IS_DOUBTED_AFTER: Duration = Duration::from_secs(3);
-/// The silence after which the owner takes it for cut off, unless it has refused a connection by then.
-pub const UNHEARD_RELAY_IS_CUT_OFF_AFTER: Duration = Duration::from_secs(5);
-const _: () =
-    assert!(UNHEARD_RELAY_IS_CUT_OFF_AFTER.as_millis() < CUT_OFF_RELAY_NOTICED_WITHIN.as_millis());
+/// How long a node must have shown no sign of reaching an owner, for that owner to take it for cut off, and to test
+/// whether it has died.
+pub const UNHEARD_RELAY_IS_CUT_OFF_AFTER: Duration = Duration::from_millis(1750);
+/// The time in which whatever keeps a node's clients from an owner has passed, or has given that owner an outage. A TTL
+/// ends this much late in a cluster of several nodes.
+pub const CLIENTS_TROUBLE_SHOWS_WITHIN: Duration = Duration::from_millis(2500);
+const _: () = {
+    let (shown, report) =
+        (CLIENTS_TROUBLE_SHOWS_WITHIN.as_millis(), CUT_OFF_REPORT_INTERVAL.as_millis());
+    let (silence, watch) =
+        (UNHEARD_RELAY_IS_CUT_OFF_AFTER.as_millis(), RELAY_WATCH_INTERVAL.as_millis());
+    assert!(REPORT_REACH_AFTER.as_millis() + report < silence);
+    assert!(freshet_core::timing::late_after(1).as_millis() + silence + watch <= shown);
+    assert!(REPORT_SATURATION_AFTER.as_millis() + report < shown);
+};
 /// For how long after its seal such a node's clients are awaited. No node asks a client to wait longer.
 pub const SEALED_RELAY_AWAITED_FOR: Duration = LONGEST_CLIENT_PAUSE;
 /// The longest `Retry-After` of any node that may be in the cluster. Release 0.3.0 pauses producers for so long.

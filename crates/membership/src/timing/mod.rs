@@ -162,3 +162,10 @@ const _: () = {
 const fn ms(duration: Duration) -> u128 {
     duration.as_millis()
 }
+
+// A cut link and an owner's own stall both show before a TTL is judged.
+const _: () = {
+    let shown = ms(control::CLIENTS_TROUBLE_SHOWS_WITHIN);
+    assert!(ms(PEER_UNREACHABLE_AFTER) + ms(control::RELAY_WATCH_INTERVAL) < shown);
+    assert!(ms(owner::SHORTEST_OWN_OUTAGE) < shown);
+};

@@ -16,11 +16,12 @@ use freshet_core::stream::{
     Refusal, Shortage, SkippedTime, Stamp, StreamHead, TailState,
 };
 use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
-use freshet_host::Event;
+use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_peer::admission::{SPECULATIVE, SPECULATIVE_BATCH};
 use freshet_peer::waits::CallWait;
 use freshet_peer::wire::{Call, CallKind};
+use parking_lot::Mutex;
 
 use super::fork_ref_memory::ForkRefMemory;
 use super::fork_refs::{check_all_fork_refs, check_first_fork_ref, check_sample_of_fork_refs};
@@ -49,6 +50,8 @@ pub(super) struct Sequencer {
     pub reorder_deadlines: ReorderDeadlines,
     pub presence_timers: PresenceTimers,
     pub relay_outage: RelayOutage,
+    /// See [`StreamServer::note_uses_known_until`](super::server::StreamServer::note_uses_known_until).
+    pub uses_known_until: Mutex<Option<Instant>>,
 }
 
 /// What carrying out a decision needs to know of the call's kind, which the rules consume.
@@ -503,6 +506,10 @@ impl Sequencer {
         if let Some(deadline) = stream.head.deadline() {
             let mut usage = usage(stream, kind, &self.relay_outage, context.now);
             if deadline <= context.now {
+                // This is read first, since the outages up to that time were noted before it.
+                let known_until = *self.uses_known_until.lock();
+                usage.unknown_for =
+                    known_until.map_or(Duration::ZERO, |it| self.context.host.now() - it);
                 usage.outages =
                     shard.outage_log.lock().observe(&self.context, self.wal.lag()).clone();
             }

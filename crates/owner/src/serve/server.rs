@@ -12,7 +12,7 @@ use std::time::Duration;
 use freshet_admission::{MemoryPermit, MemoryPool, Tenant};
 use freshet_core::stream::{Op, ProducerId, Refusal, Shortage};
 use freshet_core::{NameHash, NodeEpoch, Salts, StreamEpoch, StreamName, StreamTag};
-use freshet_host::Event;
+use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::control::CUT_OFF_RELAY_NOTICED_WITHIN;
 use freshet_peer::Caller;
@@ -86,6 +86,7 @@ impl StreamServer {
             reorder_deadlines: ReorderDeadlines::default(),
             presence_timers: PresenceTimers::default(),
             relay_outage: RelayOutage::default(),
+            uses_known_until: Some(Instant::default()).into(),
         };
         Arc::new(Self {
             context: context.clone(),
@@ -207,8 +208,19 @@ impl StreamServer {
 
     /// Notes that the clients of some node have been kept from this one, and stay away for the time that is `left`.
     pub fn note_clients_kept_away(&self, left: Duration) {
-        self.shards.note_outage(CUT_OFF_RELAY_NOTICED_WITHIN, left);
+        self.note_clients_away(CUT_OFF_RELAY_NOTICED_WITHIN, left);
+    }
+
+    /// The same, if it is known how much time has `passed` since that began.
+    pub fn note_clients_away(&self, passed: Duration, left: Duration) {
+        self.shards.note_outage(passed, left);
         self.sequencer.relay_outage.note(self.context.host.wall());
+    }
+
+    /// Notes the time up to which every use of a stream at another node has arrived here, or lies in an outage.
+    /// It is `None` if no other node may have clients.
+    pub fn note_uses_known_until(&self, time: Option<Instant>) {
+        *self.sequencer.uses_known_until.lock() = time;
     }
 
     /// The number of cold streams whose heads are being loaded.

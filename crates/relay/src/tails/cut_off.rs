@@ -16,7 +16,7 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::ClusterMap;
 use freshet_host::Instant;
 use freshet_membership::timing::control::{
-    CUT_OFF_RELAY_CHECK_INTERVAL, REPORT_REACH_AFTER, REPORT_SATURATION_AFTER,
+    CUT_OFF_REPORT_INTERVAL, REPORT_REACH_AFTER, REPORT_SATURATION_AFTER,
 };
 
 use super::subscriptions::Subscriptions;
@@ -38,7 +38,7 @@ impl CutOffReporter {
         for (owner, back_at) in received.into_iter().filter(|&(owner, _)| map.is_live(owner)) {
             pool.ready_link(owner).inspect(|link| link.report_kept_away(owner, back_at - now));
         }
-        if now < self.reported_at + CUT_OFF_RELAY_CHECK_INTERVAL {
+        if now < self.reported_at + CUT_OFF_REPORT_INTERVAL {
             return;
         }
         for (owner, back_at) in self.clients_kept_away(subscriptions, map) {
