@@ -226,6 +226,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 5](bug-05-stale-roots.md): markers are read until no shard has been handed over meanwhile. Receipts, WALs, runs and the database show that one is lost. Without the database, a backup misses the loss of all that a node wrote (open).
 - [Bug 6](bug-06-shared-log-folder.md): each life of a cluster has its own folder in the log buckets.
 - [Bug 16](bug-16-slow-prune.md): a prune deletes only what the cluster has dropped, so its DELETEs may land at any time.
+- [A cut note names its objects](cut-notes-name-their-objects.md): a prune spares only what an unfinished backup may need, and fails if it must leave more.
 - [Bug 17](bug-17-reused-object-keys.md): two histories of one cluster share no object keys.
 - [Bug 202](bug-202-verify-skipped-wals.md): `verify` also reads the WALs that nobody has recovered yet.
 - [Bug 203](bug-203-uploads-of-a-killed-backup.md): a prune deletes what a killed backup was writing to a directory.

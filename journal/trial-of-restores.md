@@ -45,7 +45,7 @@ Those chains needed mending: `--original`, `--drill`, a new epoch after a restor
 - **A prune can exit with 0 and leave erased records in the backups' place.** The review's `state_through_every_tool.py 3 prefix kill restore prefix purge` showed that in both of two runs, and once with 0.3.0.
   After an erasure, a purge and a backup, it gives a prune with `--keep 1` under half a second, and runs it again. One backup was then listed, a note under `backup-cuts/` was left, and about 25 objects still had dead records. No listed backup restores those.
   The likely cause, by reading: the killed prune had deleted the earlier backup's entry. While any cut note remains, a prune deletes only the objects of entries that it has itself expired.
-  Why the note outlived a complete backup was not traced. A later backup that leaves no note, and then a prune, should remove the objects. It has no fix and no test.
+  Why the note outlived a complete backup was not traced. A later backup that leaves no note, and then a prune, should remove the objects. [It has since been fixed](cut-notes-name-their-objects.md).
 - After a whole restore had left an erased fork out, its deleted source's name answered 410 for some seconds more. 0.3.0 does the same. One seed of the review's script counts that as harm.
 - A restore that is killed during its rebuild takes about 40 s more in its next run.
 

@@ -177,9 +177,16 @@ async fn run_command(flags: BackupFlags) -> anyhow::Result<()> {
             }
             let pruned = backup::prune(&backups, is_kept).await;
             flags.place.keep_room_for_a_prune().await?;
-            let Pruned { backups, bytes } = pruned?;
+            let Pruned { backups, bytes, bytes_in_doubt } = pruned?;
             let text = format!("Deleted {backups} backups, and {} of objects.", ByteSize(bytes));
-            output.print(json!({"backups": backups, "bytes": bytes}), text)
+            output.print(json!({"backups": backups, "bytes": bytes}), text)?;
+            anyhow::ensure!(
+                bytes_in_doubt == 0,
+                "{} of objects are left that no backup has, and that may hold deleted records. Another backup has \
+                 run meanwhile, or one has left a note that cannot be read. Take a backup, and run this again",
+                ByteSize(bytes_in_doubt)
+            );
+            Ok(())
         }
     }
 }

@@ -1,13 +1,14 @@
 //! Hands out object IDs, and knows which of them a future commit might still refer to.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch, ObjectId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-/// Shows that a node epoch has not been recovered.
+/// Shows that a node epoch has not been recovered, or that a rebuild has not been overtaken.
 pub trait EpochLiveness: Send + Sync {
     /// Returns once that is known of some moment of this call, and else never.
     fn confirm(&self) -> BoxFuture<'_, ()>;
@@ -16,7 +17,7 @@ pub trait EpochLiveness: Send + Sync {
 /// The source of one node epoch's object IDs, whose serials only rise.
 pub struct ObjectIdAllocator {
     node: NodeEpoch,
-    /// `None` for a command's objects.
+    /// `None` for the objects of a backup or a restore.
     liveness: Option<Arc<dyn EpochLiveness>>,
     state: Mutex<AllocatorState>,
 }
@@ -54,7 +55,27 @@ impl ObjectIdAllocator {
     /// and serials above any floor of its own. So garbage collection spares them for exactly as
     /// long as the seal is unfinished.
     pub fn on_behalf_of(node: NodeEpoch, random: u64) -> Arc<Self> {
-        Self::starting_at(node, 1 << 63 | random >> 2, None, None)
+        Self::on_behalf_from(node, Self::serials_of_others(random, 0).start)
+    }
+
+    /// The same, for a command whose uploads may land only while it has this `liveness`.
+    pub fn on_behalf_while(
+        node: NodeEpoch,
+        random: u64,
+        liveness: Arc<dyn EpochLiveness>,
+    ) -> Arc<Self> {
+        Self::starting_at(node, Self::serials_of_others(random, 0).start, None, Some(liveness))
+    }
+
+    /// The same, for a caller that has [set serials aside](Self::serials_of_others).
+    pub(crate) fn on_behalf_from(node: NodeEpoch, first_serial: u64) -> Arc<Self> {
+        Self::starting_at(node, first_serial, None, None)
+    }
+
+    /// A random range of `count` serials, which lie above all that a node takes for itself.
+    pub(crate) fn serials_of_others(random: u64, count: u64) -> Range<u64> {
+        let first = 1 << 63 | random >> 2;
+        first..first + count
     }
 
     fn starting_at(

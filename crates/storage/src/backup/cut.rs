@@ -8,7 +8,9 @@
 //!   manifests, and the cut needs less of the WAL or none.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::cluster::{ClusterVersion, DeferredLog, Ownership, Shard, deferred_logs};
 use freshet_core::stream::{Entry, ShardOutages};
@@ -18,6 +20,7 @@ use futures::future::{join, join3, try_join_all};
 use parking_lot::Mutex;
 
 use super::copier::run_objects;
+use super::cut_note::CutNote;
 use super::error::BackupError;
 use super::forks::LossSigns;
 use super::shard::ShardCopier;
@@ -35,6 +38,9 @@ use crate::{ObjectIdAllocator, RetryingStore, timing};
 const WAL_BUDGET_BYTES: usize = 1 << 30;
 /// About the most bytes of a WAL's entries that go into one checkpoint.
 const CHECKPOINT_BYTES: usize = 32 << 20;
+/// A backup sets aside so many serials for its own runs, and each of its checkpoints takes so many of those.
+const SERIALS_PER_BACKUP: u64 = 1 << 44;
+const SERIALS_PER_CHECKPOINT: u64 = 1 << 18;
 
 pub(super) struct ShardCutter {
     source: RetryingStore,
@@ -46,6 +52,8 @@ pub(super) struct ShardCutter {
     budget: RecoveryBudget,
     /// The latest version of the cluster that any cut has found.
     version: Mutex<ClusterVersion>,
+    own_serials: Range<u64>,
+    next_serial: AtomicU64,
 }
 
 /// One shard as a backup holds it.
@@ -137,6 +145,8 @@ impl ShardCutter {
         seed: HashSeed,
         copier: Arc<ShardCopier>,
     ) -> Arc<Self> {
+        let own_serials =
+            ObjectIdAllocator::serials_of_others(source.host().random(), SERIALS_PER_BACKUP);
         Arc::new(Self {
             source,
             store,
@@ -146,6 +156,8 @@ impl ShardCutter {
             copier,
             budget: RecoveryBudget::new(WAL_BUDGET_BYTES),
             version: Mutex::default(),
+            next_serial: own_serials.start.into(),
+            own_serials,
         })
     }
 
@@ -171,7 +183,9 @@ impl ShardCutter {
             let (listed, unlisted): (Vec<_>, Vec<_>) =
                 by_node.into_values().partition(|roots| wal_ends.contains_key(&roots[0].node));
             if !listed.is_empty() {
-                notes.push(self.store.note_cut().await);
+                let shards = Vec::from_iter(listed.iter().flatten().map(narrowed));
+                let note = CutNote { shards, own_serials: self.own_serials.clone() };
+                notes.push(note.leave(&self.store).await);
             }
             let cuts = listed.iter().map(|roots| {
                 let cut = self.clone().cut_node(roots.clone(), wal_ends[&roots[0].node].clone());
@@ -223,7 +237,6 @@ impl ShardCutter {
         roots: &[Root],
         wal_end: WalEnd,
     ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
-        let narrowed = |root: &Root| MarkedShard { range: root.range, ..root.shard().clone() };
         let mut shards = Vec::from_iter(roots.iter().map(narrowed));
         for (log, awaiting) in deferred_logs(&Vec::from_iter(roots.iter().map(Root::free_shard))) {
             let Some(replayed) = self.replay_deferred(&log, &awaiting).await? else {
@@ -291,7 +304,8 @@ impl ShardCutter {
             end,
         };
         let objects = &self.copier.objects;
-        let lease = ObjectIdAllocator::on_behalf_of(node, objects.to.host().random()).lease();
+        let first_serial = self.next_serial.fetch_add(SERIALS_PER_CHECKPOINT, Relaxed);
+        let lease = ObjectIdAllocator::on_behalf_from(node, first_serial).lease();
         let written = checkpoint.write(&objects.to, &lease, batches).await;
         for written in written.expect("the other shards' entries have been dropped") {
             objects.add_run_object(written.table.object_key());
@@ -347,6 +361,11 @@ async fn list_wal(
         return Err(BackupError::LogBucketsLost(root.node));
     }
     Ok(WalEnd { written, known })
+}
+
+/// The root's shard, cut down to the root's range.
+fn narrowed(root: &Root) -> MarkedShard {
+    MarkedShard { range: root.range, ..root.shard().clone() }
 }
 
 /// The parts of the roots that lie within `ranges`, by their nodes and in order.

@@ -12,6 +12,7 @@ mod ancestry;
 mod carried_logs;
 mod copier;
 mod cut;
+mod cut_note;
 mod deletions;
 mod eras;
 mod erasures;
@@ -33,6 +34,7 @@ mod succession;
 
 pub use ancestry::Ancestry;
 pub use cut::check_wals;
+pub use cut_note::CutNote;
 pub use eras::reserve_era;
 pub use erasures::{ErasedStreams, KnownErasures};
 pub use error::BackupError;

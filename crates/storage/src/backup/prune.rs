@@ -1,12 +1,14 @@
 //! Pruning: deleting old backups, and then every object that no backup needs.
 //!
 //! A prune holds no lock, and its DELETEs can land at any later time. So it deletes only objects that
-//! no later backup can need, which are those that the cluster has dropped. It has two proofs of that:
+//! no later backup can need, which are those that the cluster has dropped.
 //!
-//! - An earlier backup has the object, and the latest does not.
-//! - No backup has it, and nothing has been copied from later roots than the latest backup's. A backup
-//!   leaves a *cut note* before it copies from roots, and a backup that is listed deletes the notes from
-//!   before its own cuts. So what a killed backup has copied stays until the next one is complete.
+//! A backup leaves a [`CutNote`] that names what it is about to copy. A backup that is listed deletes the notes from
+//! before its own cuts. So an object that neither the latest backup nor any note names is from earlier roots than the
+//! latest backup's, and has been dropped. What a killed backup has copied stays until the next one is complete.
+//!
+//! That proof fails beside a note that cannot be read, or a backup that has been listed during the prune. The prune
+//! then deletes only what the backups that it has itself removed have had, and reports the rest.
 //!
 //! A backup that is under way may have older roots than the latest one, and need dropped objects. So a
 //! prune writes a note, and *then* reads the pending backup and the list. A backup makes itself the
@@ -15,21 +17,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_core::HashRange;
 use freshet_core::codec::{self, DecodeError, Versioned};
+use freshet_core::{HashRange, HashSeed, ObjectId};
 use freshet_host::ThreadPool;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::cut_note::CutNote;
 use super::error::BackupError;
 use super::hold::held_backups;
 use super::reader::PARALLEL_SHARDS;
 use super::shard::scan_reader;
-use super::store::{Backup, BackupStore, SourceIdentity};
+use super::store::{Backup, BackupStore, Framed, SourceIdentity};
 use crate::gc::stream_object_pages;
-use crate::lsm::{Scan, Table};
+use crate::lsm::{RunReader, Scan, Table};
 use crate::markers::MarkedShard;
 use crate::pack_sweep::pack_pages_within;
 use crate::{ListedObject, Put, ReadError, keys};
@@ -61,6 +66,9 @@ impl PruneNote {
 pub struct Pruned {
     pub backups: usize,
     pub bytes: u64,
+    /// The size of the objects that no backup has, but that may be those of a backup which is under way. They may hold
+    /// deleted records, and go with the first prune after the next backup.
+    pub bytes_in_doubt: u64,
 }
 
 /// A backup whose entry is still listed after so many deletions is kept whole.
@@ -137,13 +145,23 @@ async fn prune_confirmed(
 
     let runs = by_key(bucket.list_all(keys::RUNS).await);
     // A pending or held backup that lacks objects was overtaken by an earlier prune, and is never used.
-    let has_runs = |backup: &Backup| run_keys(backup).all(|key| runs.contains_key(&key));
+    let has_runs = |backup: &Backup| {
+        backup.shards.iter().flat_map(run_keys).all(|key| runs.contains_key(&key))
+    };
     for needed in pending.into_iter().chain(held_backups(store, now).await?) {
         if !kept.contains(&needed) && has_runs(&needed) {
             kept.push(needed);
         }
     }
-    let pruner = Arc::new(Pruner { store: store.clone(), listed, kept, expired });
+    let pruner = Arc::new(Pruner {
+        store: store.clone(),
+        seed: latest.seed,
+        listed,
+        kept,
+        expired,
+        notes: Mutex::default(),
+        bytes_in_doubt: AtomicU64::default(),
+    });
 
     let sweep = |shard: &MarkedShard| {
         bucket.host().spawn(ThreadPool::Compute, pruner.clone().sweep_shard(shard.range))
@@ -153,7 +171,11 @@ async fn prune_confirmed(
     // The runs go last, since they say which stream objects the expired backups had.
     let run_bytes = pruner.sweep_runs(runs).await;
     let stream_bytes: u64 = swept.map_err(BackupError::in_backup)?.iter().sum();
-    Ok(Pruned { backups: pruner.expired.len(), bytes: run_bytes + stream_bytes })
+    Ok(Pruned {
+        backups: pruner.expired.len(),
+        bytes: run_bytes + stream_bytes,
+        bytes_in_doubt: pruner.bytes_in_doubt.load(Relaxed),
+    })
 }
 
 /// Objects by their keys, each with its size in bytes.
@@ -161,19 +183,33 @@ type ObjectSizes = BTreeMap<String, u64>;
 
 struct Pruner {
     store: BackupStore,
+    seed: HashSeed,
     /// The keys of the backups that were listed when the prune began.
     listed: BTreeSet<String>,
     kept: Vec<Backup>,
     expired: Vec<Backup>,
+    /// The cut notes that have been read, by their keys.
+    notes: Mutex<BTreeMap<String, Arc<CutNote>>>,
+    bytes_in_doubt: AtomicU64,
 }
 
 impl Pruner {
     /// Deletes those of the listed run `objects` that no backup can need. Returns their size.
     async fn sweep_runs(&self, mut objects: ObjectSizes) -> u64 {
-        self.kept.iter().flat_map(run_keys).for_each(|key| _ = objects.remove(&key));
-        if !objects.is_empty() && self.may_have_later_objects().await {
-            let dropped = BTreeSet::from_iter(self.expired.iter().flat_map(run_keys));
-            objects.retain(|key, _| dropped.contains(key));
+        shards_of(&self.kept).flat_map(run_keys).for_each(|key| _ = objects.remove(&key));
+        if objects.is_empty() {
+            return 0;
+        }
+        if let Some(notes) = self.notes_of_later_objects().await {
+            let noted = notes.iter().flat_map(|note| &note.shards);
+            noted.flat_map(run_keys).for_each(|key| _ = objects.remove(&key));
+            let is_noted =
+                |id: ObjectId| notes.iter().any(|it| it.own_serials.contains(&id.serial));
+            objects.retain(|key, _| !keys::parse_run_object(key).is_some_and(is_noted));
+        } else {
+            let mut strays = objects.clone();
+            shards_of(&self.expired).flat_map(run_keys).for_each(|key| _ = strays.remove(&key));
+            self.spare_in_doubt(&mut objects, &strays);
         }
         self.delete(objects).await
     }
@@ -202,44 +238,80 @@ impl Pruner {
         range: HashRange,
         mut objects: ObjectSizes,
     ) -> Result<u64, ReadError> {
-        self.remove_objects_of(&self.kept, range, &mut objects).await?;
-        if !objects.is_empty() && self.may_have_later_objects().await {
-            let mut strays = objects.clone();
-            // What a damaged backup hides is left for a later prune.
-            _ = self.remove_objects_of(&self.expired, range, &mut strays).await;
-            objects.retain(|key, _| !strays.contains_key(key));
+        let reader = scan_reader(&self.store.bucket);
+        for shard in shards_of(&self.kept) {
+            self.remove_objects_of(&reader, shard, range, &mut objects).await?;
+        }
+        if objects.is_empty() {
+            return Ok(0);
+        }
+        if let Some(notes) = self.notes_of_later_objects().await {
+            for shard in notes.iter().flat_map(|note| &note.shards) {
+                match self.remove_objects_of(&reader, shard, range, &mut objects).await {
+                    // The backup has not got beyond this shard's runs.
+                    Ok(()) | Err(ReadError::Gone(_)) => {}
+                    // A run may be torn and not yet checked, or it may have been damaged since.
+                    Err(_) => self.spare_unless_expired(range, &mut objects).await,
+                }
+            }
+        } else {
+            self.spare_unless_expired(range, &mut objects).await;
         }
         Ok(self.delete(objects).await)
     }
 
-    /// Whether an object that has been listed by now may be of later roots than the latest backup's.
-    async fn may_have_later_objects(&self) -> bool {
-        // A backup enters the list before it deletes its notes, so they are read in the other order.
-        !self.store.keys_in(keys::BACKUP_CUTS).await.is_empty()
-            || self.store.keys_in(keys::BACKUPS).await.iter().any(|key| !self.listed.contains(key))
+    /// Leaves only those of the `objects` in `range` that the expired backups have had.
+    async fn spare_unless_expired(&self, range: HashRange, objects: &mut ObjectSizes) {
+        let (reader, mut strays) = (scan_reader(&self.store.bucket), objects.clone());
+        for shard in shards_of(&self.expired) {
+            // What a damaged backup hides is left for a later prune.
+            _ = self.remove_objects_of(&reader, shard, range, &mut strays).await;
+        }
+        self.spare_in_doubt(objects, &strays);
     }
 
-    /// Removes from `objects` the stream objects and packs in `range` that any of the `backups` has.
+    fn spare_in_doubt(&self, objects: &mut ObjectSizes, strays: &ObjectSizes) {
+        objects.retain(|key, _| !strays.contains_key(key));
+        self.bytes_in_doubt.fetch_add(strays.values().sum(), Relaxed);
+    }
+
+    /// The notes that name every object which has been listed by now, and may be of later roots than the latest
+    /// backup's. Returns `None` if there may be further such objects.
+    async fn notes_of_later_objects(&self) -> Option<Vec<Arc<CutNote>>> {
+        let mut notes = Vec::new();
+        for key in self.store.keys_in(keys::BACKUP_CUTS).await {
+            if !self.notes.lock().contains_key(&key) {
+                match self.store.read_framed(&key).await {
+                    Ok(Framed::Whole(note)) => {
+                        self.notes.lock().insert(key.clone(), Arc::new(note))
+                    }
+                    Ok(Framed::Absent) => continue,
+                    Ok(Framed::Short) | Err(_) => return None,
+                };
+            }
+            notes.push(self.notes.lock()[&key].clone());
+        }
+        // A backup enters the list before it deletes notes, so they are read in the other order.
+        let backups = self.store.keys_in(keys::BACKUPS).await;
+        backups.iter().all(|key| self.listed.contains(key)).then_some(notes)
+    }
+
+    /// Removes from `objects` the stream objects and packs in `range` that the `shard` has.
     async fn remove_objects_of(
         &self,
-        backups: &[Backup],
+        reader: &RunReader,
+        shard: &MarkedShard,
         range: HashRange,
         objects: &mut ObjectSizes,
     ) -> Result<(), ReadError> {
-        let run_reader = scan_reader(&self.store.bucket);
-        for backup in backups {
-            for shard in &backup.shards {
-                if objects.is_empty() || shard.range.overlap(range).is_none() {
-                    continue;
-                }
-                let runs = shard.manifest().runs;
-                let mut scan =
-                    Scan::in_any_order(&run_reader, backup.seed, shard.range, &runs, false).await?;
-                while scan.next().await?.is_some() {
-                    while let Some(page) = scan.next_extents().await? {
-                        page.object_keys().for_each(|key| _ = objects.remove(&key));
-                    }
-                }
+        if objects.is_empty() || shard.range.overlap(range).is_none() {
+            return Ok(());
+        }
+        let runs = shard.manifest().runs;
+        let mut scan = Scan::in_any_order(reader, self.seed, shard.range, &runs, false).await?;
+        while scan.next().await?.is_some() {
+            while let Some(page) = scan.next_extents().await? {
+                page.object_keys().for_each(|key| _ = objects.remove(&key));
             }
         }
         Ok(())
@@ -252,8 +324,12 @@ impl Pruner {
     }
 }
 
-fn run_keys(backup: &Backup) -> impl Iterator<Item = String> {
-    backup.shards.iter().flat_map(|shard| &shard.tables).map(Table::object_key)
+fn shards_of(backups: &[Backup]) -> impl Iterator<Item = &MarkedShard> {
+    backups.iter().flat_map(|backup| &backup.shards)
+}
+
+fn run_keys(shard: &MarkedShard) -> impl Iterator<Item = String> {
+    shard.tables.iter().map(Table::object_key)
 }
 
 fn by_key(listed: Vec<ListedObject>) -> ObjectSizes {

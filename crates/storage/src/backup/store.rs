@@ -228,14 +228,6 @@ impl BackupStore {
         Ok(())
     }
 
-    /// Leaves a [note](mod@super::prune) that objects of roots which have just been read are about to be
-    /// copied. Returns its key.
-    pub(super) async fn note_cut(&self) -> String {
-        let key = format!("{}{:016x}", keys::BACKUP_CUTS, self.bucket.host().random());
-        self.bucket.put(&key, &[], Put::Overwrite).await;
-        key
-    }
-
     /// The keys of the backups, holds or cut notes, in order.
     pub(super) async fn keys_in(&self, folder: &'static str) -> Vec<String> {
         let listed = self.bucket.list_all(folder).await.into_iter().map(|listed| listed.key);
@@ -271,7 +263,10 @@ impl BackupStore {
         }
     }
 
-    async fn read_framed<T: Versioned>(&self, key: &str) -> Result<Framed<T>, BackupError> {
+    pub(super) async fn read_framed<T: Versioned>(
+        &self,
+        key: &str,
+    ) -> Result<Framed<T>, BackupError> {
         let mut is_short = false;
         for _ in 0..READS_BEFORE_DAMAGE {
             let Some(found) = self.bucket.get(key, 0).await else { return Ok(Framed::Absent) };
@@ -292,7 +287,7 @@ pub(super) fn framed(value: &impl Versioned) -> Bytes {
 }
 
 /// What a key holds whose object is one [frame].
-enum Framed<T> {
+pub(super) enum Framed<T> {
     Absent,
     Whole(T),
     /// Fewer bytes than the frame's length says.

@@ -19,7 +19,7 @@ use freshet_core::stream::{Annotate, Annotations, Entry, OutageRow, Outcome, Str
 use freshet_meta::{BucketClaim, Pairing};
 use freshet_node::ClusterIdentity;
 use freshet_node::wire::{PacketHeader, PeerRequest, PeerResponse};
-use freshet_storage::backup::{Backup, BackupHold, PruneNote, SourceIdentity, SpooledOp};
+use freshet_storage::backup::{Backup, BackupHold, CutNote, PruneNote, SourceIdentity, SpooledOp};
 use freshet_storage::lsm::{Extent, RunLabel, Table};
 use freshet_storage::markers::{Adoptions, MarkerBody};
 use freshet_storage::time_setting::{BootTime, JumpList, StopList, UpgradeTime};
@@ -43,6 +43,7 @@ fn formats() -> Vec<Format> {
         Format::versioned::<ClusterIdentity>("ClusterIdentity"),
         Format::versioned::<ClusterMap>("ClusterMap"),
         Format::versioned::<Command>("Command"),
+        Format::versioned::<CutNote>("CutNote"),
         Format::versioned::<EndCopy>("EndCopy"),
         Format::versioned::<FeedPosition>("FeedPosition"),
         Format::versioned::<GapReport>("GapReport"),

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_core::Timestamp;
 use freshet_core::stream::Op;
+use freshet_core::{StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
 use freshet_meta::Incarnation;
+use freshet_node::Node;
 use freshet_rig::clocked_store::ClockedStore;
 use freshet_rig::faults::Faults;
 use freshet_rig::{Rig, append, create, name, read_all};
@@ -19,7 +20,7 @@ use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError, 
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use super::{Vault, churning, fill, flip_first_bit};
+use super::{Vault, churning, contents, fill, flip_first_bit};
 
 /// Runs a backup until it has copied everything, and kills it there.
 async fn kill_before_publishing(vault: &Vault) {
@@ -72,6 +73,77 @@ async fn what_a_killed_backup_has_copied_is_pruned_after_the_next_backup() {
     vault.take().await;
     backup::prune(&vault.backups, |_, _| true).await.unwrap();
     assert_eq!(vault.rig.keys("streams/").await, [""; 0]);
+}
+
+/// The keys of the objects among the backups that have these bytes in them.
+async fn objects_with(vault: &Vault, bytes: &[u8]) -> Vec<String> {
+    let mut objects = contents(&*vault.rig.store).await;
+    objects.retain(|_, body| body.windows(bytes.len()).any(|it| it == bytes));
+    objects.into_keys().collect()
+}
+
+/// A backup or a killed one has a stream that is then deleted. A complete backup follows, and then further streams.
+async fn with_deleted_stream(is_first_complete: bool) -> (Rig, Node, Vault) {
+    let rig = churning();
+    let node = rig.start(1).await.remove(0);
+    let vault = Vault::of(&rig);
+    let secret = StreamName::new("q7Zx0-Kw9vB3").unwrap();
+    create(&node, &secret).await;
+    for counter in 0..20 {
+        append(&node, &secret, counter, &format!("{secret} {:>100}", rig.host.random())).await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    match is_first_complete {
+        true => _ = vault.take().await,
+        false => kill_before_publishing(&vault).await,
+    }
+    assert!(!vault.rig.keys("streams/").await.is_empty());
+    node.call(secret, Op::Delete).await.unwrap();
+    rig.host.sleep(Duration::from_secs(60)).await;
+    vault.take().await;
+    fill(&node, 4, 20).await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    (rig, node, vault)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_backup_keeps_only_its_own_objects_from_a_prune_that_is_run_again() {
+    for is_first_complete in [false, true] {
+        let (_rig, _node, vault) = with_deleted_stream(is_first_complete).await;
+        let latest = vault.backups.find(None).await.unwrap();
+        let earlier = objects_with(&vault, b"q7Zx0-Kw9vB3").await;
+        let earlier_streams = vault.rig.keys("streams/").await;
+        assert!(!earlier.is_empty());
+        let before = contents(&*vault.rig.store).await;
+        kill_before_publishing(&vault).await;
+        let mut copied = contents(&*vault.rig.store).await;
+        copied.retain(|key, _| !before.contains_key(key));
+        assert!(copied.keys().any(|key| key.starts_with("streams/")));
+
+        let sweeping = vault.own_faults.hold("list runs/");
+        tokio::select! {
+            biased;
+            _ = backup::prune(&vault.backups, |_, _| false) => unreachable!(),
+            () = sweeping.caught(1) => drop(sweeping),
+        }
+        assert_eq!(backup::prune(&vault.backups, |_, _| false).await.unwrap().bytes_in_doubt, 0);
+        let left = contents(&*vault.rig.store).await;
+        assert!(earlier.iter().chain(&earlier_streams).all(|key| !left.contains_key(key)));
+        assert!(copied.keys().all(|key| left.contains_key(key)));
+        vault.verify(&latest).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prune_reports_what_the_empty_note_of_an_earlier_release_makes_it_leave() {
+    let (_rig, _node, vault) = with_deleted_stream(false).await;
+    vault.rig.store.put("backup-cuts/0123456789abcdef", Vec::new(), Put::Overwrite).await.unwrap();
+    let pruned = backup::prune(&vault.backups, |_, _| false).await.unwrap();
+    assert!(pruned.bytes == 0 && pruned.bytes_in_doubt > 0);
+
+    vault.take().await;
+    assert_eq!(backup::prune(&vault.backups, |_, _| false).await.unwrap().bytes_in_doubt, 0);
+    assert_eq!(objects_with(&vault, b"q7Zx0-Kw9vB3").await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
