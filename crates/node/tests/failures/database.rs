@@ -14,6 +14,7 @@ use freshet_rig::faults::Faults;
 use freshet_rig::rebuild::lose_and_rebuild;
 use freshet_rig::wal::wal_objects;
 use freshet_rig::{Rig, SKIPPED, append, create, history, name, name_at, read_all, stamped};
+use freshet_storage::ListedObject;
 use futures::future::join_all;
 
 #[tokio::test(start_paused = true)]
@@ -150,7 +151,11 @@ async fn assert_prompt_failover_after_an_outage(has_peer: bool, listings_hang: b
     drop(listings);
     assert!(read_all(&new_owner, &name(0)).await.unwrap() == records);
     let own = format!("progress/{}-", new_owner.epoch().unwrap());
-    let is_swept = async || rig.keys("progress/").await.iter().all(|key| key.starts_with(&own));
+    let is_swept = async || {
+        let listed = rig.store.list("progress/", "progress/".."progress/~").await.unwrap();
+        let is_fence = |it: &ListedObject| it.key.ends_with("-end-copies") && it.bytes == 0;
+        listed.iter().all(|it| it.key.starts_with(&own) || is_fence(it))
+    };
     rig.until("a sweep", is_swept).await;
     assert!(rig.verify().await.clean);
 }

@@ -41,6 +41,10 @@ impl DeadLog {
     async fn reports(&self) -> Vec<String> {
         let mut keys = self.rig.keys(keys::PROGRESS).await;
         keys.retain(|key| key.starts_with(&format!("{}{}-", keys::PROGRESS, self.node)));
+        let copies = keys::end_copies(self.node);
+        if self.rig.store.get(&copies, None).await.is_ok_and(|fence| fence.is_empty()) {
+            keys.retain(|key| *key != copies);
+        }
         keys
     }
 
