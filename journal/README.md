@@ -502,7 +502,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 311](bug-311-ttl-ends-in-an-outage.md): each shard keeps its outages, and a TTL that lapses in one gets a grace.
 - [Bug 312](bug-312-nginx-logs-tokens.md): nginx keeps no error log for Freshet, and has a format without queries.
 - [Bug 313](bug-313-repeated-put-records-no-key.md): any caller's `PUT` gives a key to a subscription that has none.
-- [Bug 314](bug-314-late-upload-outlives-a-purge.md), partly open: an upload replaces a blank, which a purge deletes.
+- [Bug 314](bug-314-late-upload-outlives-a-purge.md): an upload replaces a blank, which a purge deletes.
 - [Bug 315](bug-315-ttl-after-a-slow-repeat.md): a replay renews touches too.
 - [Bug 316](bug-316-shortened-retention.md): the owner looks up the records' ages before it decides the change.
 - [Bug 317](bug-317-configured-fork-keeps-inherited-records.md): a delta with settings has all cohorts.

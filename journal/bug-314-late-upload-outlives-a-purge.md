@@ -40,7 +40,21 @@ That p99 is mostly noise. Run side by side three times, release 0.3.0 had 1,375,
 | Write blanks only once a purge has been requested | The upload is older than the erasure. |
 | Encrypt each object with a key that only its commit records | It costs no PUT, and is the one to try next. But it changes the formats of tables, markers and backups. |
 
-**What is left.** The copy of a WAL's end, under `progress/`, has no blank: recoveries share its key, and each round trip there delays a failover. It lands late only if one node dies and its recoverer then freezes.
-Nor have the uploads of a rebuild, which are late only if another rebuild has overtaken it. So a node that joins again still [requests a purge](../crates/control/src/missed_purge.rs) if one has passed while it was sealed.
+**A rebuild's uploads** have blanks too. Its check is that no marker has a later generation than its own claim. It costs a PUT and a listing for each object.
 
-**The tests** are `no_upload_lands_after_a_confirmed_purge` and `a_node_fills_no_blank_until_it_knows_that_it_has_not_been_recovered_since`. The review's script `late_upload_outlives_a_confirmed_purge.py` finds no harm.
+**The copy of a WAL's end** is on a failover's path, so a blank would not do:
+
+| Option | Verdict |
+|---|---|
+| A blank, a check and the body, once the end is known | Two more round trips in every failover |
+| A blank at the recovery's start, under a key for the whole WAL | No more round trips. But Google Cloud Storage and R2 take one write a second for a key, so their failovers would be a second longer. |
+| A blank from the writer, when it opens its WAL | It needs the first option as well, for a blank that is lost. |
+| **One key for each WAL, written with a condition, which the sweep empties and never deletes** | Chosen. It costs no round trip, and leaves one empty object for each sealed writer, as its ring leaves fences. |
+
+Recoveries can end a WAL differently, so the object is a list of copies, to which a later recovery adds its own with `If-Match`. The sweep empties only a key that it finds. So a recovery writes it even without a batch to copy,
+and a rebuild writes the fence for the WALs that it recovers. Release 0.3.0 looks for other keys, so this begins with the cluster's version 3.
+Until then, a node that joins again still [requests a purge](../crates/control/src/missed_purge.rs) if one has passed while it was sealed.
+
+**What is left.** A whole restore copies objects under their own keys, with no blank. One that is left running or frozen beside a second restore into the same place can go on copying after a purge. [The manual](../docs/erasure.md) says so.
+
+**The tests** are `no_upload_lands_after_a_confirmed_purge`, `no_copy_of_a_wals_end_lands_after_a_confirmed_purge`, `no_upload_of_an_overtaken_rebuild_lands_after_a_confirmed_purge`, `a_rebuild_fills_no_blank_that_has_landed_after_it_was_overtaken` and `a_node_fills_no_blank_until_it_knows_that_it_has_not_been_recovered_since`. The review's script `late_upload_outlives_a_confirmed_purge.py` finds no harm.

@@ -1,7 +1,7 @@
 //! Repeats a purge that has passed while this node was sealed.
 //!
-//! A purge does not wait for a sealed node. If that node was only frozen or cut off, its uploads land when it is back,
-//! and may hold records that the purge has removed.
+//! A purge does not wait for a sealed node. If that node was only frozen or cut off, its requests land when it is back.
+//! Before the cluster's version 3, the copy of a WAL's end has no condition, and may hold records that the purge has removed.
 
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::{LogPosition, NodeEpoch};

@@ -35,12 +35,16 @@ use freshet_storage::markers::{
 use freshet_storage::time_setting;
 use freshet_storage::upload_proof::{CommittedObjects, UploadProofs};
 use freshet_storage::wal::{
-    BatchRange, DeferredReader, GapReport, LogStores, ReadPurpose, RecoveryBudget, StoreOpener,
-    WalReader, WantedEntries, add_stored_witnesses, fence_all_keys, note_old_log_folders,
+    BatchRange, DeferredReader, EndCopy, GapReport, LogStores, ReadPurpose, RecoveryBudget,
+    StoreOpener, WalReader, WantedEntries, add_stored_witnesses, fence_all_keys,
+    note_old_log_folders,
 };
-use freshet_storage::{ObjectIdAllocator, ObjectIdLease, ReadError, RetryingStore, Store, claim};
-use futures::future::join_all;
+use freshet_storage::{
+    EpochLiveness, ObjectIdAllocator, ObjectIdLease, ReadError, RetryingStore, Store, claim,
+};
+use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, TryStreamExt};
+use tokio::sync::Notify;
 
 use crate::database_witness::read_witness;
 
@@ -201,7 +205,7 @@ async fn rebuild_from(
     let (markers, roots) = read_roots(&bucket).await?;
     // A later rebuild has taken the bucket, and these roots may be the running nodes of its database.
     // Otherwise any later rebuild begins its log later, so that this one cannot replace it.
-    if markers.iter().any(|marker| marker.generation > claim.generation) {
+    if has_later_generation(&markers, claim) {
         return Err(RebuildError::Overtaken);
     }
 
@@ -259,7 +263,10 @@ async fn rebuild_from(
         gone_on.push(range);
     }
     let (claim_key, proofs) = (keys::claim(claim.generation), UploadProofs::default());
+    let liveness =
+        Arc::new(RebuildLiveness { bucket: bucket.clone(), claim, overtaken: Notify::new() });
     let replayer = Arc::new(Replayer {
+        liveness: liveness.clone(),
         era: start.era(),
         witness,
         markers,
@@ -279,7 +286,11 @@ async fn rebuild_from(
         .enumerate()
         .map(|(done, recovered)| recovered.map(|tables| (done + 1, tables)));
     let mut tables = Vec::new();
-    while let Some((done, recovered)) = recoveries.try_next().await? {
+    while let Some((done, recovered)) = tokio::select! {
+        biased;
+        () = liveness.overtaken.notified() => Err(RebuildError::Overtaken),
+        next = recoveries.try_next() => next,
+    }? {
         tables.extend(recovered);
         report(format!("Recovered {done} of {wals} logs"));
     }
@@ -514,7 +525,32 @@ fn free_shard(root: &Root) -> Shard {
     Shard::new(root.range, root.shard().epoch, Ownership::Free)
 }
 
+/// Whether some database or rebuild has used the bucket under a later claim than this one.
+fn has_later_generation(markers: &[ProgressMarker], claim: BucketClaim) -> bool {
+    markers.iter().any(|marker| marker.generation > claim.generation)
+}
+
+/// Shows that no later rebuild has begun. So a blank that this one has written is older than that rebuild's cluster,
+/// whose purges delete it.
+struct RebuildLiveness {
+    bucket: RetryingStore,
+    claim: BucketClaim,
+    overtaken: Notify,
+}
+
+impl EpochLiveness for RebuildLiveness {
+    fn confirm(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            if has_later_generation(&ProgressMarker::list(&self.bucket).await, self.claim) {
+                self.overtaken.notify_one();
+                std::future::pending().await
+            }
+        })
+    }
+}
+
 struct Replayer {
+    liveness: Arc<RebuildLiveness>,
     /// The era of the new database.
     era: Era,
     /// What the replaced database tells of this cluster.
@@ -532,6 +568,10 @@ struct Replayer {
 }
 
 impl Replayer {
+    fn object_ids(&self, node: NodeEpoch) -> Arc<ObjectIdAllocator> {
+        ObjectIdAllocator::on_behalf_while(node, self.bucket.host().random(), self.liveness.clone())
+    }
+
     /// The cluster's time when the backup was taken, if the `root` is a restore's. Its marker has the backup's time in
     /// place of a count of commits.
     async fn time_of_backup(&self, root: &Root) -> Option<Timestamp> {
@@ -554,7 +594,7 @@ impl Replayer {
             backed_up: self.time_of_backup(&roots[0]).await,
             node,
             seed,
-            lease: ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease(),
+            lease: self.object_ids(node).lease(),
             tables: roots.iter().flat_map(rows).collect(),
             cut_short: Vec::new(),
             sorted: Vec::new(),
@@ -590,6 +630,9 @@ impl Replayer {
         if let Err(gap) = reader.outcome() {
             rebuilt.cut_short_at(gap, node, &shards).await?;
             fence_all_keys(&buckets, log, trim).await;
+        }
+        if self.sizes.version >= ClusterVersion::V3 && rebuilt.backed_up.is_none() {
+            EndCopy::fence(bucket, node).await;
         }
         rebuilt.make_up_for_gaps().await?;
         rebuilt.sort_runs(&shards).await?;
@@ -721,7 +764,7 @@ impl RebuiltShards<'_> {
             if repair.order_of(&manifest).await != RunOrder::NeedsRepair {
                 continue;
             }
-            let object_ids = ObjectIdAllocator::on_behalf_of(self.node, bucket.host().random());
+            let object_ids = self.replayer.object_ids(self.node);
             let (rows, lease) = match repair.write_run(&manifest, &object_ids).await {
                 Err(_) if consent.accept_loss => continue,
                 written => written.map_err(RebuildError::DamagedRun)?,

@@ -130,8 +130,8 @@ pub struct Inventory {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Orphans {
     pub delete: Vec<String>,
-    /// The last slots of finished WALs, if they still hold records. They are overwritten with empty
-    /// objects, and remain as fences.
+    /// The last slots of finished WALs and the copies of their ends, if they still hold records. They are overwritten
+    /// with empty objects, and remain as fences.
     pub empty: Vec<String>,
     /// Objects that the database has let go of, but that stay until a progress marker shows that.
     pub held: Vec<String>,
@@ -159,7 +159,7 @@ impl Inventory {
             keys::parse_run_object(&listed.key).is_some_and(|it| !referenced.contains(&it))
         };
         self.filled_slots()
-            .chain(self.reports.iter().filter(|listed| keys::is_end_copy(&listed.key)))
+            .chain(self.reports.iter().filter(|it| keys::is_end_copy(&it.key) && it.bytes > 0))
             .chain(self.runs.iter().filter(is_unreferenced))
             .map(|listed| &listed.key)
     }
@@ -216,11 +216,16 @@ impl Inventory {
         // A gap report is all that tells a rebuild to skip numbers, until the roots have that skip.
         let are_roots_latest = roots.are_up_to(map);
         let are_skips_marked = are_roots_latest && !map.is_skipping_numbers();
-        for ListedObject { key, .. } in &self.reports {
-            if keys::parse_progress_report(key).is_some_and(is_finished) {
-                let is_needed = keys::parse_gap_report(key).is_some() && !are_skips_marked;
-                let list = if is_needed { &mut orphans.held } else { &mut orphans.delete };
-                list.push(key.clone());
+        for ListedObject { key, bytes, .. } in &self.reports {
+            let Some(node) = keys::parse_progress_report(key).filter(|&it| is_finished(it)) else {
+                continue;
+            };
+            if *key == keys::end_copies(node) {
+                orphans.empty.extend((*bytes > 0).then(|| key.clone()));
+            } else if keys::parse_gap_report(key).is_some() && !are_skips_marked {
+                orphans.held.push(key.clone());
+            } else {
+                orphans.delete.push(key.clone());
             }
         }
 

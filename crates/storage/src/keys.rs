@@ -4,7 +4,7 @@
 //! claims/{generation}                                 whose bucket this is
 //! log/{node epoch}-{window}/r{ring}-{index}           write-ahead objects, blanks and fences
 //! progress/{node epoch}-{turn}                        progress reports
-//! progress/{node epoch}-end-{first batch}-{end}       the copy of a sealed WAL's last batches
+//! progress/{node epoch}-end-copies                    the copies of a sealed WAL's last batches, or a fence
 //! seals/{node epoch}                                  notices of seals
 //! runs/{object}                                       checkpoints and parts of runs
 //! streams/{name hash}-{stream}-{object}               stream objects
@@ -215,8 +215,13 @@ pub(crate) fn parse_gap_report(key: &str) -> Option<NodeEpoch> {
     parse_progress_report(key).filter(|&node| key == gap_report(node))
 }
 
-/// The copy of these last batches of the node's WAL. It too is swept with the progress reports.
-pub(crate) fn end_copy(node: NodeEpoch, batches: &Range<BatchNo>) -> String {
+/// The copies of the last batches of the node's WAL. The sweep of its progress reports empties this object.
+pub fn end_copies(node: NodeEpoch) -> String {
+    format!("{PROGRESS}{node}-end-copies")
+}
+
+/// One such copy, from before the cluster's version 3. It is swept with the progress reports.
+pub(crate) fn earlier_end_copy(node: NodeEpoch, batches: &Range<BatchNo>) -> String {
     format!("{PROGRESS}{node}-end-{}-{}", batches.start.0, batches.end.0)
 }
 

@@ -7,11 +7,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::stream::Op;
-use freshet_core::{NodeEpoch, ObjectId};
+use freshet_core::{NodeEpoch, ObjectId, StreamName};
+use freshet_node::RebuildError;
 use freshet_rig::erasure::purge;
-use freshet_rig::{Rig, append, create, name_at, owns};
+use freshet_rig::faults::Faults;
+use freshet_rig::rebuild::lose_and_rebuild;
+use freshet_rig::{Rig, append, create, name_at, owns, read_all};
 use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
 use parking_lot::Mutex;
+
+use crate::rebuild::rebuild_through;
 
 /// A store in which each PUT with a body stays on its way. It keeps the first.
 struct Detour {
@@ -63,6 +68,88 @@ async fn no_upload_lands_after_a_confirmed_purge() {
         let (key, body, mode) = detour.on_its_way.lock().take().unwrap();
         assert_eq!(rig.store.put(&key, body, mode).await, Err(StoreError::Exists));
     }
+}
+
+impl Detour {
+    fn of(rig: &Rig, faults: &Faults, folder: &'static str) -> Arc<Self> {
+        let detour = Arc::new(Self { store: rig.store.clone(), on_its_way: Mutex::default() });
+        faults.divert(folder, detour.clone());
+        detour
+    }
+
+    async fn until_used(&self, rig: &Rig) {
+        rig.until("the upload", async || self.on_its_way.lock().is_some()).await;
+    }
+
+    /// Has a new node delete the stream and purge it, and then lets the upload arrive.
+    async fn assert_is_refused_after_a_purge(&self, rig: &Rig, name: StreamName) {
+        let node = rig.start(1).await.remove(0);
+        assert_eq!(read_all(&node, &name).await.unwrap(), ["secret"]);
+        node.call(name, Op::Delete).await.unwrap();
+        purge(rig, &node).await;
+        let (key, body, mode) = self.on_its_way.lock().take().unwrap();
+        assert_eq!(rig.store.put(&key, body, mode).await, Err(StoreError::Exists));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_copy_of_a_wals_end_lands_after_a_confirmed_purge() {
+    for is_rebuilt in [false, true] {
+        let rig = Rig::new();
+        let (owner, (recoverer, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+        let name = name_at(&owner);
+        let detour = Detour::of(&rig, &faults, keys::PROGRESS);
+        create(&owner, &name).await;
+        append(&owner, &name, 0, "secret").await;
+        drop(owner);
+        detour.until_used(&rig).await;
+        drop(recoverer);
+        if is_rebuilt {
+            lose_and_rebuild(&rig).await;
+        }
+        detour.assert_is_refused_after_a_purge(&rig, name).await;
+    }
+}
+
+/// A rig whose only node has died with a record in its WAL.
+async fn with_a_wal() -> (Rig, StreamName) {
+    let rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    let name = name_at(&owner);
+    create(&owner, &name).await;
+    append(&owner, &name, 0, "secret").await;
+    (rig, name)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_upload_of_an_overtaken_rebuild_lands_after_a_confirmed_purge() {
+    let (rig, name) = with_a_wal().await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let detour = Detour::of(&rig, &faults, keys::RUNS);
+    tokio::select! {
+        biased;
+        _ = rebuild_through(&rig, &faults) => unreachable!(),
+        () = detour.until_used(&rig) => {}
+    }
+    lose_and_rebuild(&rig).await;
+    detour.assert_is_refused_after_a_purge(&rig, name).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_fills_no_blank_that_has_landed_after_it_was_overtaken() {
+    let (rig, _) = with_a_wal().await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let blank = faults.hold("put runs/");
+    let (outcome, (_node, key)) = tokio::join!(rebuild_through(&rig, &faults), async {
+        blank.caught(1).await;
+        lose_and_rebuild(&rig).await;
+        let node = rig.start(1).await;
+        let key = faults.calls("put runs/").pop().unwrap().replace("put ", "");
+        drop(blank);
+        (node, key)
+    });
+    assert!(matches!(outcome, Err(RebuildError::Overtaken)), "{outcome:?}");
+    assert!(rig.store.get(&key, None).await.unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

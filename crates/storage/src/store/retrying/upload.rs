@@ -51,7 +51,7 @@ impl RetryingStore {
                     liveness.confirm().await;
                     (object, self.fill_blank(&key_of(object), blank, body, attempts).await)
                 }
-                // No cluster runs on what a command writes until that command has ended.
+                // No cluster runs among backups, nor in a bucket that a restore has yet to fill.
                 None => (self.put_new(&mut new_key, body, Put::Overwrite).await.0, true),
             };
             if is_stored && self.confirm_write(&key_of(object), Some(body)).await {
