@@ -71,7 +71,7 @@ class Vigils:
     async def leave(self, readers, when):
         for reader in readers:
             self.readers[reader].cancel()
-        await asyncio.sleep(GRACE + TTL * 17 / 16 + 2)
+        await asyncio.sleep(GRACE + TTL * 17 / 16 + 3 + 2)
         streams = [self.streams[reader] for reader in readers]
         for stream, answer in zip(streams, await asyncio.gather(*(call(random.choice(self.ports), "HEAD", path(s)) for s in streams))):
             self.claim(f"{stream} expires {when} once its reader has left", answer.status, 404)

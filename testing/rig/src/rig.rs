@@ -365,6 +365,8 @@ pub async fn read_all(node: &Node, name: &StreamName) -> Result<Vec<String>, Ref
 
 /// The note in a [`history`] for the numbers that a stream skips when its length is unknown.
 pub const SKIPPED: &str = "1099511627776 lost";
+/// How much later a TTL ends in a cluster of several nodes, whose owner must first have heard from the others.
+pub const TTL_LAG: std::ops::Range<Duration> = Duration::from_millis(2500)..Duration::from_secs(3);
 
 /// The stream's records, with a note wherever a reader is told of a loss.
 pub async fn history(node: &Node, name: &StreamName) -> Vec<String> {

@@ -9,7 +9,7 @@ use freshet_core::stream::{Append, ContentType, Op};
 use freshet_host::{Duplex, Task, ThreadPool};
 use freshet_node::Node;
 use freshet_rig::ttl::exists;
-use freshet_rig::{Rig, name, name_at};
+use freshet_rig::{Rig, TTL_LAG, name, name_at};
 use futures::future::join_all;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -174,7 +174,7 @@ async fn a_stalled_reader_keeps_its_response_and_its_stream_whenever_that_gets_a
             let texts = ["the end", "dGhlIGVuZA"];
             assert!(reads_any(&mut response, &texts).await, "{reader:?} {when:?}");
             drop((response, connection));
-            rig.host.sleep(TTL + Duration::from_secs(1)).await;
+            rig.host.sleep(TTL + Duration::from_secs(1) + TTL_LAG.end).await;
             assert!(!exists(relay, name).await, "{reader:?} {when:?}");
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_core::Bodies;
 use freshet_core::stream::{Answer, Append, Configure, Expiry, Op, Refusal, Stamp, Start};
 use freshet_rig::claims_and_settings::{SECOND, claim, configure};
-use freshet_rig::{Rig, append, create, name, name_at, read_all};
+use freshet_rig::{Rig, TTL_LAG, append, create, name, name_at, read_all};
 
 fn plain(body: &str) -> Append {
     Append { bodies: Bodies::one(body.as_bytes()).unwrap(), ..Append::default() }
@@ -101,7 +101,7 @@ async fn a_stream_that_gets_a_ttl_while_it_is_tailed_lasts_until_its_reader_has_
         assert!(rig.host.timeout(30 * SECOND, tail.next()).await.is_none());
     }
     drop(tail);
-    rig.host.sleep(3 * SECOND).await;
+    rig.host.sleep(3 * SECOND + TTL_LAG.start).await;
     nodes[0].call(name(0), Op::Inspect).await.unwrap();
     rig.host.sleep(3 * SECOND).await;
     assert_eq!(nodes[0].call(name(0), Op::Inspect).await, Err(Refusal::NotFound));

@@ -17,7 +17,7 @@ use freshet_host::Instant;
 use freshet_node::Node;
 use freshet_rig::clocks::{Skewed, rig_with_one_clock};
 use freshet_rig::seeded::run_with_seed;
-use freshet_rig::{Rig, append, name, owns, plan_shard, read_all};
+use freshet_rig::{Rig, TTL_LAG, append, name, owns, plan_shard, read_all};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -128,7 +128,11 @@ impl History {
         let about = format!("{} expires in {:?}, and it is {call:?}", stream.name, stream.expiry);
         match outcome {
             Ok(Answer::Found(info)) => {
-                assert!(stream.ttl.is_none() || call.start <= stream.expiry.end, "late: {about}");
+                let lag = if self.nodes.len() > 1 { TTL_LAG.end } else { Duration::ZERO };
+                assert!(
+                    stream.ttl.is_none() || call.start <= stream.expiry.end + lag,
+                    "late: {about}"
+                );
                 self.trimmed += info.first.0 as usize - stream.first;
                 stream.check_first(info.first, &call);
                 Some(info)

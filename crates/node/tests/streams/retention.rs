@@ -10,7 +10,7 @@ use freshet_node::Node;
 use freshet_rig::backups::Vault;
 use freshet_rig::faults::Faults;
 use freshet_rig::rebuild::lose_and_rebuild;
-use freshet_rig::{Rig, append, name, owns, read_all, stamped};
+use freshet_rig::{Rig, TTL_LAG, append, name, owns, read_all, stamped};
 use futures::future::join_all;
 
 async fn create(node: &Node, retention_s: u64) {
@@ -392,6 +392,7 @@ async fn a_slow_write_is_renewed_by_the_recovery_if_its_renewal_dies_with_the_ow
 #[tokio::test(start_paused = true)]
 async fn a_slow_write_lasts_its_time_and_no_longer_if_its_shard_is_handed_off_meanwhile() {
     for settings in short_lived_settings() {
+        let lag = if settings.retention.is_none() { TTL_LAG } else { Default::default() };
         let rig = Rig::new();
         let (owner, faults) = rig.start_faulty().await;
         let next = rig.start(1).await.remove(0);
@@ -410,7 +411,8 @@ async fn a_slow_write_lasts_its_time_and_no_longer_if_its_shard_is_handed_off_me
         tokio::join!(owner.call(name(0), stamped(0, "slow")), hand_off).0.unwrap();
         let acknowledged = rig.host.now();
         let kept_ms = (end_of_last_record(&rig, &next).await - acknowledged).as_millis();
-        assert!((8000..8600).contains(&kept_ms), "it was kept for {kept_ms} ms");
+        let expected = 8000 + lag.start.as_millis()..8600 + lag.end.as_millis();
+        assert!(expected.contains(&kept_ms), "it was kept for {kept_ms} ms");
         assert!(owns(&next, &name(0)));
     }
 }

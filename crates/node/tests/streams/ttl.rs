@@ -13,7 +13,7 @@ use freshet_rig::ttl::{
     outlives_a_cut, tail,
 };
 use freshet_rig::wiretap::Wiretap;
-use freshet_rig::{Rig, append, name, name_at, owns, plan_shard, soon, stamped};
+use freshet_rig::{Rig, TTL_LAG, append, name, name_at, owns, plan_shard, soon, stamped};
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 
@@ -41,9 +41,9 @@ async fn the_ttl_starts_when_the_last_reader_leaves() {
     rig.config.idle_after = Duration::from_millis(100);
     let (owner, _other, name, tail) = long_tailed(&rig).await;
     drop(tail);
-    rig.host.sleep(TTL - Duration::from_millis(100)).await;
+    rig.host.sleep(TTL - Duration::from_millis(100) + TTL_LAG.start).await;
     assert!(exists(&owner, &name).await);
-    rig.host.sleep(TTL / 8).await;
+    rig.host.sleep(TTL / 8 + (TTL_LAG.end - TTL_LAG.start)).await;
     assert!(!exists(&owner, &name).await);
 }
 
@@ -147,7 +147,7 @@ async fn a_move_just_after_the_last_reader_has_left_does_not_prolong_the_ttl() {
     let rig = Rig::new();
     let (_owner, other, name, tail) = long_tailed(&rig).await;
     drop(tail);
-    let expired = rig.host.sleep(TTL + TTL / 8);
+    let expired = rig.host.sleep(TTL + TTL / 8 + TTL_LAG.end);
     move_to(&rig, &other, &name).await;
     expired.await;
     assert!(!exists(&other, &name).await);
@@ -159,14 +159,14 @@ async fn a_grace_is_neither_cut_short_by_one_readers_return_nor_renewed_by_a_sec
     let rig = Rig::new();
     let (owner, other, name, mut tail) = long_tailed(&rig).await;
     move_to(&rig, &other, &name).await;
-    let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8);
+    let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8 + TTL_LAG.start);
     assert_delivers(&mut tail, &other, &name).await;
     drop(tail);
     rig.host.sleep(Duration::from_secs(3)).await;
     move_to(&rig, &owner, &name).await;
     nearly_expired.await;
     assert!(exists(&owner, &name).await);
-    rig.host.sleep(TTL / 4).await;
+    rig.host.sleep(TTL / 4 + (TTL_LAG.end - TTL_LAG.start)).await;
     assert!(!exists(&owner, &name).await);
 }
 
@@ -179,14 +179,14 @@ async fn a_compaction_keeps_the_grace_as_it_is() {
     drop(tail);
     rig.until("the failover", async || owns(&other, &name)).await;
     rig.until_replayed(&other).await;
-    let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8);
+    let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8 + TTL_LAG.start);
     let compactions = rig.host.count(Event::Compacted);
     rig.until("a compaction", async || rig.host.count(Event::Compacted) > compactions).await;
     let third = rig.start(1).await.remove(0);
     move_to(&rig, &third, &name).await;
     nearly_expired.await;
     assert!(exists(&other, &name).await);
-    rig.host.sleep(TTL / 4).await;
+    rig.host.sleep(TTL / 4 + (TTL_LAG.end - TTL_LAG.start)).await;
     assert!(!exists(&other, &name).await);
 }
 

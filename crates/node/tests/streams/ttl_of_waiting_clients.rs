@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_node::RefusedStreams;
+use freshet_rig::TTL_LAG;
 use freshet_rig::ttl::exists;
 use freshet_rig::ttl_of_waiting_clients::{Cluster, GRACE, SECOND, TTL, create_abandoned};
 
@@ -41,7 +42,7 @@ async fn a_node_that_has_died_or_left_delays_no_ttl() {
         let (_witness, witnesses_database) = rig.start_faulty().await;
         rig.host.sleep(SECOND * 5).await;
         let stream = create_abandoned(&owner).await;
-        let lapse = rig.host.sleep(TTL + SECOND * 2);
+        let lapse = rig.host.sleep(TTL + SECOND * 2 + TTL_LAG.end);
         let silence = || [&databases[0], &witnesses_database].map(|it| it.hold("sql"));
         let _silence = is_database_down.then(silence);
         if is_orderly {
