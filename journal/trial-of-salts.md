@@ -45,4 +45,5 @@ Now the stream judges each offset whose salt the link does not know for that num
 
 - Release 0.3.0's TypeScript and Python clients still give the salt of a page's end.
 - A Rust producer's receipt is the offset before its record, with that record's salt. A fork or a backup that ends exactly there refuses it, if another node wrote the record before.
+  That has since been fixed: a receipt is the offset that a read gives, and the command line takes the next one from `Receipt::offsets`. A receipt without a salt would have suited both uses, but a snapshot would not have refused it.
 - Not tried with real processes: an accepted loss, and an identical era in two copies. The cluster tests and the model have those.

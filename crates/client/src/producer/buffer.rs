@@ -1,5 +1,6 @@
 //! A dispatcher's memory limit, and the records that count against it until they are settled.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -83,18 +84,18 @@ impl QueuedRecord {
 /// The other end of a record's [`crate::Receipt`].
 pub struct ReceiptSender {
     /// `None` once the record is settled.
-    pub reply: Option<oneshot::Sender<Result<Offset, Error>>>,
+    pub reply: Option<oneshot::Sender<Result<Range<Offset>, Error>>>,
     pub permit: BufferPermit,
     pub name: StreamName,
 }
 
 impl ReceiptSender {
     /// Resolves the receipt, and frees the record's share of the buffer.
-    pub fn settle(mut self, result: Result<Offset, Error>) {
+    pub fn settle(mut self, result: Result<Range<Offset>, Error>) {
         self.reply_once(result);
     }
 
-    fn reply_once(&mut self, result: Result<Offset, Error>) {
+    fn reply_once(&mut self, result: Result<Range<Offset>, Error>) {
         let Some(reply) = self.reply.take() else { return };
         if let Err(error) = &result {
             self.permit.owner.failures.lock().add(&self.name, error);

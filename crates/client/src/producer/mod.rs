@@ -8,6 +8,7 @@ mod openings;
 mod stream_queue;
 mod window;
 
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -120,12 +121,19 @@ impl Producer {
 }
 
 /// Resolves to a record's offset, whose `seq` is its number, once it is durable. Dropping it changes nothing.
-pub struct Receipt(oneshot::Receiver<Result<Offset, Error>>);
+pub struct Receipt(oneshot::Receiver<Result<Range<Offset>, Error>>);
+
+impl Receipt {
+    /// The record's offset, and the offset after the record. The first cannot be turned into the second.
+    pub async fn offsets(self) -> Result<Range<Offset>, Error> {
+        self.0.await.unwrap_or(Err(Error::UNKNOWN))
+    }
+}
 
 impl Future for Receipt {
     type Output = Result<Offset, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.0.poll_unpin(context).map(|reply| reply.unwrap_or(Err(Error::UNKNOWN)))
+        self.0.poll_unpin(context).map(|reply| Ok(reply.unwrap_or(Err(Error::UNKNOWN))?.start))
     }
 }

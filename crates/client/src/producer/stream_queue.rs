@@ -234,11 +234,10 @@ impl StreamQueue {
         append.in_doubt |= attempts.in_doubt;
         append.state = match attempts.last {
             Ok(Answer::Appended(ack)) => {
-                // With the tag of the append's end, the offset after each record is valid too.
-                let first =
-                    ack.offsets().map(|it| it.end.tag.at(it.start.seq)).ok_or(Error::UNKNOWN);
+                let first = ack.records.as_ref().map(|it| it.start).ok_or(Error::UNKNOWN);
+                let offsets_of = |seq| ack.offset(seq)..ack.offset(seq + 1);
                 for (waiter, place) in append.waiters.drain(..).zip(0..) {
-                    waiter.settle(first.clone().map(|first| first.tag.at(first.seq + place)));
+                    waiter.settle(first.clone().map(|first| offsets_of(first + place)));
                 }
                 if let OpeningState::LookedUp { .. } = self.opening {
                     news = OpeningNews::WorthRemembering(self.last_deletion.expect("it was sent"));
@@ -309,6 +308,8 @@ mod tests {
     use freshet_core::{Seq, StreamEpoch, StreamId, StreamName, StreamTag};
     use futures::FutureExt;
     use tokio::sync::oneshot;
+
+    use freshet_core::{Salt, SaltRange};
 
     use super::*;
     use crate::producer::Receipt;
@@ -443,6 +444,23 @@ mod tests {
         let results = receipts.map(|receipt| receipt.now_or_never().unwrap());
         assert_eq!(results, [Ok(tag().at(Seq(7))), Err(closed.clone()), Err(closed)]);
         assert!(queue.is_empty());
+    }
+
+    /// A fork or a backup that ends before the record has never heard of its writer's salt.
+    #[test]
+    fn a_receipt_has_the_offsets_that_a_read_gives_though_another_node_wrote_the_record_before() {
+        let [earlier, later] = [1, 2].map(Salt::new);
+        let only = |seq, salt| SaltRange { first: Seq(seq), last: Seq(seq), salt };
+        let answered = || {
+            let ((mut queue, [receipt]), mut answer) = (flying::<1>(), stored(7));
+            let Ok(Answer::Appended(ack)) = &mut answer.last else { unreachable!() };
+            ack.salts = [only(7, earlier), only(8, later)].into_iter().collect();
+            queue.answer(0, answer);
+            receipt
+        };
+        let offsets = tag().salted(Some(earlier)).at(Seq(7))..tag().salted(Some(later)).at(Seq(8));
+        assert_eq!(answered().now_or_never(), Some(Ok(offsets.start)));
+        assert_eq!(answered().offsets().now_or_never(), Some(Ok(offsets)));
     }
 
     #[test]

@@ -181,8 +181,7 @@ async fn settle(
     bar: &ProgressBar,
 ) -> Result<(), Error> {
     while let Some((receipt, bytes)) = receipts.recv().await {
-        let offset = receipt.await?;
-        stored.add(offset..offset.tag.at(offset.seq + 1));
+        stored.add(receipt.offsets().await?);
         bar.inc(bytes as u64);
         if stored.records.is_multiple_of(1024) || receipts.is_empty() {
             bar.set_message(HumanCount(stored.records).to_string());
