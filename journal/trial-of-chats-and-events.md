@@ -51,6 +51,7 @@ The writer now tries its largest piece in an append whose condition cannot hold,
 ## What is left
 
 - An event's ID from 0.3.0 has no mark. A reader that resumes with one within a character gets unmarked offsets until its next record comes. Events from there are right, but a plain read lacks the character's first bytes.
+  That has since been fixed. A reader that resumes from an unmarked ID, and has no record waiting, has the three records before it read. That costs one read for each such reconnection to a stream of text.
 - A page that loads in mid-answer counts as having seen that answer to its end. If it does not resume, its edit drops words that it has never shown.
 - A new question that follows a failed edit is posted with `ifNext`. In a busy chat one of about 200 failed with "The chat keeps changing".
 - With records of 4 KiB, four questions failed with 413. The likely cause, from reading only: a process has one queue for each chat, and a record that is too large fails the other turns' records in it.

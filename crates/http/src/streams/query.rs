@@ -25,6 +25,8 @@ pub struct ReadQuery {
     pub paging: Option<Paging>,
     /// The `Stream-Cursor` that the client was given last.
     pub cursor: EchoedCursor,
+    /// Whether `offset` is from a `Last-Event-ID`.
+    pub follows_event: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,7 +96,7 @@ impl ReadQuery {
                 ));
             }
         }
-        Ok(Self { from, offset, before, live, format, paging, cursor })
+        Ok(Self { from, offset, before, live, format, paging, cursor, follows_event: false })
     }
 
     /// Refuses offsets from which the format cannot go on.

@@ -45,6 +45,7 @@ impl ReadRequest {
         }
         query.offset = resumes.or(query.offset);
         query.check_marks()?;
+        query.follows_event = resumes.is_some();
         let resumes = resumes.map(|offset| offset.boundary);
         let cached = head.get(Name::IfNoneMatch).map(|tags| tags.into());
         Ok(Self { query, cached, coding: ContentCoding::accepted(head), resumes })

@@ -120,14 +120,20 @@ impl UnfinishedCharacter {
 
     /// Like [`Self::before`], for events that begin at a time, near the end, or at an offset of another kind of read.
     /// Their reader has not been promised the bytes before `chunk`, so those may be gone.
+    ///
+    /// Release 0.3.0 put no mark in an event's ID. So a reader that `follows_event` may lack some bytes all the same,
+    /// and its offsets must say so even before its next record comes.
     pub async fn before_unmarked(
         chunk: &Chunk,
+        follows_event: bool,
         charset: Charset,
         tail: &mut Tail,
     ) -> Result<Self, Refusal> {
-        let Some(byte) = first_byte(chunk) else { return Ok(Self::Unread(OffsetMark::AtBoundary)) };
-        if byte != b'\n' && !(charset == Charset::Utf8 && is_continuation(byte)) {
-            return Ok(Self::None);
+        let continues = |byte| byte == b'\n' || charset == Charset::Utf8 && is_continuation(byte);
+        match first_byte(chunk) {
+            None if !follows_event => return Ok(Self::Unread(OffsetMark::AtBoundary)),
+            Some(byte) if !continues(byte) => return Ok(Self::None),
+            None | Some(_) => {}
         }
         let found = Self::at(chunk.start, &chunk.info, charset, tail).await;
         tail.continue_at(chunk.end());

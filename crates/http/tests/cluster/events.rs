@@ -196,6 +196,22 @@ async fn any_read_from_an_events_offset_within_a_character_gets_all_of_that() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_that_resumes_within_a_character_from_an_unmarked_id_gets_marked_offsets() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let text = "a✅".as_bytes();
+    create_text(node).await;
+    append_text(node, &text[..3], false).await;
+    let read = async |offset| get(node, &format!("/v1/stream/{}?offset={offset}", name(0))).await;
+    // Such was the ID of release 0.3.0's event with the `a`.
+    let id = read("now").await.headers()["stream-next-offset"].to_str().unwrap().to_owned();
+    let events = text_of(listen(node, ("last-event-id", &id)).await).await;
+    let offset = events.split("\"streamNextOffset\":\"").nth(1).unwrap().split('"').next().unwrap();
+    append_text(node, &text[3..], false).await;
+    assert_eq!(text_of(read(offset).await).await, "✅");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_crlf_that_records_share_is_one_line_break_wherever_its_reader_reconnects() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];

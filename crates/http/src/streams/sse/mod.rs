@@ -31,6 +31,7 @@ pub struct EventWriter {
     frames: EventFrames,
     /// Whether the last chunk has ended the stream.
     has_ended: bool,
+    follows_event: bool,
 }
 
 impl EventWriter {
@@ -46,6 +47,7 @@ impl EventWriter {
             ),
             frames: EventFrames::default(),
             has_ended: false,
+            follows_event: query.follows_event,
         }
     }
 
@@ -96,7 +98,7 @@ impl EventWriter {
         // An event of text cannot begin within a character, wherever its reader has asked to begin.
         let unmarked_start = mark == OffsetMark::AtBoundary && !self.style.is_bytewise;
         self.unfinished = if unmarked_start {
-            UnfinishedCharacter::before_unmarked(chunk, charset, tail).await?
+            UnfinishedCharacter::before_unmarked(chunk, self.follows_event, charset, tail).await?
         } else {
             UnfinishedCharacter::before(chunk, mark, charset, tail).await?
         };
