@@ -39,6 +39,7 @@ Now the stream judges each offset whose salt the link does not know for that num
 
 - That the command line's trim at a marked offset is wrong. It joins a salt to an earlier number of the same stream, which is always valid.
 - That a commit of a discarded position makes its group skip records. The commit is taken if the map has not yet reached that position, but the group's feed then gave every new record, both at once and after eight restarts.
+  The 200 was a wrong answer all the same. A commit is now judged as a feed's start is, and so can wait for a failover.
 - That the TypeScript client's shared tail, which compares second halves, would stall. By reading, each follower makes one read of its own after a change of salt, and joins again.
 
 ## What is left

@@ -1,7 +1,9 @@
 //! A snapshot that is put back refuses the offsets and positions that followed it. A crash or a stop refuses none.
 
-use freshet_core::Offset;
+use freshet_admission::Tenant;
+use freshet_core::feed::{CommitRequest, FeedError};
 use freshet_core::stream::{Op, Refusal};
+use freshet_core::{Offset, StreamName};
 use freshet_node::Node;
 use freshet_rig::feed::{last_position, refuses_position};
 use freshet_rig::restored_streams::end_of;
@@ -78,6 +80,29 @@ async fn a_snapshot_of_a_stopped_cluster_refuses_what_its_next_nodes_gave_out() 
         let later = Saved::after_append(&rig.start(1).await[0], 1).await;
         assert_told_apart(&put_back, 1, &shared, &later).await;
     }
+}
+
+/// The snapshot's command log ends long before the position's.
+#[tokio::test(start_paused = true)]
+async fn a_group_takes_no_commit_of_a_position_that_a_snapshot_has_discarded() {
+    let (rig, mut nodes, shared) = begin(1).await;
+    let put_back = snapshot(&rig).await;
+    for _ in 0..5 {
+        drop(nodes);
+        nodes = rig.start(1).await;
+    }
+    let later = Saved::after_append(&nodes[0], 1).await;
+    drop(nodes);
+
+    let node = put_back.start(1).await.remove(0);
+    let streams = node.streams(Tenant::DEFAULT);
+    let group = StreamName::new("groups/1").unwrap();
+    let join = CommitRequest::join(group, "streams/".to_owned(), "worker".to_owned());
+    let generation = Some(streams.commit_feed(&join).await.unwrap().generation);
+    let commit_of =
+        |it: Saved| CommitRequest { generation, position: Some(it.position), ..join.clone() };
+    assert!(matches!(streams.commit_feed(&commit_of(later)).await, Err(FeedError::BadPosition)));
+    streams.commit_feed(&commit_of(shared)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,6 +12,7 @@ use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::Instant;
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::relay::{FEED_CHECK_INTERVAL, TOMBSTONE_CLAIM_RETRY_PAUSE};
+use freshet_peer::admission::Requester;
 use freshet_peer::feed_cursor::FeedResponse;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
@@ -68,18 +69,24 @@ impl FeedClient {
         FeedSigner { seed: self.context.identity.seed, life: self.context.life(), prefix }
     }
 
-    pub(super) fn status_of(&self, history: &SeenHistory) -> HistoryStatus {
-        history.status(&self.context.map(), self.calls.pool.table.own_epoch())
+    /// Refuses a position from a history that has been discarded. After a full stop, it waits for the recovery that tells.
+    pub(super) async fn check_history(
+        &self,
+        requester: Requester,
+        history: &SeenHistory,
+    ) -> Result<(), FeedError> {
+        let (host, now) = (&self.context.host, self.context.host.now());
+        let judged = host.timeout(requester.deadline(now) - now, self.judge_history(history));
+        judged.await.ok_or(Refusal::Unavailable)?
     }
 
-    /// Refuses a position from a history that has been discarded. After a full stop, it waits for the recovery that tells.
-    pub(super) async fn check_history(&self, history: &SeenHistory) -> Result<(), FeedError> {
+    async fn judge_history(&self, history: &SeenHistory) -> Result<(), FeedError> {
         let NodeContext { host, map_watcher, .. } = &*self.context;
         let mut is_map_current = false;
         loop {
             let seen = map_watcher.peek(|map| map.position);
             let is_running = |&owner: &NodeEpoch| self.calls.pool.ready_link(owner).is_some();
-            match self.status_of(history) {
+            match history.status(&self.context.map(), self.calls.pool.table.own_epoch()) {
                 HistoryStatus::BeyondMap if !is_map_current => {
                     is_map_current = map_watcher.current().await.is_some();
                     if !is_map_current {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use freshet_admission::{MemoryPermit, cost};
 use freshet_core::feed::{
     Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, FeedStart, Group, GroupName,
-    GroupRecord, GroupStatus, HistoryStatus, PositionInHistory, WorkerCommit,
+    GroupRecord, GroupStatus, PositionInHistory, WorkerCommit,
 };
 use freshet_core::stream::{
     Answer, Append, Chunk, ContentType, Create, Op, Outcome, Refusal, Settings, Shortage, Start,
@@ -75,7 +75,7 @@ pub async fn commit(
     let name = GroupName { group: request.group.clone(), prefix: request.prefix.clone() };
     let stream = GroupStream::new(client, requester, &name);
     let signer = stream.signer;
-    let record = GroupRecord::Commit(check(client, request, signer)?);
+    let record = GroupRecord::Commit(check(client, requester, request, signer).await?);
     let mut trigger = SnapshotTrigger { stream: &stream, is_armed: true };
     let number = match stream.append(&record).await {
         Err(FeedError::Refused(Refusal::NotFound)) => {
@@ -144,10 +144,11 @@ async fn refresh_lags(client: Arc<FeedClient>) {
     }
 }
 
-fn check(
+async fn check(
     client: &FeedClient,
+    requester: Requester,
     request: &CommitRequest,
-    signer: FeedSigner,
+    signer: FeedSigner<'_>,
 ) -> Result<WorkerCommit, FeedError> {
     let lease_s = request.lease.unwrap_or(DEFAULT_WORKER_LEASE_S);
     if !(1..=Group::MAX_NAME_BYTES).contains(&request.worker.len())
@@ -155,20 +156,15 @@ fn check(
     {
         return Err(FeedError::BadWorker);
     }
-    // A commit must not wait. The worker's feed finds out what the map cannot tell yet.
-    let is_kept =
-        |it: &PositionInHistory| client.status_of(&it.history) != HistoryStatus::Discarded;
-    let read = |text| {
-        signer
-            .read_position(text)
-            .filter(is_kept)
-            .map(|it| it.position)
-            .ok_or(FeedError::BadPosition)
-    };
+    let read = |text| signer.read_position(text).ok_or(FeedError::BadPosition);
+    let position = request.position.as_deref().map(read).transpose()?;
+    if let Some(PositionInHistory { history, .. }) = &position {
+        client.check_history(requester, history).await?;
+    }
     Ok(WorkerCommit {
         worker: request.worker.clone(),
         generation: request.generation,
-        position: request.position.as_deref().map(read).transpose()?,
+        position: position.map(|it| it.position),
         lease_s,
         is_busy: request.busy,
         is_leaving: request.leave,

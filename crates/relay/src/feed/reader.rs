@@ -82,9 +82,7 @@ impl Feed {
                 signer.read_position(text).ok_or(FeedError::BadPosition)?
             }
         };
-        let now = host.now();
-        let checking = host.timeout(requester.deadline(now) - now, client.check_history(&history));
-        checking.await.ok_or(Refusal::Unavailable)??;
+        client.check_history(requester, &history).await?;
         let is_finding_start = start == FeedStart::Now;
         // A reader may deal with a stream and die before it saves a position. It must then hear of that stream's deletion.
         if !is_finding_start && position.is_partly_blank() {
