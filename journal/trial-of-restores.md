@@ -42,6 +42,7 @@ Those chains needed mending: `--original`, `--drill`, a new epoch after a restor
 ## What is left
 
 - **A wrong `--original` can still undo an erasure, with exit code 0.** A restored cluster was backed up by 0.3.0, which copies no notes. A restore from those backups then accepted the cluster before it as the original.
+  That has since been fixed. Each restore begins a later era than its original's, so without notes another cluster passes only if its era is at least the backup's.
 - **A prune can exit with 0 and leave erased records in the backups' place.** The review's `state_through_every_tool.py 3 prefix kill restore prefix purge` showed that in both of two runs, and once with 0.3.0.
   After an erasure, a purge and a backup, it gives a prune with `--keep 1` under half a second, and runs it again. One backup was then listed, a note under `backup-cuts/` was left, and about 25 objects still had dead records. No listed backup restores those.
   The likely cause, by reading: the killed prune had deleted the earlier backup's entry. While any cut note remains, a prune deletes only the objects of entries that it has itself expired.

@@ -61,6 +61,11 @@ impl<'a> Original<'a> {
             return Err(refusal("it holds another cluster"));
         }
         let succession = Succession::read(store, Some(bucket)).await?;
+        // Release 0.3.0 copies no notes into its backups. But each restore begins a later era than its original's.
+        let is_earlier = roots.all().iter().all(|root| root.node.era() < backup.position.era());
+        if is_restored && is_earlier && !succession.is_noted_in_backups {
+            return Err(refusal("it is older than the cluster that was backed up"));
+        }
         Ok(Self { source, backup, is_restored, succession })
     }
 

@@ -78,6 +78,8 @@ pub struct Succession {
     earlier: RestoreNotes,
     /// Those that the backups know of, and the original does not succeed.
     after_original: RestoreNotes,
+    /// Whether the backups know of any restore. Only then do the notes tell an original's successors from its forerunners.
+    pub(super) is_noted_in_backups: bool,
 }
 
 impl Succession {
@@ -93,8 +95,9 @@ impl Succession {
             return Err(BackupError::OriginalIsDrill(format!("{}{id}", keys::RESTORES)));
         }
         let after_original = earlier.without(&succeeded);
+        let is_noted_in_backups = !earlier.0.is_empty();
         earlier.0.extend(succeeded.0);
-        Ok(Self { earlier, after_original, ..Self::default() })
+        Ok(Self { earlier, after_original, is_noted_in_backups, ..Self::default() })
     }
 
     /// The buckets that earlier restores have filled.

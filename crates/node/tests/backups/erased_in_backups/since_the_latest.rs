@@ -108,6 +108,26 @@ async fn a_second_restore_undoes_no_erasure_of_the_first_restored_cluster() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restored_clusters_original_is_refused_though_an_earlier_release_has_backed_up_no_notes()
+{
+    let rig = Rig::new();
+    write(&rig.start(1).await[0], &["users/4/chat"]).await;
+    let (vault, successor) = (Vault::of(&rig), rig.empty_beside());
+    vault.restore_beside(Some(&vault.source()), &vault.take().await, &successor).await.unwrap();
+    let node = successor.start(1).await.remove(0);
+    let later = Vault::of(&successor);
+    let backup = later.take().await;
+    later.rig.store.delete(&later.rig.keys("backup-eras/").await).await.unwrap();
+    erase(&node, "users/4/").await;
+
+    let third = rig.empty_beside();
+    let refusal = later.restore_beside(Some(&vault.source()), &backup, &third).await;
+    assert!(matches!(refusal, Err(RestoreError::Backup(BackupError::NoOriginal(_)))));
+    later.restore_beside(Some(&later.source()), &backup, &third).await.unwrap();
+    assert_eq!(live(&third.start(1).await[0]).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restore_that_cannot_leave_its_note_copies_nothing_and_is_not_stopped_by_its_own() {
     let rig = Rig::new();
     write(&rig.start(1).await[0], &["users/4/chat"]).await;
