@@ -16,3 +16,7 @@ An identity provider's keys are [still not recorded](bug-234-retired-keys-subscr
 So one from 0.1.0, one that was made before the cluster asked for tokens, and one of a provider that has been removed, all wait for their `PUT`. The same test covers the first.
 
 **The limit.** A provider's rotation and its answer to a leak look the same, so neither pauses anything. With a provider, a subscription from 0.1.0 also looks like one of the provider's. After a leak, the operator revokes the subjects.
+
+**That last case is closed by refusing.** A subscription now records that its token was a provider's. One with neither that mark nor a key runs only in a cluster that 0.1.0 cannot have created, which has a life.
+A restored or copied cluster has one too, but pauses every subscription until its `PUT` anyway. 0.1.0 left the key's field out, where later releases write `null`. That does not help, since each of them writes `null` with its first save.
+The test is `a_subscription_without_a_key_passes_for_a_providers_only_if_0_1_0_cannot_have_made_it`.

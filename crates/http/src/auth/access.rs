@@ -157,6 +157,7 @@ impl Access {
             subject: subject.to_string(),
             issued_unix_s: *issued_unix_s,
             own_key: key.own_thumbprint.clone(),
+            is_of_provider: key.own_thumbprint.is_none(),
         })
     }
 

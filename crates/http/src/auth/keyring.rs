@@ -65,12 +65,23 @@ impl Keyring {
 
     /// Fails, with a message for the client, unless work that a token began may go on: the token's issuer
     /// is still trusted, the token is not revoked, and its subject is not suspended.
-    pub(crate) fn check(&self, principal: Option<&Principal>) -> Result<(), &'static str> {
+    ///
+    /// Release 0.1.0 recorded no keys. So only in a cluster that `has_always_recorded_keys` does a missing key
+    /// show that the token was a provider's.
+    pub(crate) fn check(
+        &self,
+        principal: Option<&Principal>,
+        has_always_recorded_keys: bool,
+    ) -> Result<(), &'static str> {
         let principal = principal.ok_or("it was made without a token")?;
         match &principal.own_key {
             Some(key) if self.own_keys.read().has_thumbprint(key) => self.tenants.check(principal),
             Some(_) => Err("the token's key was retired"),
-            None if self.provider.is_some() => self.tenants.check(principal),
+            None if self.provider.is_some()
+                && (principal.is_of_provider || has_always_recorded_keys) =>
+            {
+                self.tenants.check(principal)
+            }
             None => Err("the token's key is not known, and may have been retired"),
         }
     }

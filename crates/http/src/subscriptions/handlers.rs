@@ -137,9 +137,12 @@ impl SubscriptionHandler<'_> {
             let caller = self.access.principal();
             let is_creator =
                 |it: &Principal| caller.as_ref().is_some_and(|by| by.subject == it.subject);
-            if let Some(Principal { own_key: key @ None, .. }) = &mut state.creator {
+            if let (Some(creator @ Principal { own_key: None, .. }), Some(caller)) =
+                (&mut state.creator, &caller)
+            {
                 // Anybody's `PUT` ties a subscription that has no key to the caller's. It stays its creator's.
-                *key = caller.as_ref().and_then(|caller| caller.own_key.clone());
+                (creator.own_key, creator.is_of_provider) =
+                    (caller.own_key.clone(), caller.is_of_provider);
             }
             if is_restored
                 || state.creator.as_ref().is_none_or(is_creator)

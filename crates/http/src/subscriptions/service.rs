@@ -56,7 +56,8 @@ impl SubscriptionService {
 
     /// Fails if the node asks for tokens, and the principal's is not one whose work [may go on](Keyring::check).
     pub(super) fn check(&self, principal: Option<&Principal>) -> Result<(), &'static str> {
-        self.keyring.as_ref().map_or(Ok(()), |keyring| keyring.check(principal))
+        // Only a cluster that release 0.1.0 has created has no life.
+        self.keyring.as_ref().map_or(Ok(()), |it| it.check(principal, self.node.life().is_some()))
     }
 
     /// Returns once [`Self::check`] knows every revocation that has succeeded.

@@ -23,6 +23,9 @@ pub struct Principal {
     /// The thumbprint of the token's key, if that is one of the cluster's own. An identity provider
     /// drops its keys as a matter of routine, which says nothing against their tokens' work.
     pub own_key: Option<String>,
+    /// Whether the token is known to be an identity provider's. Releases up to 0.3.0 did not record that.
+    #[serde(default)]
+    pub is_of_provider: bool,
 }
 
 pub struct Tenants {

@@ -48,6 +48,24 @@ fn keyring_for<T: Into<Value>>(tenants: Tenants) -> (Arc<Keyring>, impl Fn(T, T)
     })
 }
 
+/// A keyring with an identity provider, and a token of that for all streams and subscriptions.
+pub fn provider_and_token() -> (Arc<Keyring>, String) {
+    let pair = Ed25519KeyPair::generate().unwrap().to_pkcs8v1().unwrap();
+    let key = EncodingKey::from_ed_der(pair.as_ref());
+    let mut public = Jwk::from_encoding_key(&key, Algorithm::EdDSA).unwrap();
+    public.common.key_id = Some("key".to_owned());
+    let scopes = ["*", "_freshet/subscriptions/"].map(|it| format!("read,write={it}"));
+    let rules = scopes.iter().map(|it| it.parse().unwrap()).collect();
+    let provider = IdentityProvider::new("issuer", "freshet", "sub", rules);
+    provider.trust(json!({ "keys": [public] }).to_string().as_bytes()).unwrap();
+    let header = Header { kid: public.common.key_id, ..Header::new(Algorithm::EdDSA) };
+    let claims = json!({
+        "iss": "issuer", "aud": "freshet", "sub": "operator", "iat": 1, "exp": 4_000_000_000u64,
+    });
+    let keyring = Keyring::new(Some(provider.into()), None, Tenants::new(false));
+    (keyring.into(), jsonwebtoken::encode(&header, &claims, &key).unwrap())
+}
+
 async fn open_port(keyring: &Arc<Keyring>) -> Port {
     Port {
         listener: TcpListener::bind("127.0.0.1:0").await.unwrap(),

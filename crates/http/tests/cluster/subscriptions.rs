@@ -20,7 +20,8 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::http::{get, json_of, post, put, send};
+use crate::http::{get, json_of, post, put, send, send_over};
+use crate::revocation::{ask, provider_and_token, serve_both_ports};
 
 const PATH: &str = "/v1/stream/__ds/subscriptions/s";
 
@@ -62,6 +63,35 @@ async fn start_upgraded(rig: &Rig) -> Node {
     let pairing = Pairing { life: None, ..rig.pairing().await };
     rig.database.pair(pairing.claim.generation, &pairing).await.unwrap();
     rig.start(1).await.remove(0)
+}
+
+/// The ports are real sockets, so the clock is not paused.
+#[tokio::test]
+async fn a_subscription_without_a_key_passes_for_a_providers_only_if_0_1_0_cannot_have_made_it() {
+    for is_upgraded in [false, true] {
+        let rig = Rig::new();
+        let node =
+            if is_upgraded { start_upgraded(&rig).await } else { rig.start(1).await.remove(0) };
+        subscribe(&node).await;
+        let creator = json!({"subject": "acme", "issued_unix_s": 1, "own_key": null});
+        change_stored_state(&node, |state| state["creator"] = creator).await;
+        let (keyring, token) = provider_and_token();
+        let ([address, _], _servers) = serve_both_ports(&node, &keyring).await;
+        let is_paused =
+            async || json_of(ask(address, &token, "GET", PATH).await).await["paused"].is_string();
+        assert_eq!(is_paused().await, is_upgraded);
+
+        let put = Request::put(PATH)
+            .header("host", "node")
+            .header("authorization", format!("Bearer {token}"));
+        let connection = tokio::net::TcpStream::connect(address).await.unwrap();
+        assert_eq!(
+            send_over(connection, put.body(config().to_string()).unwrap()).await.status(),
+            200
+        );
+        assert!(!is_paused().await);
+        assert_eq!(stored_state(&node).await["creator"]["subject"], "acme");
+    }
 }
 
 /// Lets the node dispatch for so long, and counts what the wake stream then has.
