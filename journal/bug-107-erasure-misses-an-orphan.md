@@ -106,8 +106,8 @@ The test is `an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_be
 
 ## What is left
 
-- A loss that an earlier release has accepted has left no mark.
-- A cluster whose upgrade from 0.1.0 began no such era cannot tell that release's streams. Its forks are missed if one loss takes the reference, the creation, and the row that the upgrade's repair wrote.
+A cluster whose upgrade from 0.1.0 began no such era cannot tell that release's streams. But it has no life, so there a salvage marks every stream that has lost its creation.
+The test is `an_erasure_names_such_a_fork_though_the_upgrade_has_begun_no_era`. What an earlier release has lost, or has restored, [cannot be told](what-earlier-releases-did-not-store.md).
 
 | Not kept | Why |
 |---|---|

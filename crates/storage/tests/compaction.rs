@@ -363,7 +363,12 @@ async fn a_salvage_loses_only_the_records_of_a_long_streams_lost_table() {
 
     let losses = Mutex::new(Vec::new());
     let compaction = shard.compaction(sizes, SpillPolicy::by_size(0));
-    let output = compaction.salvage(|loss| losses.lock().unwrap().push(loss)).await.unwrap();
+    let output = compaction
+        .salvage(Some(freshet_core::ClusterLife::new(|| 1)), |loss| {
+            losses.lock().unwrap().push(loss)
+        })
+        .await
+        .unwrap();
     let loss = format!("s/0 lost records {}..{}", lost.start, lost.end);
     assert_eq!(losses.into_inner().unwrap()[0], loss);
     shard.manifest.runs = vec![Run::new(output.tables)];

@@ -196,12 +196,13 @@ impl CompactionJob<'_> {
             // In a wrong bucket, everything would seem lost.
             context.bucket_check.check().await;
         }
+        let life = context.claims.pairing().life;
         let task = context.host.spawn(ThreadPool::Background, async move {
             match mode {
                 CompactionMode::Plain => compaction.run().await,
                 CompactionMode::BesideDamage(newer) => compaction.run_beside_damage(&newer).await,
                 CompactionMode::Salvage => {
-                    compaction.salvage(|loss| tracing::warn!(%shard, "salvage: {loss}")).await
+                    compaction.salvage(life, |loss| tracing::warn!(%shard, "salvage: {loss}")).await
                 }
             }
         });

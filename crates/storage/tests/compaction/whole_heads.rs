@@ -144,7 +144,9 @@ async fn a_salvage_keeps_the_heads_that_lookups_have_shown_in_spite_of_a_lost_ru
     owner.assert_head(&owner.new_reader(), 7).await;
 
     let compaction = owner.shard.compaction(SIZES, SpillPolicy::by_size(usize::MAX));
-    let salvaged = Run::new(compaction.salvage(drop).await.unwrap().tables);
+    let salvaged = Run::new(
+        compaction.salvage(Some(freshet_core::ClusterLife::new(|| 1)), drop).await.unwrap().tables,
+    );
     owner.shard.manifest.runs = vec![salvaged];
     owner.assert_head(&owner.new_reader(), 7).await;
 }

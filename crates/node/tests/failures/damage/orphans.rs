@@ -481,6 +481,27 @@ async fn an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_before
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_erasure_names_such_a_fork_though_the_upgrade_has_begun_no_era() {
+    let Scene { mut rig, node, names } = Scene::before_a_fork().await;
+    rig.config.reclaim_within *= 3;
+    drop(node);
+    let pairing = Pairing { life: None, ..rig.pairing().await };
+    rig.database.pair(pairing.claim.generation, &pairing).await.unwrap();
+    let scene = Scene { node: rig.start(1).await.remove(0), rig, names };
+    // The upgrade's repair comes first, as if the row that it has written for the fork were lost too.
+    scene.await_checkpoint().await;
+    scene.until_repaired().await;
+    scene.fork(1, 0).await;
+    scene.await_checkpoint().await;
+    let creation = scene.manifest().await.tables().last().unwrap().clone();
+    scene.append(1, "own").await;
+    let scene = scene.without_newer_links(0).await;
+    let scene = scene.damage(&creation, Block::Index).await;
+    scene.accept_loss().await;
+    scene.assert_named_until_erased(1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_reference_to_a_lost_fork_goes_with_its_stand_in() {
     let (scene, fork_ref) = Scene::with_a_chain_of_an_earlier_release().await;
     let scene = scene.lose_middle_fork(&fork_ref).await;

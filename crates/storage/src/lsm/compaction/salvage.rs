@@ -11,7 +11,7 @@ use std::pin::pin;
 use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::KeptRecords;
 use freshet_core::stream::{Origin, StreamHead};
-use freshet_core::{Era, Seq, Timestamp};
+use freshet_core::{ClusterLife, Era, Seq, Timestamp};
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -35,8 +35,12 @@ enum UnreadableRecords {
 
 impl Compaction {
     /// The inputs must begin with the shard's oldest run. Every stream object and pack is read as well.
-    /// `report` is told of each loss, in words.
-    pub async fn salvage(&self, report: impl Fn(String)) -> Result<CompactionOutput, ReadError> {
+    /// `report` is told of each loss, in words. The cluster's `life` is `None` if release 0.1.0 has created it.
+    pub async fn salvage(
+        &self,
+        life: Option<ClusterLife>,
+        report: impl Fn(String),
+    ) -> Result<CompactionOutput, ReadError> {
         let Self { run_reader, seed, range, inputs, .. } = self;
         let mut output = Output::new(self);
         output.forget_until(inputs[inputs.len() - 1].rank());
@@ -50,7 +54,8 @@ impl Compaction {
                     Scan::salvage(run_reader, *seed, *range, inputs).await
                 }
             };
-            self.add_all(&mut output, scan?, UnreadableRecords::GiveUp, report).await
+            self.add_all(&mut output, scan?, UnreadableRecords::GiveUp, life.is_none(), report)
+                .await
         };
         let added = match select(pin!(add_all), pin!(self.until_an_input_keeps_failing())).await {
             Either::Left((added, _)) => added,
@@ -65,7 +70,8 @@ impl Compaction {
         let Self { run_reader, seed, range, inputs, .. } = self;
         let scan = Scan::repair(run_reader, *seed, *range, inputs, false).await?;
         let mut output = Output::new(self);
-        let added = self.add_all(&mut output, scan, UnreadableRecords::Keep, report).await;
+        // Only a restored cluster needs a repair, and that has a life.
+        let added = self.add_all(&mut output, scan, UnreadableRecords::Keep, false, report).await;
         output.finish(added).await
     }
 
@@ -74,6 +80,7 @@ impl Compaction {
         output: &mut Output<'_>,
         mut scan: Scan<'_>,
         unreadable: UnreadableRecords,
+        lacks_life: bool,
         report: impl Fn(String),
     ) -> Result<(), ReadError> {
         let now = self.run_reader.bucket().host().wall();
@@ -85,7 +92,10 @@ impl Compaction {
                 continue;
             }
             let name = stream.name.clone();
-            losses.extend(repair_head(&mut stream, scan.doubt(), self.lease.node().era(), now));
+            // An upgrade by release 0.2.0 began no era, so in such a cluster any stream may be older.
+            let (id, era) = (stream.head.id, self.lease.node().era());
+            let may_be_of_0_1_0 = era.has_upgraded(id) || lacks_life && id.node.era() == Era(0);
+            losses.extend(repair_head(&mut stream, scan.doubt(), may_be_of_0_1_0, now));
             let holes = self.add_readable(output, &mut scan, stream, unreadable).await?.into_iter();
             losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));
             losses.iter().for_each(|loss| report(format!("{name} {loss}")));
@@ -178,7 +188,7 @@ impl Compaction {
 fn repair_head(
     stream: &mut ScannedStream,
     doubt: LostRowEffects,
-    era: Era,
+    may_be_of_0_1_0: bool,
     now: Timestamp,
 ) -> Vec<String> {
     let (head, mut losses) = (&mut stream.head, Vec::new());
@@ -192,7 +202,7 @@ fn repair_head(
         if let Some(inherited) = head.lineage().map(|it| it.fork_ref.records.clone()) {
             head.first = head.first.max(inherited.start);
             head.next = head.next.max(inherited.end);
-        } else if era.has_upgraded(head.id) {
+        } else if may_be_of_0_1_0 {
             // Release 0.1.0 wrote a fork's lineage only with its creation.
             head.mark_as_untraced();
             losses.push("may be a fork, so erasures will name it".to_owned());

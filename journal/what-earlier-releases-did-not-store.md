@@ -1,0 +1,20 @@
+# What earlier releases did not store
+
+Some known issues concerned only data or programs of earlier releases. Each was fixed as far as the facts exist or a refusal is safe. This page proves that no release can decide the rest.
+Each proof gives two histories that leave the same bytes, and need different answers. They are from reading, and have no tests.
+
+## A fork of 0.1.0 whose creation an earlier release has given up
+
+| | History A | History B |
+|---|---|---|
+| Under 0.1.0 | `x` is forked from `s` at 0, and gets records. | `x` is created, and gets the same records. `s` has no fork. |
+| Then | An earlier release accepts the loss of the run with `x`'s creation and `s`'s reference. | It accepts the loss of the run with `x`'s creation. |
+| What is stored | A head with default settings, no lineage and no mark | The same |
+| An erasure of `s` must | Delete or name `x` | Leave `x` alone |
+
+After that salvage, `x` also equals a stream that was created with default settings and has lost nothing. So to name every candidate would name most streams for ever.
+The operator was given the names that had lost their settings, so the changelog's step is to erase those too.
+
+The same goes for a later loss in a cluster that 0.2.0 upgraded from 0.1.0, and that was then restored or copied. It has a life and an ordinary era, like the copy of a cluster that 0.2.0 created.
+To name all earlier streams that lose their creation would be possible there, but only by doing so in every restored cluster. The miss needs one loss to take the reference, the creation, and the rows that both the upgrade's and the restore's repairs have written, and to spare a row between them.
+That is an assumption in [the promises](../docs/promises.md#what-no-node-can-tell-apart).
