@@ -11,6 +11,8 @@ One run can hold both the reference and the copy's creation, so each later row o
 
 The repair cannot tell which references are missing, since a restore makes them under made-up IDs. So it adds one under the copy's own ID, once.
 
-**What is left.** A copy that was made before the cluster's version 3 has no such names.
+**A copy that was made before the cluster's version 3** has no such names, but its stand-ins do. A purge reads every stand-in's references anyway, and now has each such copy log the name. That costs one more call for each reference.
+A repair at the upgrade would have needed no step from the operator, but would have stopped all erasures for a scan of every head. The test is `an_erasure_deletes_an_earlier_releases_copy_whose_stand_in_is_lost_after_a_purge`.
+A reference that is lost before that purge [leaves no trace](what-earlier-releases-did-not-store.md).
 
 **The test** is `an_erasure_deletes_a_restored_copy_whose_stand_in_is_lost_even_with_its_creation`. It replaces an expected failure that had linked a plain stream by hand.

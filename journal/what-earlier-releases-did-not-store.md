@@ -18,3 +18,14 @@ The operator was given the names that had lost their settings, so the changelog'
 The same goes for a later loss in a cluster that 0.2.0 upgraded from 0.1.0, and that was then restored or copied. It has a life and an ordinary era, like the copy of a cluster that 0.2.0 created.
 To name all earlier streams that lose their creation would be possible there, but only by doing so in every restored cluster. The miss needs one loss to take the reference, the creation, and the rows that both the upgrade's and the restore's repairs have written, and to spare a row between them.
 That is an assumption in [the promises](../docs/promises.md#what-no-node-can-tell-apart).
+
+## A restored copy whose stand-in is lost before it has been named
+
+| | History A | History B |
+|---|---|---|
+| Under 0.3.0 | `s` is restored as `x`. | `t` is restored as `x`, or `x` as itself. |
+| Then | The stand-in of `s` is lost, before any purge of version 3. | An unrelated row is lost. |
+| What is stored | The tag of the original's ID, which is a hash that holds no name | The same |
+| An erasure of `s` must | Delete or name `x` | Leave `x` alone |
+
+The original may be long gone, or in another cluster, so its tag leads to no name. The changelog's steps are a purge after the upgrade, and to erase such copies by their own names after an earlier loss.

@@ -223,6 +223,9 @@ impl Supervisor {
             ForkRefTask::Settle(check) => relay.settle_fork_ref(check),
             ForkRefTask::Restore(fork, lineage) => relay.restore_fork_ref(fork, lineage),
             ForkRefTask::Link(name, id, ancestors) => relay.restore_links(name, id, ancestors),
+            ForkRefTask::NameAncestor(name, id, ancestor) => {
+                relay.name_ancestor(name, id, ancestor)
+            }
         };
         tokio::select! {
             biased;

@@ -171,7 +171,14 @@ impl Call {
     pub fn needs_v3(&self) -> bool {
         match &self.kind {
             CallKind::Do(Op::FenceProducers(_)) => true,
-            CallKind::Fork(step) if matches!(**step, ForkStep::ListOriginals { .. }) => true,
+            CallKind::Fork(step)
+                if matches!(
+                    **step,
+                    ForkStep::ListOriginals { .. } | ForkStep::NameAncestor { .. }
+                ) =>
+            {
+                true
+            }
             _ => self.terms.saved_head().is_some() || self.uses_annotations(),
         }
     }

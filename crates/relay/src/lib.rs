@@ -142,6 +142,17 @@ impl Relay {
         Box::pin(async move { forks::restore_links(&calls, requester, name, id, ancestors).await })
     }
 
+    /// Makes a restored copy's head name an ancestor whose stand-in refers to it.
+    pub fn name_ancestor(
+        &self,
+        name: StreamName,
+        id: StreamId,
+        ancestor: StreamName,
+    ) -> BoxFuture<'static, Result<(), Refusal>> {
+        let (calls, requester) = (self.calls.clone(), Tenant::DEFAULT.into());
+        Box::pin(async move { forks::name_ancestor(&calls, requester, name, id, ancestor).await })
+    }
+
     /// Makes a fork's ancestors keep the records of its lineage again, if a loss has undone that.
     pub fn restore_fork_ref(
         &self,

@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use super::fork::{
-    Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange, StreamAncestry,
+    Ancestor, CopyState, Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange,
+    StreamAncestry,
 };
 use super::rules::{
     check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
 };
 use super::{
-    Answer, Change, CohortChoice, ContentType, Context, Create, Creation, Decision, Info, Op, Read,
-    Refusal, Settings, Start, StreamHead, Write,
+    Answer, Change, CohortChoice, ContentType, Context, CopyChange, Create, Creation, Decision,
+    Info, Op, Read, Refusal, Settings, Start, StreamHead, Write,
 };
 use crate::{LogPosition, LogicalTime, Offset, Salts, Seq, Span, StreamId, StreamName, Timestamp};
 
@@ -51,6 +52,7 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         ForkStep::NarrowRef { id, records, .. } => narrow_ref(head, id, records),
         ForkStep::RestoreRef { id, fork_ref, .. } => restore_ref(head, id, &fork_ref),
         ForkStep::ExtendLineage { id, distant } => extend_lineage(head, id, distant),
+        ForkStep::NameAncestor { id, ancestor } => name_ancestor(head, id, ancestor),
         ForkStep::ReadSource(source_range) => read_source(head, source_range, context),
         ForkStep::RestoreRefInStandIn { source, content_type, id, fork_ref, .. } => {
             restore_ref_in_stand_in(head, source, content_type, id, &fork_ref, context)
@@ -288,6 +290,19 @@ fn restore_ref_in_stand_in(
     } else {
         Decision::Log(head.id, deletion(head, context), ForkReply::RefIntact.into())
     }
+}
+
+/// A copy that was restored before the cluster's version 3 has no names of its ancestors, so only their stand-ins tie it to those.
+fn name_ancestor(head: &StreamHead, id: StreamId, ancestor: StreamName) -> Decision {
+    let mut ancestors = head.ancestor_names().cloned().unwrap_or_default();
+    let is_copy = head.is_fork(id) && !head.is_free() && head.lineage().is_none();
+    if !is_copy || ancestors.names.contains(&ancestor) {
+        return answer_with(ForkReply::LineageExtended);
+    }
+    ancestors.names.push(ancestor);
+    let state = CopyState { goal: None, ancestors: Some(ancestors) };
+    let change = Change::Copy(Box::new(CopyChange { state, ..CopyChange::default() }));
+    Decision::Log(head.id, change, ForkReply::LineageExtended.into())
 }
 
 fn extend_lineage(head: &StreamHead, id: StreamId, distant: Vec<Ancestor>) -> Decision {

@@ -324,7 +324,7 @@ impl StreamHead {
     }
 
     /// The stream's settings, even if it is soft-deleted.
-    pub(super) fn stored_settings(&self) -> Option<&Settings> {
+    pub fn stored_settings(&self) -> Option<&Settings> {
         match &self.origin {
             Origin::Created { settings, .. } => Some(settings),
             _ => None,

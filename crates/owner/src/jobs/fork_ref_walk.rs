@@ -27,6 +27,8 @@ pub enum ForkRefTask {
     Restore(StreamId, Lineage),
     /// Makes the stand-ins for these names refer to the stream with this name and ID again.
     Link(StreamName, StreamId, AncestorNames),
+    /// Makes the stream with this name and ID name the ancestor whose stand-in refers to it.
+    NameAncestor(StreamName, StreamId, StreamName),
 }
 
 /// Carries out a task. That is the relay's work, since it takes other owners.
@@ -50,6 +52,9 @@ impl ForkRefTask {
             }
             Self::Link(name, _, ancestors) => {
                 size_of::<Self>() + name.as_str().len() + ancestors.bytes()
+            }
+            Self::NameAncestor(name, _, ancestor) => {
+                size_of::<Self>() + name.as_str().len() + ancestor.as_str().len()
             }
         }
     }

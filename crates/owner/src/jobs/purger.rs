@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use freshet_core::cluster::{ClusterMap, Command, PurgeStage, Shard};
+use freshet_core::cluster::{ClusterMap, ClusterVersion, Command, PurgeStage, Shard};
 use freshet_core::stream::StreamHead;
-use freshet_core::{LogPosition, StreamName};
+use freshet_core::{LogPosition, StreamName, stand_in};
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::owner::PURGE_POLL_INTERVAL;
 use freshet_storage::lsm::compaction::{PurgeGoal, may_have_costly_fork_refs};
@@ -79,16 +79,27 @@ impl Purger {
         work_and_report(&self.context.host, shards, settle, report).await;
     }
 
-    /// Settles each fork reference that keeps records in the shard's committed runs. Gives `None` if the
-    /// shard has moved, or a scan or a check has failed.
+    /// Settles each fork reference that keeps records in the shard's committed runs, and has the copies that its stand-ins
+    /// refer to name their ancestors. Gives `None` if the shard has moved, or a scan or a check has failed.
     async fn settle_fork_refs(&self, shard: &OwnedShard) -> Option<()> {
         if !may_have_costly_fork_refs(&self.shards.current().committed().find_same(shard)?.manifest)
         {
             return Some(());
         }
+        let can_name = self.context.map().version() >= ClusterVersion::V3;
         let find = |name: &StreamName, head: &StreamHead| {
+            let ancestor = head
+                .stored_settings()
+                .filter(|_| can_name)
+                .and_then(|it| stand_in::whole_source_of(name, &it.content_type));
+            let ancestor = ancestor.filter(|it| *it != stand_in::unknown_ancestor());
+            let namings = ancestor.iter().flat_map(|ancestor| {
+                head.fork_refs().map(|(id, it)| {
+                    ForkRefTask::NameAncestor(it.fork.clone(), id, ancestor.clone())
+                })
+            });
             let checks = head.costly_fork_refs().map(|(id, it)| it.ref_check(name, id));
-            checks.map(ForkRefTask::Settle).collect()
+            checks.map(ForkRefTask::Settle).chain(namings).collect()
         };
         self.walker.walk(shard, find).await
     }

@@ -18,4 +18,4 @@ pub(super) use prefix_fence::PrefixFencer;
 pub(super) use ref_checks::{ForkRefChecker, settle_ref};
 pub use requests::{originals, relatives};
 pub use restore::link_restored_fork;
-pub(super) use restore::{restore_links, restore_refs};
+pub(super) use restore::{name_ancestor, restore_links, restore_refs};

@@ -127,6 +127,17 @@ pub(crate) async fn restore_links(
     Ok(())
 }
 
+/// Has the copy with this `name` and `id` name its `ancestor`, so that [`restore_links`] can make up for a lost stand-in.
+pub(crate) async fn name_ancestor(
+    calls: &CallTable,
+    requester: Requester,
+    name: StreamName,
+    id: StreamId,
+    ancestor: StreamName,
+) -> Result<(), Refusal> {
+    fork_step(calls, requester, &name, ForkStep::NameAncestor { id, ancestor }).await.map(drop)
+}
+
 /// Makes an erasure of the ancestor's name delete the restored fork too.
 pub async fn link_restored_fork(
     calls: &CallTable,

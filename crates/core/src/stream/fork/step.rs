@@ -74,6 +74,9 @@ pub enum ForkStep {
     Flush { seen: LogPosition },
     /// Asks for the [originals](ForkReply::Originals) of the stream with this `id`. The cluster must have version 3.
     ListOriginals { id: StreamId },
+    /// Asks the stream to which a [stand-in](crate::stand_in) refers by this `id` to log that stand-in's `ancestor`, unless it
+    /// names that already. The cluster must have version 3.
+    NameAncestor { id: StreamId, ancestor: StreamName },
 }
 
 /// The reply to a [`ForkStep`], or to a read of a fork's inherited records.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::cluster::Command;
+use freshet_core::cluster::{ClusterVersion, Command};
 use freshet_core::codec::Versioned;
 use freshet_core::erasure::ErasedPage;
 use freshet_core::stream::{Append, Change, Entry, Op, Refusal, Write};
@@ -11,8 +11,9 @@ use freshet_core::{Bodies, Era, Seq, StreamName};
 use freshet_meta::{Database, Pairing};
 use freshet_node::{Node, StreamSelection};
 use freshet_rig::backups::Vault;
+use freshet_rig::erasure::purge;
 use freshet_rig::rebuild::lose_and_rebuild;
-use freshet_rig::restored_streams::restore;
+use freshet_rig::restored_streams::{restore, restore_in_version, send};
 use freshet_rig::wal::{WalObject, wal_objects};
 use freshet_rig::{Rig, create, name, soon};
 use freshet_storage::Put;
@@ -195,6 +196,33 @@ async fn an_erasure_deletes_a_restored_copy_whose_stand_in_is_lost_even_with_its
         assert_eq!(erased.untraced, []);
         assert!(scene.is_erased(1).await && !scene.is_erased(0).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_deletes_an_earlier_releases_copy_whose_stand_in_is_lost_after_a_purge() {
+    let scene = Scene::before_a_fork().await;
+    let (shard, seed, node) = (scene.shard(), scene.node.seed(), &scene.node);
+    let stand_in = |name: &StreamName| freshet_core::stand_in::name_for(name, seed);
+    let is_in_shard = |name: &StreamName| shard.range.contains(seed.hash(name));
+    let mut others = (0..).map(|number| StreamName::new(&format!("gone/{number}")).unwrap());
+    let original = others.find(|it| is_in_shard(&stand_in(it)) && !is_in_shard(it)).unwrap();
+    let copy = (0..).map(name).find(|it| !is_in_shard(it)).unwrap();
+    create(node, &original).await;
+    let vault = Vault::of(&scene.rig);
+    let backup = vault.take().await;
+    let (prefix, new_prefix) = (original.to_string(), copy.to_string());
+    let selection = StreamSelection { prefix, new_prefix, ..StreamSelection::default() };
+    let send = async |items| Ok(send(node, items).await);
+    restore_in_version(ClusterVersion::V2, send, node, (&vault, &backup), selection).await.unwrap();
+    purge(&scene.rig, node).await;
+
+    let manifest = scene.manifest().await;
+    let link = manifest.tables().find(|it| *it.first_name == *stand_in(&original).as_str());
+    let scene = scene.damage(link.unwrap(), Block::FirstRow).await;
+    scene.accept_loss().await;
+    scene.node.call(copy.clone(), Op::Inspect).await.unwrap();
+    scene.node.streams(Tenant::DEFAULT).erase(original, &|_| true).await.unwrap();
+    assert_eq!(scene.node.call(copy, Op::Inspect).await, Err(Refusal::NotFound));
 }
 
 #[tokio::test(start_paused = true)]
