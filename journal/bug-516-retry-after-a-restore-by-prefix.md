@@ -37,13 +37,16 @@ A node of 0.3.0 can read neither the call nor the entry. The command asks for th
 A refusal was the other option. But an operator may need the restore because of the new release, and would have had to give up the way back to get it.
 The older path costs one flag, since the copies that earlier releases have begun must stay readable in any case.
 
+**That was reversed.** A warning leaves the wrong answer in place, so the command now refuses. An operator who must keep the way back can restore with 0.3.0's command, which does what the older path did.
+The library keeps the flag, with which the tests make such copies.
+
 ## The cost
 
 One more entry for each restored stream, and about 70 bytes in its head. A copy with ancestors repeats their names in each batch that changes it, as a fork does.
 
 ## What is left
 
-- A stream that was restored before version 3 has no fences.
+- A stream that an earlier release has restored has no fences, and [cannot be given any](what-earlier-releases-did-not-store.md).
 - A client that answers 403 by taking a new epoch and sending the same records, as npm's `autoClaim` does, stores them again. It does so after any fence.
 
 ## The tests

@@ -29,3 +29,28 @@ That is an assumption in [the promises](../docs/promises.md#what-no-node-can-tel
 | An erasure of `s` must | Delete or name `x` | Leave `x` alone |
 
 The original may be long gone, or in another cluster, so its tag leads to no name. The changelog's steps are a purge after the upgrade, and to erase such copies by their own names after an earlier loss.
+
+## A first append to a stream that an earlier release has restored
+
+| | History A | History B |
+|---|---|---|
+| Before the backup | Producer `p` appends `r` with counter 0, and gets no answer. | Producer `q` appends `r`. |
+| Then | 0.3.0 restores the stream by prefix, with its records and without its producers. | The same |
+| The request | `p` appends `r` with counter 0, as a retry. | `p` appends `r` with counter 0, for the first time. |
+| It must be | Refused, or called a duplicate | Stored |
+
+Only the backup tells them apart, and a node has no access to it, nor need it still exist. To refuse every new producer would close those streams for good.
+Freshet's clients send `Freshet-Last-Deletion`, and are refused already. The changelog's step is to stop any other producer that is still retrying.
+
+## The offsets that 0.3.0's TypeScript and Python clients make
+
+They give each record of a page the salt of the page's end.
+
+| | History A | History B |
+|---|---|---|
+| The backup has | Records 0 to 9 | Records 0 to 9, of which 5 to 9 followed a snapshot that was put back |
+| An owner with the salt `s`, of which the backup knows nothing, wrote | Record 10, after the backup | Other records from 5 on, before the snapshot was put back |
+| The request | A read from 7, with the salt `s` | The same |
+| It must get | The records | 404 |
+
+The stream refuses, which is safe in both. Salts begin only when a node restarts after the upgrade has been finalised, so the changelog's step is to upgrade those two clients first.

@@ -159,6 +159,13 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let client = flags.connection.open().await?;
     let reader = BackupReader::new(&backups, &backup);
     let seed = client.hash_seed().await.map_err(unfinished::advise)?;
+    let version = client.cluster_version().await.map_err(CommandFailure::from)?;
+    if version < ClusterVersion::V3 {
+        bail!(
+            "nothing is restored: until the cluster's upgrade is finalised, a restored stream cannot know its \
+             producers, and would store their retries twice. Run `freshet cluster finalise-upgrade` first"
+        );
+    }
     // A cluster with the backup's seed is the one that was backed up, or descends from it, and its own log is read.
     let needs_original = seed != backup.seed || flags.original.is_given();
     let original = match erased {
@@ -207,13 +214,6 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
             spool_folder.0.display()
         );
         spool = Some(spool_folder.create()?);
-    }
-    let version = client.cluster_version().await.map_err(CommandFailure::from)?;
-    if version < ClusterVersion::V3 {
-        eprintln!(
-            "The cluster's upgrade is not finalised, so the restored streams will not know their producers. \
-             Stop those first, or run `freshet cluster finalise-upgrade`."
-        );
     }
     let mut restore = StreamRestore {
         version,

@@ -59,6 +59,7 @@ async fn restore(state: &'static str) {
     assert_eq!(folder.run("verify").await, Ok(()));
     let node = folder.start().await;
     folder.check(&node).await;
+    assert_eq!(folder.run("cluster finalise-upgrade").await, Ok(()));
     folder.finds_disorder("restore --backups=backups --prefix=users/ --as=again/").await;
 }
 
@@ -87,7 +88,9 @@ impl Folder {
         let variables = ["FRESHET_LISTEN", "FRESHET_ADMIN_LISTEN", "FRESHET_PEER_LISTEN"];
         let addresses = self.ports.iter().map(|port| port.address().to_string());
         command.args(line.split(' ')).env_clear().envs(variables.into_iter().zip(addresses));
-        command.env("FRESHET_SERVER", self.ports[0].url());
+        command
+            .env("FRESHET_SERVER", self.ports[0].url())
+            .env("FRESHET_ADMIN", self.ports[1].url());
         command.current_dir(self.path()).kill_on_drop(true);
         command
     }

@@ -128,7 +128,7 @@ async fn rebuild(release: &str) {
 }
 
 async fn restore(release: &str) {
-    restore_from(Frozen::on_sqlite(release).await, "backups").await;
+    restore_from(release, Frozen::on_sqlite(release).await, "backups").await;
 }
 
 async fn back_up_and_restore(release: &str) {
@@ -138,15 +138,20 @@ async fn back_up_and_restore(release: &str) {
         frozen.start().await.kill().await;
     }
     frozen.run("backup --backups=new-backups").await;
-    restore_from(frozen, "new-backups").await;
+    restore_from(release, frozen, "new-backups").await;
 }
 
-async fn restore_from(frozen: Frozen, backups: &str) {
+async fn restore_from(release: &str, frozen: Frozen, backups: &str) {
     std::fs::remove_dir_all(frozen.path("freshet-data")).unwrap();
     frozen.run(&format!("backup verify --backups={backups}")).await;
     frozen.run(&format!("restore --backups={backups} --without-original")).await;
     let node = frozen.start().await;
     frozen.expected.check(&node).await;
+    if release == LAST_RELEASE {
+        let early = format!("restore --backups={backups} --prefix=early/");
+        frozen.refuses(&early, "finalise-upgrade").await;
+    }
+    frozen.run("cluster finalise-upgrade").await;
     for layer in frozen.expected.layer_names() {
         let names = format!("--prefix={layer}/ --as=again/{layer}/");
         frozen.run(&format!("restore --backups={backups} {names}")).await;
