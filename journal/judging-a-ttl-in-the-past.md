@@ -24,6 +24,9 @@ Whatever keeps a client away has either passed within those 2.5 s, so that its r
 **The cost.** With several nodes a TTL ends 2.5 to 3 s later. A node reads the heartbeats about every 20 ms times the number of nodes, so among a hundred it can be 3 s more. A lone node has no delay.
 A saturated node now causes outages sooner, and so one commit a second at each owner. Ten tests had the earlier bound, and were moved by this delay.
 
-**What it assumes.** A use counts from when it reaches a node's thread. A stall of under 2 s at a lone node is latency, like the network's.
+**A node that the owner's map lacks.** `a_tailed_stream_does_not_expire_however_long_its_relay_cannot_reach_the_owner` failed in 8 of 210 runs before this change, and in 3 of 120 after it. Its relay joins, gets a reader,
+and is cut from the owner as the database falls silent. The owner had not yet read that `Join`, and so did not miss the relay. A handshake names its caller's epoch, so a caller beyond the map now counts as unheard until the map has it. The test then passed 210 runs.
+
+**What it assumes.** A node that joins in the last moment before an outage of the database, and never reaches an owner, is unknown to that owner. A use counts from when it reaches a node's thread. A stall of under 2 s at a lone node is latency, like the network's.
 
 **The test** is `a_ttl_that_ends_just_after_its_clients_node_is_cut_off_is_not_judged_without_that_node`: four faults of 1 to 12 s, TTLs of 1 to 5 s, and an inspection ten times a second.

@@ -62,6 +62,16 @@ struct Roll {
     cut_off_since: Option<Instant>,
 }
 
+impl Roll {
+    fn add(&mut self, heard_at: Instant, is_cut_off: bool) {
+        let earliest = |so_far: Option<Instant>| so_far.into_iter().chain([heard_at]).min();
+        self.all_heard_at = earliest(self.all_heard_at);
+        if is_cut_off {
+            self.cut_off_since = earliest(self.cut_off_since);
+        }
+    }
+}
+
 impl RelayWatch {
     pub(super) async fn run_forever(
         &self,
@@ -70,6 +80,7 @@ impl RelayWatch {
         failure_detector: &FailureDetector,
     ) -> ! {
         let context = &dialer.context;
+        let mut stranger_since = None;
         loop {
             let (map, (heartbeats, read_at)) = (context.map(), failure_detector.last_read());
             let says_so = heartbeats.iter().any(|(&node, heartbeat)| {
@@ -78,8 +89,15 @@ impl RelayWatch {
             if says_so {
                 owner.server.note_clients_kept_away(Duration::ZERO);
             }
-            let Roll { all_heard_at, cut_off_since } =
-                self.call(dialer, &map, &heartbeats, read_at);
+            let mut roll = self.call(dialer, &map, &heartbeats, read_at);
+            // A node can join and get clients just before the database falls silent. Nothing is heard of it until the map has it.
+            let now = context.host.now();
+            let has_stranger = context.newest_caller.lock().0 > map.position.0;
+            stranger_since = has_stranger.then(|| stranger_since.unwrap_or(now));
+            if let Some(since) = stranger_since {
+                roll.add(since, now - since >= UNHEARD_RELAY_IS_CUT_OFF_AFTER);
+            }
+            let Roll { all_heard_at, cut_off_since } = roll;
             if let Some(since) = cut_off_since {
                 let passed = context.host.now() - since;
                 owner
@@ -146,12 +164,7 @@ impl RelayWatch {
             if (is_cut_off || !map.is_live(node)) && !relay.may_have_process(node, dialer) {
                 continue;
             }
-            let earliest =
-                |so_far: Option<Instant>| so_far.into_iter().chain([relay.heard_at]).min();
-            roll.all_heard_at = earliest(roll.all_heard_at);
-            if is_cut_off {
-                roll.cut_off_since = earliest(roll.cut_off_since);
-            }
+            roll.add(relay.heard_at, is_cut_off);
         }
         roll
     }

@@ -52,6 +52,8 @@ pub struct NodeContext {
     pub cut_off_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
     /// The nodes that have reported that they reach this one, since the controller last looked, and when.
     pub reach_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
+    /// The latest epoch in which any node has connected to this one. The map may not have reached its `Join`.
+    pub newest_caller: Mutex<NodeEpoch>,
     /// The last purge that had completed while this node was live, or 0. `None` before its first epoch.
     pub last_purge_seen: Mutex<Option<LogPosition>>,
     pub pause_detector: PauseDetector,
@@ -134,6 +136,7 @@ impl NodeContext {
             refusals: Refusals::new(host.clone(), identity.seed, map_watcher.clone()),
             cut_off_reports: Mutex::default(),
             reach_reports: Mutex::default(),
+            newest_caller: Mutex::default(),
             last_purge_seen: Mutex::default(),
             quarantine: Quarantine::new(
                 host.clone(),

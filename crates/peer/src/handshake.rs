@@ -175,7 +175,7 @@ pub async fn accept(
     own: NodeEpoch,
 ) -> io::Result<(GreetedConnection, u64)> {
     let magic = purpose.magic().to_be_bytes();
-    let hello @ [_, _, wanted, process, newest, ..]: Hello =
+    let hello @ [_, caller, wanted, process, newest, ..]: Hello =
         read_words(&mut magic.as_slice().chain(&mut connection)).await?;
     let pairing = context.claims.pairing();
     let [generation, nonce] = claim_words(pairing.claim);
@@ -188,6 +188,8 @@ pub async fn accept(
         && (wanted == own.0 || purpose == Purpose::WalWitness)
     {
         compare_claims(context, hello, welcome)?;
+        let mut newest_caller = context.newest_caller.lock();
+        *newest_caller = NodeEpoch(caller).max(*newest_caller);
         Ok((GreetedConnection { connection, version: common_version(newest)? }, process))
     } else {
         Err(io::Error::other("the caller does not know the cluster's secret"))
