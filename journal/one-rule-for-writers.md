@@ -77,3 +77,11 @@ So the month's bill is not doubled, but a measurement in the first minute is.
 | Fewer batches in the first lap | At 10 a second the p99 is 359 ms. |
 | A smaller ring for all | A WAL has one size for life, and the only writer is the one that grows. A lap of 400 slots lasts 4 s at 100 batches a second, which is less than a checkpoint and its marker. Each overrun begins a new ring, so a busy writer would pay double for good. |
 | A ring that grows in its first lap | Its keys so far stay the same, and statements already merge by the larger size. But a sealer that searches beyond the chosen slots would have a third place to look, and the map must learn of the size before a trim point passes it. That needs the model first, and saves $5 a month. |
+
+## Still open
+
+- **`one_small_node_that_replaces_thirty_serves_a_read_of_every_stream_within_ten_seconds` has no margin left.** At `2c4ddec6`, 12 of its seeds took 7.9 to 9.4 s. At `62e97a80` its 24 took 8.2 to 10.0 s, and one failed.
+  Another had failed at `1d4bef8e`. In a seed of 9.9 s, the lone node waited 3.2 s for others to join, had its shards after 4.6 s, and took 5.3 s over the cold reads, which [wait for memory](bug-70-mass-suite.md).
+  The cluster now has 10 to 19 owners before the kill, where it had 13 to 28. Busier owners probably leave more runs in each shard, but that was not measured. The wait or the reads must get shorter.
+- **A sudden rise can be followed in two steps.** The new count goes by the lowest sample of the 3 s, and the first of those may cover only a part of the rise: 3, 4 and then 7 writers in `--suite mass`. So it was before.
+- **The rule has not run on 80 machines,** and neither has the replacement of a starved writer.
