@@ -5,7 +5,7 @@
 //! cancelled and ended, and takes out as much as it can begin in one turn. The tickets of other doors that it meets on
 //! the way are passed to those.
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Waker};
@@ -19,6 +19,7 @@ use freshet_node::Node;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use siphasher::sip::SipHasher13;
 
 use super::retry_after::RetryAfter;
 use crate::timing::{GATHER_RETRIES_FOR, KEEP_PLACE_FOR, OWNER_STALLED_AFTER, OWNER_WINDOW_WAIT};
@@ -45,8 +46,8 @@ const SHORT_QUEUE_DIVISOR: usize = 3;
 pub struct PortQueue {
     admission: Arc<Admission>,
     cost_per_turn: u32,
-    /// Its seed is secret, so no client can put its requests into another's line.
-    hasher: foldhash::quality::RandomState,
+    /// Its key is secret, so no client can put its requests into another's line.
+    hasher: SipHasher13,
     state: Mutex<QueueState>,
 }
 
@@ -126,7 +127,7 @@ impl PortQueue {
         Arc::new(Self {
             admission: node.admission().clone(),
             cost_per_turn,
-            hasher: Default::default(),
+            hasher: SipHasher13::new_with_keys(node.host().random(), node.host().random()),
             state,
         })
     }
@@ -150,7 +151,9 @@ impl PortQueue {
 
 impl QueueMember {
     pub fn line_of(&self, key: impl Hash) -> u64 {
-        self.port.hasher.hash_one(key)
+        let mut hasher = self.port.hasher;
+        key.hash(&mut hasher);
+        hasher.finish()
     }
 
     pub fn arrive(&mut self, arrival: QueueArrival) {
