@@ -28,6 +28,8 @@ pub struct ClusterView {
 pub struct NodeView {
     pub epoch: u64,
     pub url: String,
+    #[serde(default)]
+    pub peer_address: String,
     pub sealed: bool,
     pub shards: usize,
 }

@@ -50,6 +50,8 @@ struct Shared {
     cuts: watch::Sender<HashSet<(usize, Link, Direction)>>,
     admin: Admin,
     admin_urls: Mutex<Vec<String>>,
+    /// By the address that each advertises to its peers.
+    nodes_by_address: Mutex<HashMap<String, usize>>,
     nodes_by_epoch: Mutex<HashMap<u64, usize>>,
 }
 
@@ -84,6 +86,7 @@ impl Network {
             cuts: watch::Sender::default(),
             admin,
             admin_urls: Mutex::default(),
+            nodes_by_address: Mutex::default(),
             nodes_by_epoch: Mutex::default(),
         }))
     }
@@ -105,6 +108,7 @@ impl Network {
         };
         let (sql, store) = (way_out(Link::Sql, sql)?, way_out(Link::Store, store)?);
         let peer_port = Port::claim()?;
+        self.0.nodes_by_address.lock().insert(peer_port.address().to_string(), node);
         admin_urls.push(admin_url);
         Ok(Proxies { network: self.clone(), node, peer_listener, peer_port, sql, store })
     }
@@ -199,16 +203,20 @@ impl Network {
         None
     }
 
-    /// Asks all nodes at once, because some may be paused. The caller knows its own epoch.
+    /// Asks all nodes at once, because some may be paused. The caller knows its own epoch, but may not
+    /// answer while it is cut off. The others know it by its address.
     async fn ask_for_epoch(&self, epoch: u64) -> Option<usize> {
-        let Shared { admin, admin_urls, nodes_by_epoch, .. } = &*self.0;
+        let Shared { admin, admin_urls, nodes_by_address, nodes_by_epoch, .. } = &*self.0;
         let known = || nodes_by_epoch.lock().get(&epoch).copied();
         let ask = |(node, url): (usize, String)| async move { (node, admin.view(&url).await) };
         let urls = admin_urls.lock().clone();
         let mut answers: FuturesUnordered<_> = urls.into_iter().enumerate().map(ask).collect();
         while known().is_none() {
             if let (node, Ok(view)) = answers.next().await? {
-                nodes_by_epoch.lock().extend(view.node_epoch.map(|epoch| (epoch, node)));
+                let addresses = nodes_by_address.lock();
+                let members = (view.nodes.iter())
+                    .filter_map(|it| Some((it.epoch, *addresses.get(&it.peer_address)?)));
+                nodes_by_epoch.lock().extend(members.chain(view.node_epoch.map(|it| (it, node))));
             }
         }
         known()
