@@ -121,6 +121,9 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [The clients' batches and routes](client-batches-and-routes.md): a stream's items go in rounds, and an owner is tried before it is used.
 - [Clients for TypeScript and Python](other-languages.md): both follow the Rust client over the JSON batch calls, and plain Python runs the asyncio client on a thread.
 - [Chats](chats.md): a chat keeps whole answers and loads backwards, tokens go to a stream for each answer, closing that stops the model, and a page's chats share one tail.
+- [Balancers](balancers.md): nginx checks `/ready` by a cached subrequest, an unready node dismisses its clients, and a stop waits for its balancer.
+- [Connecting by name](names.md): the last answer stands in for a slow one, and addresses race.
+- [Clients behind proxies and in their hosts](clients-in-their-surroundings.md): 413s, limits on streams, hidden tabs, event loops, workerd, and resends beyond capacity.
 - [Fitting in](fitting-in.md): HAProxy needs `http-no-delay` and nginx no buffering, streams have a second path, and JSON is the one default type.
 - [First use](first-use.md): what got in the way of a newcomer was mostly words, and those were changed.
 
