@@ -38,9 +38,11 @@ At 3,125 appends a second through one worker, alternating with the old file:
 | The old file, ten runs | 183 to 292 | 5.1 to 6.3 | 1,263 to 1,384 |
 | The cache on a busy disk | 603; 1,240; 6,328 | 7.4 to 8.8 | 0 to 458 |
 | In memory | 186; 366; 697 | 6.1 to 7.4 | 0 |
-| **And `proxy_cache_use_stale updating`** | 192; 198; 201; 210 | 6.8 to 7.4 | 0 |
+| And `proxy_cache_use_stale updating` (`a876a7eb`), with 16 kept connections for checks, and not 4 | 192; 198; 201; 210 | 6.8 to 7.4 | 0 |
+| **In memory, with 64 kept connections** | 192; 216; 220 | 7.3 to 7.9 | 0 |
 
-The first version passed every fault test, and only the benchmark showed its cost. All lots expire in the same second, so without the last line every request checked.
+The first version passed every fault test, and only the benchmark showed its cost. All lots expire in the same second, and each check then needed a new connection.
+Using stale results was a wrong cure, which the table caught: while one request checked a frozen node, others took a result from before the pause, and a producer's retry waited a second time.
 
 The checks first had a timeout of 1 s, and reads of 7 s. A writer then waited 8.8 s, and two unlucky lots would have passed 10. With 0.3 and 6.5 s, even eight do not.
 

@@ -10,6 +10,7 @@ import * as net from "node:net";
 import { resolve } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { scratch, until } from "../browser/rig.js";
 import { range, startHaproxy, startNginx } from "./rig.js";
@@ -35,7 +36,7 @@ async function startStandIns(t) {
   t.after(() => servers.forEach(stop));
   const urls = servers.map((server) => `http://127.0.0.1:${server.address().port}`);
   const nodes = urls.map((url) => ({ admin_url: url }));
-  return { urls, nodes, changes, stopOne: () => stop(servers[1]) };
+  return { urls, nodes, servers, changes, stopOne: () => stop(servers[1]) };
 }
 
 for (const [name, startBalancer] of Object.entries({ HAProxy: startHaproxy, nginx: startNginx })) {
@@ -78,6 +79,20 @@ test("HAProxy never tells a client of HTTP/2 that a request which a node has had
   const request = session.request({ ":method": "POST", ":path": "/fatal" }).on("error", () => {});
   await new Promise((resolve) => request.on("close", resolve).end("record").resume());
   assert.notEqual(request.rstCode, http2.constants.NGHTTP2_REFUSED_STREAM);
+});
+
+test("nginx sends no burst to a node that has frozen since its last checks", async (t) => {
+  const cluster = await startStandIns(t);
+  const url = await startNginx(t, cluster);
+  const burst = () => Promise.all(range(200).map(() => fetch(url, { method: "POST" }).then((it) => it.text())));
+  for (const _ of range(5)) await burst();
+  let held = 0;
+  cluster.servers[1].removeAllListeners("request").on("request", (request, response) => {
+    if (request.method === "POST") response.end(`${held++}`);
+  });
+  await sleep(3000);
+  await burst();
+  assert.equal(held, 0);
 });
 
 /** Reads with a token in the query, from a node that answers and from one that hangs up. Returns the client's ports. */
