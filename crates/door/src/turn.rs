@@ -19,9 +19,6 @@ use crate::{Application, Door, RequestId};
 const READ_BYTES: usize = 64 << 10;
 /// The estimated [`cost`] of the reads of one turn. More would keep answers and the thread's other tasks waiting.
 const TURN_COST: u32 = 2000;
-/// If all else has taken longer than that since the last reads, a turn may read for as long, up to this cost. Otherwise
-/// a busy thread would leave a burst in its sockets, where nothing puts a producer's appends in order.
-const MOST_TURN_COST: u32 = 20_000;
 /// The cost after which a connection's further requests wait for its next place in the line.
 const CONNECTION_COST: u32 = 1000;
 /// The cost of one read's system call, and that of decoding one request and handing it over.
@@ -45,7 +42,6 @@ pub(crate) struct Turns<A: Application> {
     handshakes_yield_until: Instant,
     /// The turns in a row in which the application has been too far behind for storms to be read.
     stormless_turns: u32,
-    reads_ended: Instant,
 }
 
 impl<A: Application> Turns<A> {
@@ -59,7 +55,6 @@ impl<A: Application> Turns<A> {
             workspace: Workspace::default(),
             handshakes_yield_until: Instant::default(),
             stormless_turns: 0,
-            reads_ended: Instant::default(),
         }
     }
 
@@ -71,14 +66,11 @@ impl<A: Application> Turns<A> {
         self.door.obey_orders();
         self.door.poll_sockets();
         self.deliver();
-        let elsewhere =
-            (self.door.now() - self.reads_ended).as_micros().min(MOST_TURN_COST.into()) as u32;
-        self.read_from(TURN_COST.max(elsewhere), |door| door.ready.pop());
+        self.read_from(TURN_COST, |door| door.ready.pop());
         self.read_storms(is_behind);
         self.shake_hands();
 
         self.door.read_clock();
-        self.reads_ended = self.door.now();
         while self.door.fire_timer() {
             self.deliver();
         }
