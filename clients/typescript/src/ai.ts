@@ -49,7 +49,7 @@ export interface FreshetChatTransportOptions<Message extends UIMessage> extends 
   client: Freshet;
   /** The name of a chat's stream: `chats/ID` by default. */
   streamOf?: (chatId: string) => string;
-  /** An answer fails once its writer has been silent for this long: 5 minutes by default. */
+  /** An answer fails once its model has been silent for this long: 5 minutes by default. */
   stallMs?: number;
   /** The route that calls `stopAnswer`: `api` with `/stop` by default. */
   stopApi?: string;

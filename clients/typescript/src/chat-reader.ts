@@ -21,9 +21,11 @@ import {
   awakeNow,
   FIRST_RETRY_PAUSE_MS,
   LONGEST_RETRY_PAUSE_MS,
+  PROMPT_READ_MS,
   sleep,
   startTimer,
   TOKENS_PATIENCE_MS,
+  WRITER_SILENCE_MS,
 } from "./timing.js";
 
 export class AnswerReader {
@@ -85,11 +87,18 @@ export class AnswerReader {
     const source = tokens ? tokenStream(stream, tokens) : stream;
     // A silent tail may be this page's fault, or its network's. Only a read that reaches the stream's
     // end, and finds nothing more of the turn, shows that the writer is silent.
+    // A writer stores a record every second, whatever its model does. After a slow read, as in a failover,
+    // it may not have had its chance, so it counts as dead after two prompt reads in a row that find none.
+    const silenceMs = tokens ? WRITER_SILENCE_MS : Infinity;
+    let stallsAt = awakeNow() + this.#stallMs;
+    let emptyReads = 0;
     for (let isLive = true; ; isLive = !isLive) {
       this.#signal.throwIfAborted();
       const attempt = new AbortController();
       const abort = () => attempt.abort();
-      const watch = () => startTimer(abort, isLive ? this.#stallMs : Infinity);
+      const watch = () =>
+        startTimer(abort, isLive ? Math.min(stallsAt - awakeNow(), silenceMs) : Infinity);
+      const begunAt = awakeNow();
       const options = { from: this.#from, signal: attempt.signal };
       let hasNews = false;
       let stopWatching = watch();
@@ -103,16 +112,20 @@ export class AnswerReader {
           this.#from = nextOffset;
           if (!tokens && !(isChatRecord(value) && value.turn === turn)) continue;
           if (value.done) return "done";
-          if (!value.chunk) continue;
-          hasNews = true;
+          if (value.chunk) stallsAt = awakeNow() + this.#stallMs;
+          emptyReads = 0;
           stopWatching();
           stopWatching = watch();
+          if (!value.chunk) continue;
+          hasNews = true;
           this.#given.push(withoutBigInts(value.chunk));
           // The SDK keeps a chunk of data as a part, and changes it.
           yield { ...value.chunk };
         }
         if (isLive) return "closed";
-        if (!hasNews) return "silent";
+        const isEmpty = this.#from === options.from && awakeNow() - begunAt < PROMPT_READ_MS;
+        emptyReads = isEmpty ? emptyReads + 1 : 0;
+        if (emptyReads === 2 || (!hasNews && awakeNow() >= stallsAt)) return "silent";
       } catch (error) {
         if (tokens && hasCode(error, "not_found", "lost")) return "missing";
         if (!attempt.signal.aborted) throw error;

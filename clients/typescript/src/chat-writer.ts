@@ -149,7 +149,7 @@ class TurnWriter {
     this.#chunks.length = this.#storedChunks;
     try {
       const { turn, isOvertaken } = await this.address;
-      if (!isOvertaken) await this.#storeInChat(turn);
+      if (!isOvertaken) await this.#showingLife(this.#storeInChat(turn));
       if (signal.aborted && !isStop(signal.reason)) throw signal.reason;
     } catch (error) {
       // Pages wait for the end of the tokens, whose producer may have halted.
@@ -231,6 +231,14 @@ class TurnWriter {
     // In Node.js, only the model is to keep the process alive.
     (timer as { unref?(): void }).unref?.();
     return () => clearInterval(timer);
+  }
+
+  /** Pages take a silent writer for dead, and the chat's stream may be failing over while the tokens' is well. */
+  async #showingLife(work: Promise<void>): Promise<void> {
+    const beat = () =>
+      this.#tokenProducer.append(this.#tokenStream, {}, { sequence: this.#inTokens });
+    const timer = setInterval(() => beat().catch(() => {}), ANSWER_CHECK_EVERY_MS);
+    await work.finally(() => clearInterval(timer));
   }
 
   /** Keeps a chat with a TTL from expiring while its answer goes elsewhere. Returns whether it has been deleted. */

@@ -43,8 +43,12 @@ export const FIRST_HANDOVER_PAUSE_MS = 2000;
 export const HANDOVER_CHECK_MS = 50;
 /** How long a worker that has died keeps its streams by default. It outlasts a failover. */
 export const DEFAULT_LEASE_SECONDS = 15;
-/** How long a page waits for an answer's next chunk, by default, before it gives up on its writer. */
+/** How long a page waits for an answer's next chunk, by default, before it gives up on its model. */
 export const DEFAULT_STALL_MS = 300_000;
+/** How long a page waits for any sign of an answer's writer, before it reads to make sure. Twice is its death. */
+export const WRITER_SILENCE_MS = 4000;
+/** A read that takes longer may have waited for a failover. */
+export const PROMPT_READ_MS = 1000;
 /** How long a page waits for a turn's token stream to appear, before it takes that to have expired. */
 export const TOKENS_PATIENCE_MS = 10_000;
 /** How long an answer's tokens outlast their last reader by default. Only a dead writer's are needed for long. */

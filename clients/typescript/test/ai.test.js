@@ -523,13 +523,43 @@ test("the AI SDK", { timeout: 180_000 }, async (t) => {
     assert.deepEqual(metadata, [{ order: 2 ** 60 }, undefined, { cost: null }]);
   });
 
-  await t.test("a page does not wait for ever for a writer that has died", async () => {
+  await t.test("a page does not wait for ever for a model that is stuck", async () => {
     answers.push(say("half", () => new Promise(() => {})));
     const chat = await open("abandoned", { stallMs: 500 });
     await chat.sendMessage({ text: "Q" });
     assert.equal(chat.error.message, "The answer's writer has stopped.");
     await chat.transport.stop("abandoned");
     await outcomes.at(-1);
+  });
+
+  await t.test("a page tells a writer that has died from a model that is silent", async () => {
+    let isDead = false;
+    const mortal = (url, init) => (isDead ? Promise.reject(new TypeError()) : fetch(url, init));
+    const client = new Freshet({ url: cluster.urls, token: cluster.token(), fetch: mortal });
+    let goOn;
+    const rest = new Promise((resolve) => (goOn = resolve));
+    const dyingRoute = async (_, { body }) => {
+      const { response, stored } = await storeAnswer({
+        producer: client.producer({ create: true }),
+        stream: "chats/died",
+        message: JSON.parse(body).messages.at(-1),
+        answer: () => say("half", () => rest),
+      });
+      outcomes.push(stored.catch((error) => error));
+      return response;
+    };
+    answers.push(say("half", () => rest));
+    const [died, alive] = [await open("died", { fetch: dyingRoute }), await open("thinking")];
+    const [failed, finished] = [died, alive].map((it) => it.sendMessage({ text: "Q" }));
+    await until(() => died.texts[1] === "half" && alive.texts[1] === "half");
+    await sleep(3000);
+    isDead = true;
+    await failed;
+    assert.equal(died.error.message, "The answer's writer has stopped.");
+    isDead = false;
+    goOn(" and the rest");
+    await finished;
+    assert.deepEqual([alive.error, alive.texts], [undefined, ["Q", "half and the rest"]]);
   });
 
   const never = () => new Promise(() => {});
