@@ -26,6 +26,8 @@ client's patience, and paused producers to repair the order that its own queues 
 The old listener signed for every client in its turn, and in a storm each had left by then. A handshake's first read now waits in a line of its own. The door polls its sockets between signatures, so it drops a client that has hung up
 before it signs. After 250 ms of backlog the newest go first.
 
+The review's case was 4,000 devices, RSA-4096 and one core, of which few or none were back a minute after a restart. Now 2,232 had their record after 10 s, and all after 20 (one run).
+
 ## Storms of retries
 
 **"Always read" was not enough.** With the queue in place, clients that give up after 3 s still got no acknowledgements at all. Their backlog of 800,000 came again every 3.6 s, and decoding and cancelling one request cost 5 to 7 µs.
@@ -40,6 +42,24 @@ One node on one core, with a capacity of about 65,000 appends a second, was offe
 |---|---|---|
 | The queue alone, offered 100,000 | 0 | Never |
 | With storms ended | 40,000 | 18 s |
+| Also not reading after a turn that refused for memory, offered 180,000 | 51,000 | Not measured |
+
+## What must not get worse
+
+These ran in turn on four cores of a machine that was compiling, so differences of a tenth are noise.
+
+| | Before | The door |
+|---|---|---|
+| Delivery p99 at 200 appends a second, on a store without latency. Two runs | 46 to 47 ms | 45 to 46 |
+| A node's memory with 16,000 waiting SSE readers: HTTP/2; HTTP/1.1. One run | 115; 187 MiB | 96; 120 |
+| The lab's bytes for one such reader, which leave out what the allocator had kept | 3,724; 1,944 | 2,539; **3,667** |
+| A warm replay of 64 KB records at their owner. Two runs | 1.4 to 2.0 GB/s | 1.8 to 2.5 |
+| A batched append with its delivery, at 60,000 a second. Six runs | 11.9 to 14.7 µs | 12.4 to 14.0 |
+
+The door does not show in the batched path's profile, and has gained nothing there. In three pairs of runs against 0.3.0 that path's p99 was 25 to 60 ms worse, and in two pairs against the door's parent it was within 11 ms. That is not traced.
+
+**Tried, and removed: a turn that reads for as long as the rest of its thread's round took** (`5a637d06`). After a restart of all, some connections had stayed unread for seconds, and their producers' later appends got 409.
+The first pair of runs had a longest wait of 22 s without it and 13 s with it, and the second pair had 13 and 23. So the case has two modes, which are not traced. Patient clients' goodput fell from 53,000 to 38,000 in one run, and the test of bug 260 failed.
 
 ## What was deleted
 
