@@ -7,13 +7,14 @@ The review of `68a9f1c4` showed five ways to miss that: bugs 543, 544, 552, 553 
 
 `testing/clients/balancer-faults.test.js` has three nodes with tokens, and plain clients that keep their connections and have no timeouts, beside the TypeScript client.
 Each cell is the longest time between two services of any client, in seconds, of which 0.4 is the client's own pause. The files of 0.3.0 ran once, and the new ones two to four times, on a busy machine.
+With the door, nine more runs each of the pause and the cut had no wait over 8.3 s.
 
 | | Kill | Pause | Cut | Stop |
 |---|---|---|---|---|
 | HAProxy, before | 1.1 | Over 13 | Over 13 | 1.4 |
 | HAProxy | 1.0 to 1.6 | 6.1 to 6.5 | 2.8 to 5.7 | 1.2 to 1.4 |
 | nginx, before | 1.1 | Over 13 | Over 13 | 1.4 |
-| nginx | 1.0 to 1.6 | 7.8 to 8.0 | 7.3 to 7.8 | 1.3 to 1.4 |
+| nginx | 1.0 to 1.6 | 7.8 to 8.1 | 7.3 to 7.8 | 1.3 to 1.4 |
 | A balancer of connections, before | 2.3 | | Over 13 | 1.3, with failed appends |
 | A balancer of connections | 2.2 to 2.7 | Not promised | 7.9 to 8.0 | 1.3, with none |
 

@@ -25,6 +25,8 @@ It now resends only up to the first append in flight, as the other two clients a
 | After | 218; 196; 106 |
 
 All processes shared three cores of a busy machine, where 5.7 s of the nodes' CPU for each GB allows little more. **That does not show the threefold gain that was wanted,** and one run was worse.
-The first refusals are 429s for memory, after 0.7 s in the queue. Which pool gives them was not traced. Their retries pause at random, which makes new gaps. Measure again on free cores, with the door.
+The first refusals are 429s for memory, after 0.7 s in the queue. Which pool gives them was not traced. Their retries pause at random, which makes new gaps.
+
+With the door and three writers, the same cores gave 163, 169 and 200, or 44 and 151 while other tests shared them. Measure again on free cores.
 
 `bench large` divided its 512 MiB by the streams, though the producers of one client share a buffer. It now divides by the clients.
