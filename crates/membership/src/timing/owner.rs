@@ -150,6 +150,8 @@ pub const UPLOAD_PROOF_PATIENCE: Duration = Duration::from_millis(500);
 /// For how long, in all, a replay waits for the listings of the runs that it cannot hold in memory. After that,
 /// only its commit waits.
 pub const REPLAY_PROOF_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a replay's runs stay in memory after their commit, for the calls that were decided before it.
+pub const HELD_RUNS_LINGER: Duration = Duration::from_secs(2);
 /// A handoff closes its shards only after a listing has come within this time.
 pub const HANDOFF_TRIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How much longer than usual closed shards wait for the proof of their last checkpoint. After that, their

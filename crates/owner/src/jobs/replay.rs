@@ -13,7 +13,9 @@ use freshet_core::stream::Entry;
 use freshet_core::{LogPosition, NodeEpoch, ObjectId};
 use freshet_host::{Instant, Task, ThreadPool};
 use freshet_membership::context::NodeContext;
-use freshet_membership::timing::owner::{REPLAY_PROOF_PATIENCE, UPLOAD_PROOF_PATIENCE};
+use freshet_membership::timing::owner::{
+    HELD_RUNS_LINGER, REPLAY_PROOF_PATIENCE, UPLOAD_PROOF_PATIENCE,
+};
 use freshet_meta::Commit;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Manifest, Run, Table};
@@ -74,6 +76,18 @@ impl ReplayedRuns {
             }
         }
         tables
+    }
+
+    /// Frees the held runs after their commit. The loads and reads that are queued by then still name them, and would
+    /// each ask the store for them in vain.
+    fn release_later(mut self, context: &NodeContext) {
+        self.0.retain(|range| matches!(range, ReplayedRange::Held(_)));
+        let (linger, run_reader) =
+            (context.host.sleep(HELD_RUNS_LINGER), context.run_reader.clone());
+        context.host.detach(async move {
+            linger.await;
+            run_reader.forget(self.tables(), |_| false);
+        });
     }
 
     /// A shard's committed `manifest`, followed by its runs among these.
@@ -281,7 +295,7 @@ impl WalReplayer {
             }
         });
         drop(guard);
-        context.run_reader.forget(held_tables, |_| false);
+        runs.release_later(context);
         position
     }
 }
