@@ -35,3 +35,60 @@ The writer's recovery waits for its replacement. That is what makes the rule sta
 | **A replacement for each 40% of the writer's CPU, as far as there were standbys** | Chosen. A writer at its intended load has one. |
 
 **The cost.** If a busy cluster's nodes do not all come back, the shards of the missing ones wait 3 s after the last join, or 5 s in all. No node is ready meanwhile, or a balancer would give the first all clients.
+
+## What each change gains
+
+The same four nodes are down for 3 s, and start one a second. The last is therefore away for 6 s whatever it does. Each figure is of one run, unless a row has several.
+
+| Build | Appends a second | All shards served, after the first start | Moves afterwards | The longest wait | Normal again |
+|---|---|---|---|---|---|
+| `dd8f31ab` | 72,000 | 2.8 s, on one node | 13 handoffs | 41 s, and growing | Never |
+| With replacements | 72,000 | 5.4 s | None | 31 s, and growing | Never |
+| `dd8f31ab`; with replacements | 40,000 | | | 24; 24 s, and growing | Never |
+| With the door too | 72,000 | 5.3 s | None | 25 s | After 22 s |
+| The same with 8 GiB, and clients spread as by a balancer | 72,000 | | | 22, 20 and 15 s | After 16 s to over 21 s |
+| That, with replayed runs kept after their commit | 72,000 | | | 14, 21 and 20 s | After 15 to 20 s |
+| The same with 2 GiB, before that last change | 30,000 | | | 10.8 s | After 8 s |
+
+**So the 10 s are missed.** Placement alone gained nothing while the HTTP server collapsed. The floor of the longest wait is the outage itself, 8.3 s, if the backlog is served oldest first.
+A node serves its shards 2.3 s after its own start: 1.0 s to join, 0.3 s until it hears of its shards, 0.6 s to fence while it replays, and 0.3 s for the marker.
+
+**What stands in the way** is the order in which 560,000 waiting requests are served. `Server-Timing` explains only 4 s of a typical wait of 9 s, of which about 3 s is `queue`, so we believe that the rest passes in sockets
+that have not been read. Successors on other connections then give up, with up to 78,000 answers of 409 a second. With 2 GiB the queue is full too, and its `Retry-After` leaves the nodes half idle beside the backlog.
+The profile is flat, and the core of the generator and the store was up to 93% busy.
+
+## Cold streams
+
+We had meant to load the active streams' heads in bulk. But their directories are already fetched in segments before the requests come: a million streams cost 790 GETs, and no function of a cold load
+was over 6% of the profile. Loading heads ahead would do the same work earlier, and for more streams.
+
+Appends still waited half a second for `load`, beside 3,000 tiny GETs. **A wrong guess** was that the prefetch passed over streams without a record. Its test passed without the change.
+`strace` then showed GETs of objects that no bucket has. A replay's runs are served from memory until their commit, and were dropped at that moment. The loads that were queued still named them, got 404, and began again.
+The runs now stay for two seconds more. In three alternating runs of each:
+
+| | Dropped at the commit | Kept |
+|---|---|---|
+| The mean `load` of the appends of the outage | 517, 514 and 562 ms | 4, 4 and 7 ms |
+| GETs of runs | 1,159, 1,875 and 1,046 | 182, 208 and 164 |
+
+Every failover of a busy writer gains this. It has no test, since a load never queues on the tests' paused clock.
+
+## A limited store
+
+Four writers took 60,000 appends a second in batches, to a million streams, and started 0.3 s apart. This was before the door.
+
+| The store | All shards served, after the first start | The backlog gone | Healthy nodes sealed |
+|---|---|---|---|
+| 900 GETs a second for each prefix, which is S3's 5,500 shared among 24 writers | 3.9 s, after 620 refusals | 9 s | 0 |
+| `log-normal:40-400`, and 60 MB/s for each request | 3.4 s | 9 s | 0 |
+
+All refusals that the logs name were under `log/`. A new ring also reads its keys back, at about 210 GETs a second for each writer. So from 26 writers on, a restart meets S3's limit for the length of a lap.
+
+## Tails
+
+The review's tails were 30 to 55 s late. That did not recur. On 80 machines all had [caught up after 11 s](where-the-time-goes.md), and on nine processes with 12,000 tails the delivery p99 stayed within a second of the
+acknowledgements'. So the cause is not known, and subscriptions are still made one by one. A load's JSON now has `tail_lag_ms` for each second.
+
+## Not done
+
+A WAL is still bounded by memory and by 5 s, and not by its replay. That would only help while the store is full ([bug 81](bug-81-failover-in-a-flood.md)), where every bound that was tried refuses the patient appends that other tests demand.

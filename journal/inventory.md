@@ -82,7 +82,7 @@ The verdicts are those of `68a9f1c4`. [The known issues](../docs/known-issues.md
 | u-4 | journal/bug-61, journal/promise-check | Open | Bug 61. Its journal has the floor, a failed attempt, and a test that the delay ends once the node is back. |
 | u-5 | journal/slow-partition | Open | Bug 294. Its seals are fixed. The late failover was reproduced on real nodes, and is a known issue without an expected failure. |
 | u-6 | journal/bug-70, journal/bug-71 | Open | Bugs 70 and 71. No new attempt was made. |
-| u-7 | journal/bug-189 | Open | Bug 189, now with an expected failure at 10 s. |
+| u-7 | journal/bug-189 | Fixed | Bug 189: a long WAL has only as many new owners as its load needs. |
 | u-8 | journal/bug-129 | Open | Bug 129's floor: ten round trips by count, where the system takes 16 to 28, and over 36 in a few seeds. Calls no longer time out in their queue. Served within about 4 s once the database is quick. |
 | u-9 | journal/bug-136 | Open | Bug 136's floor: the system takes the eight round trips that the protocol has, and a test bounds them. |
 | u-10 | docs/benchmarks, journal/the-target-on-many-machines | Open | Neither reproduced nor ruled out: that load needs dozens of machines, and one shared machine was at hand. |
