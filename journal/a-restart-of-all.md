@@ -29,12 +29,14 @@ The writer's recovery waits for its replacement. That is what makes the rule sta
 |---|---|
 | Recover at once, and place the free shards later | The commit removes the writer and its heartbeat. A backup coordinator that joined later knew of no reason to wait. |
 | Each node takes its own predecessor's shards, with no coordinator | Addresses change in many deployments, and two nodes could claim one WAL. |
-| Let small clusters wait always | A quiet cluster would wait 3 s for nothing whenever a node stays away. Under 1,000 requests a second nobody waits. |
+| Let small clusters wait always | A quiet cluster would wait 2 s for nothing whenever a node stays away. Under 1,000 requests a second nobody waits. |
 | One replacement, always | The least reading and no moves. But a replacement has only its writer's slack for the backlog. [On 80 machines](where-the-time-goes.md) the writers' threads were 78% busy, and 78 new owners needed 4 s for it. |
 | Spread over four times the writers, as before | The quickest backlog, but each WAL is read up to eight times. Going back to 23 writers took 105 handoffs and 90 s, at up to 7,400 PUTs a second. |
 | **A replacement for each 40% of the writer's CPU, as far as there were standbys** | Chosen. A writer at its intended load has one. |
 
-**The cost.** If a busy cluster's nodes do not all come back, the shards of the missing ones wait 3 s after the last join, or 5 s in all. No node is ready meanwhile, or a balancer would give the first all clients.
+**The cost.** If a busy cluster's nodes do not all come back, the shards of the missing ones wait 2 s after the last join, or 5 s in all. No node is ready meanwhile, or a balancer would give the first all clients.
+At first it was 3 s, and the recoveries began only then. One small simulated node that replaces thirty took 8.2 to 10.0 s to serve a read of every stream, and failed its test in one seed.
+With 2 s, and with a replay's runs kept in memory after their commit, the same 24 seeds take 5.4 to 7.4 s. We did not time the two changes apart.
 
 ## What each change gains
 

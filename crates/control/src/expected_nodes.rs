@@ -14,6 +14,7 @@ use freshet_core::cluster::writers::FAILOVER_SPREAD;
 use freshet_core::cluster::{ClusterMap, Heartbeats};
 use freshet_core::timing::{NEXT_RESTART_EXPECTED_WITHIN, RESTARTS_EXPECTED_WITHIN};
 use freshet_host::Instant;
+use freshet_membership::timing::control::NEXT_REPLACEMENT_EXPECTED_WITHIN;
 use parking_lot::Mutex;
 
 /// About how many shards the balancer leaves a writer with.
@@ -73,7 +74,7 @@ impl ExpectedNodes {
         let size = self.0.lock();
         let is_early = |start: Instant| {
             now - start < RESTARTS_EXPECTED_WITHIN
-                && now - start.max(size.last_join.1) < NEXT_RESTART_EXPECTED_WITHIN
+                && now - start.max(size.last_join.1) < NEXT_REPLACEMENT_EXPECTED_WITHIN
         };
         match size.first_read.is_some_and(is_early) {
             true => size.stopped.without_replacements(map),
