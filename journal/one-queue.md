@@ -41,7 +41,7 @@ a call waits before it is decoded.
 
 ## Holding connections back
 
-`chaos bursts --size small` refused 46 stock appends for memory, where 0.3.0 left them in their sockets. So the commit "Try holding busy connections back while the queue is nearly full" stopped reading a connection with
+`chaos bursts --size small` refused 46 stock appends for memory, where 0.3.0 left them in their sockets. So `698267e9` stopped reading a connection with
 over 64 requests in the queue once the pool was 5/8 full, and read such connections again one by one.
 
 With five appends in flight over a pool of connections, goodput fell from 43,000 a second to 4,400, and did not come back. Predecessors lay in unread sockets, while their successors filled the window and ended in 409.
@@ -49,16 +49,24 @@ That is the old collapse, so the next commit removed it. It might do for produce
 
 ## Measurements
 
-One node of one thread, with `--memory 2GiB` and tokens, took 25,000, 55,000, 150,000 and again 25,000 single appends a second over HTTP/2, for 3, 8, 16 and 24 s. Each row is one run, on a machine that was busy with builds,
-where the node's capacity wandered between 36,000 and 75,000. No answer was wrong.
+One node of one thread, with `--memory 2GiB` and tokens, was offered 30,000, 90,000, 240,000 and again 30,000 single appends a second over HTTP/2, for 3, 8, 16 and 24 s. The first rate took 44 to 55% of its core, so its capacity is
+about 60,000, where that of `68a9f1c4` is about 35,000. These are three alternating runs on a quiet machine, each counted in the second half of its step. No answer was wrong.
 
-| Clients | Acknowledged a second at 150,000 | Refused a second | Normal again after |
-|---|---|---|---|
-| Five in flight, on fixed connections | 29,400 | 26,300 | 15 s |
-| Five in flight, on a growing pool | 43,600. Another run had 20,600, in a jump from rest, under a profiler. | 22,000 | 11 s |
-| Deep pipelines | 36,700 | 43,300 | 12 s |
-| Giving up after 3 s, and ignoring `Retry-After` | 44,200 | 22,200, and 353,000 unread | The backlog was gone after 24 s. |
-| Batches, offered 450,000 | 171,700 | 0 | 11 s |
+| Clients | Commit | Thousands acknowledged a second at 90,000 | At 240,000 | Normal again after |
+|---|---|---|---|---|
+| Five in flight, on a growing pool | `68a9f1c4` | 37; 32; 39 | 5.1; 5.0; 6.0 | Not within 24 s |
+| | `0860d8cb` | **45; 45; 41** | 51; 54; 59 | 13; 13; 12 s |
+| Deep pipelines | `68a9f1c4` | 35; 27; 37 | 0.4; 2.4; 0.3 | Not within 24 s |
+| | `0860d8cb` | **49; 38; 51** | 68; 62; 63 | 16; 12; 10 s |
+| Giving up after 3 s, and ignoring `Retry-After` | `68a9f1c4` | 17; 10; 14 | 4.0; 6.9; 5.4 | Not within 24 s |
+| | `0860d8cb` | 34; 39; **29** | 46; 51; 48 | 18; 16; 16 s |
+
+The first seconds of an overload are the worst, while the queue's memory is new and `Retry-After` is still short. Patient clients got 9,000 to 33,000 refusals a second, where `68a9f1c4` gave them none.
+
+Batches were run once, on a busy machine. Offered 450,000 items a second, the node stored 190,000, refused none, and was normal again after 11 s. It had stored 130,000 before they stopped being refused.
+
+After a restart of four nodes, 560,000 requests came at once. Some connections then stayed unread for over 6 s, and their successors got 409. With 2 GiB, `Retry-After` reached 10 s, and left nodes half idle beside a backlog.
+Spacing the returns at the rate of service might mend the second.
 
 **What stands in the way.** Beyond the queue's memory, a refusal costs a third of an append, and a `Retry-After` of 10 s cannot make them rarer than a tenth of the backlog a second. A request that has waited 3 s is also
 in no cache any more. Both want a smaller entry: it is about 1 KB now, of which `OpenRequest` is half.

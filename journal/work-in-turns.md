@@ -41,6 +41,18 @@ That needs a model first: tail links, handoffs and updates that a full link drop
 
 ## Measurements
 
-Row 2 of the benchmarks took 36 and 39 µs in two runs, with one thread for each node, on a machine that was busy with builds.
+These are three alternating runs on a quiet machine of 32 cores, with the commands of row 2 in docs/benchmarks.md. The three loads ran side by side, each on cores of its own. Both sides had three writers and 151 to 156 PUTs a second.
 
-The profile is flat. `memmove` has 7%, from two dozen callers, HPACK's Huffman decoder 3%, and the turn's own functions about 8%, mostly as cache misses on a request that was last touched 130 ms before.
+| µs for an append and its delivery | `68a9f1c4` | `0860d8cb` | Ratio of the medians | Wanted |
+|---|---|---|---|---|
+| HTTP/2 and SSE | 84.1; 87.5; 80.6 | 52.8; 56.1; 54.9 | **0.65** | 0.5 |
+| HTTP/2 and long-polls | 137.2; 139.0; 134.6 | 79.5; 80.4; 83.5 | **0.59** | 0.55 |
+| HTTP/1.1 and SSE, 15,000 a second | 132.7; 135.9; 128.8 | 111.2; 108.8; 107.5 | **0.82** | 0.65 |
+
+**All three miss.** The delivery's p99 was 177 to 184 ms, against 180 to 207. The gains of the single changes were not measured apart.
+
+**What stands in the way** seems to be the cost of a thread that is only partly busy, and not that of a request. On a machine that was busy with builds, with one thread for each node, the first load took 36 and 39 µs.
+At half of that rate it took 60, against 87. So each node of one thread spends about 0.2 core whatever its load, presumably on ticks, wake-ups and small packets. That has not been profiled on a quiet machine.
+Try first a tick that lengthens while turns are small, and fewer doors than threads while the load is low.
+
+At 36 µs the profile is flat. `memmove` has 7%, from two dozen callers, HPACK's Huffman decoder had 3%, and the turn's own functions have about 8%.
