@@ -61,6 +61,12 @@ The door does not show in the batched path's profile, and has gained nothing the
 **Tried, and removed: a turn that reads for as long as the rest of its thread's round took** (`5a637d06`). After a restart of all, some connections had stayed unread for seconds, and their producers' later appends got 409.
 The first pair of runs had a longest wait of 22 s without it and 13 s with it, and the second pair had 13 and 23. So the case has two modes, which are not traced. Patient clients' goodput fell from 53,000 to 38,000 in one run, and the test of bug 260 failed.
 
+## Found by the first trial
+
+- At shutdown a door ended with its last connection, and left its tickets in the shared queue. 29,375 appends of the other door then got no answer. All doors now take turns until the port is dropped.
+- A client that read 8 kB a second was cut as stalled, since the kernel reports room only once a third of the socket's buffer is free. The connection's timer now tries a write first.
+- A test on a starved machine lost an HTTP/2 connection while one of its responses was evicted. By reading, the cause was a rule from the old transport: memory that an eviction had not freed within 250 ms cost the whole connection. At the door a reset always frees it, so the rule is gone.
+
 ## What was deleted
 
 `receive_queue`, `frame_counter`, `frame_filter`, `gap_wait`, `producer_turn`, `socket`, the executor, the producers' pauses, the order of waiters for memory, and the scheduler's *smallest first* and *newest first*.

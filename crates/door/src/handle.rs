@@ -10,7 +10,6 @@ use tokio::sync::oneshot;
 use tokio_util::sync::WaitForCancellationFuture;
 
 use crate::mailbox::{ConnectionStatus, Order};
-use crate::timing::EVICTION_GRACE;
 use crate::{Body, BodyError, RequestId};
 
 /// The bytes that a transfer must move to count as progress, so that a trickle (slowloris) does not
@@ -94,8 +93,7 @@ pub struct EvictableMemory {
     _registration: Registration,
 }
 
-/// How a request is ended to free its memory. If that has not worked within [`EVICTION_GRACE`], its
-/// connection is closed.
+/// How a request is ended to free its memory. Each way frees it whatever the client does, so its connection is spared.
 pub(crate) enum Eviction {
     RefuseUpload,
     Abort(AbortHandle),
@@ -108,7 +106,7 @@ struct Transfer {
     _counted: Option<MemoryPermit>,
     idle_since: Option<Instant>,
     moved_bytes: usize,
-    evicted_at: Option<Instant>,
+    is_evicted: bool,
 }
 
 fn count_transfer(memory: &MemoryPermit) -> Option<MemoryPermit> {
@@ -126,7 +124,7 @@ impl EvictableMemory {
     ) -> Arc<Self> {
         let _counted = count_transfer(&memory);
         let state =
-            Transfer { memory, _counted, idle_since: None, moved_bytes: 0, evicted_at: None };
+            Transfer { memory, _counted, idle_since: None, moved_bytes: 0, is_evicted: false };
         Arc::new_cyclic(|this: &Weak<Self>| {
             let _registration = pool.register(this.clone());
             Self { request, eviction, state: state.into(), _registration }
@@ -180,10 +178,8 @@ impl Holder for EvictableMemory {
 
     fn evict(&self) {
         let RequestHandle { connection, request } = &self.request;
-        let now = connection.mailbox.admission.host.now();
-        let evicted_at = *self.state.lock().evicted_at.get_or_insert(now);
-        if now - evicted_at >= EVICTION_GRACE {
-            return connection.evict();
+        if std::mem::replace(&mut self.state.lock().is_evicted, true) {
+            return;
         }
         freshet_metrics::count_eviction();
         match &self.eviction {

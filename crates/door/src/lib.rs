@@ -38,5 +38,5 @@ pub use application::Application;
 pub use door::{Door, PREPAID_BYTES};
 pub use handle::{EvictableMemory, RequestHandle};
 pub use port::Doors;
-pub use timing::{EVICTION_GRACE, SHUTDOWN_TIMEOUT, STALL_TIMEOUT, UPLOAD_TIMEOUT};
+pub use timing::{SHUTDOWN_TIMEOUT, STALL_TIMEOUT, UPLOAD_TIMEOUT};
 pub use values::{Arrival, Body, BodyError, HandlerResponse, Notice, RequestId, ResponseBody};

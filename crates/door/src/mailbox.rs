@@ -59,6 +59,8 @@ pub(crate) struct Mailbox {
     pub admission: Arc<Admission>,
     /// Each door has its own, so that its readers share no lock with another's.
     pub shutdown: CancellationToken,
+    /// Cancelled once the door has shut down, and its last connection has ended.
+    pub emptied: CancellationToken,
     /// The door's connections, with those that are on their way to it.
     pub connections: AtomicUsize,
     /// `None` once the port has been dropped. An order can refer to the mailbox, which would then never be freed.
@@ -72,6 +74,7 @@ impl Mailbox {
         Arc::new(Self {
             admission,
             shutdown: CancellationToken::new(),
+            emptied: CancellationToken::new(),
             connections: 0.into(),
             orders: Some(Vec::new()).into(),
             is_rung: false.into(),

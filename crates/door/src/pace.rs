@@ -25,7 +25,8 @@ const BUSY_WORK: u32 = 64;
 /// and a tick would only slow them down.
 const BUSY_OPEN_REQUESTS: usize = 128;
 
-/// Takes turns until the door has shut down.
+/// Takes turns until its port is dropped. A door without connections goes on, since its application may share work with
+/// those of other doors.
 pub(crate) async fn run(mut turns: Turns<impl Application>) {
     let mailbox = turns.door.mailbox.clone();
     let host = &mailbox.admission.host;
@@ -35,7 +36,7 @@ pub(crate) async fn run(mut turns: Turns<impl Application>) {
         let began = host.now();
         let work = turns.take_turn();
         if turns.door.is_over() {
-            return;
+            mailbox.emptied.cancel();
         }
         let is_busy =
             meter.count(work, turns.door.now()) && turns.door.open_requests() >= BUSY_OPEN_REQUESTS;

@@ -39,7 +39,7 @@ pub struct Doors {
     admission: Arc<Admission>,
     first_tenant: Tenant,
     doors: Vec<Arc<Mailbox>>,
-    tasks: Vec<Task<()>>,
+    _tasks: Vec<Task<()>>,
     accepted: AtomicUsize,
     _dismissals: Task<()>,
 }
@@ -67,7 +67,7 @@ impl Doors {
             first_tenant: first_tenant.expect("a port has a door"),
             admission,
             doors,
-            tasks,
+            _tasks: tasks,
             accepted: 0.into(),
         }
     }
@@ -122,7 +122,10 @@ impl Doors {
     /// Answers the requests in flight, and closes every connection.
     pub async fn shut_down(&mut self) {
         self.doors.iter().for_each(|door| door.post(Order::ShutDown));
-        if timeout(SHUTDOWN_TIMEOUT, join_all(self.tasks.drain(..))).await.is_err() {
+        if timeout(SHUTDOWN_TIMEOUT, join_all(self.doors.iter().map(|it| it.emptied.cancelled())))
+            .await
+            .is_err()
+        {
             let connections: usize = self.doors.iter().map(|it| it.connections.load(Relaxed)).sum();
             tracing::warn!(connections, "some clients did not finish in time");
         }

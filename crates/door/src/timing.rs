@@ -90,10 +90,6 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
 // Bodies.
 
-/// How long an evicted request has to release its memory before its whole connection is closed. If
-/// resetting the request has freed nothing by then, the client is not reading its socket.
-pub const EVICTION_GRACE: Duration = Duration::from_millis(250);
-
 /// How often the progress of a connection's blocked responses is measured, if it has many.
 pub const MEASURE_PROGRESS_EVERY: Duration = Duration::from_millis(100);
 

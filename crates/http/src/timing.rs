@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_admission::Patience;
-use freshet_door::{EVICTION_GRACE, SHUTDOWN_TIMEOUT, STALL_TIMEOUT};
+use freshet_door::{SHUTDOWN_TIMEOUT, STALL_TIMEOUT};
 
 // Tokens and tenants.
 
@@ -257,8 +257,6 @@ const _: () = assert!(LONG_POLL_TIMEOUT.as_millis() < STALL_TIMEOUT.as_millis())
 // A request that queues for as long as it may is refused before a timeout ends it.
 const _: () = assert!(PATIENT_MAX_WAIT_MS < PATIENT_FROM_S as u128 * 1000);
 const _: () = assert!(PATIENT_MAX_WAIT_MS < SHUTDOWN_TIMEOUT.as_millis());
-// A new tail outwaits an eviction, even one that has to close a connection.
-const _: () = assert!(EVICTION_GRACE.as_millis() < TAIL_MEMORY_WAIT.as_millis());
 
 /// How long a batch tail waits for memory at the low priority of reading ahead, before it competes with responses.
 pub const READ_AHEAD_WAIT: Duration = Duration::from_millis(100);

@@ -358,6 +358,12 @@ impl Door {
 
     /// Handles the connection's one timer, which fires at least as often as a connection may stall.
     pub(super) fn check_connection(&mut self, index: u32) {
+        // The kernel reports a full socket only once a third of its buffer is free, which can take a slow reader minutes.
+        if self.connections[index as usize].full_since.take().is_some() {
+            self.connections[index as usize].write(TURN_WRITE_BYTES, self.now);
+            self.measure_progress(index);
+            self.touch(index);
+        }
         let (connection, now) = (&mut *self.connections[index as usize], self.now);
         let is_kept = connection.status.has_keepers() && !self.is_shutting_down;
         let is_live = connection.live_responses > 0 || is_kept;

@@ -131,3 +131,18 @@ async fn a_connection_is_read_though_its_tenant_has_no_memory_for_requests() {
         rig.send(format!("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n{settings}{ping}")).await;
     timeout(MOMENT, read_through(&mut client, "anybody?")).await.unwrap();
 }
+
+/// The applications of a port share a queue, which a door that had left would wedge.
+#[tokio::test(start_paused = true)]
+async fn at_shutdown_a_door_without_connections_takes_turns_for_as_long_as_another_has_some() {
+    let mut rig = Rig::new(PLENTY);
+    let (_client, seen) = (rig.send("GET /two HTTP/1.1\r\n\r\n").await, rig.seen.clone());
+    let wake_both = async {
+        sleep(5 * SECOND).await;
+        seen.lock().turns = 0;
+        seen.lock().wakers.iter().for_each(|it| it.wake_by_ref());
+        sleep(MOMENT).await;
+        assert_eq!(seen.lock().turns, 2);
+    };
+    tokio::join!(rig.port.shut_down(), wake_both);
+}

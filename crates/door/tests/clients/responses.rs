@@ -153,3 +153,15 @@ async fn what_is_kept_for_a_client_outlasts_its_response_until_it_closes() {
     sleep(MOMENT).await;
     assert_eq!(rig.admission.requests.memory().used(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_eviction_that_takes_long_to_free_its_memory_spares_the_connection() {
+    let rig = Rig::new(SCARCE);
+    let client = rig.http2(1024).await;
+    let held = client.get("/held").await.unwrap();
+    sleep(MOMENT).await;
+    let other = Tenant::from_hash(1);
+    rig.admission.responses.take(other, 1, priority::READ_AHEAD).await.unwrap();
+    assert!(held.await.is_err());
+    assert_eq!(client.get("/").await.unwrap().await.unwrap().status(), 204);
+}

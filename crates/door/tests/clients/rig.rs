@@ -1,7 +1,7 @@
 //! A port with a small application, and clients for it.
 
 use std::sync::Arc;
-use std::task::Context;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub const MOMENT: Duration = Duration::from_millis(10);
 pub struct Seen {
     pub notices: Vec<Notice>,
     pub bodies: usize,
+    pub turns: usize,
+    pub wakers: Vec<Waker>,
     pub was_kept_away: bool,
     behind_for: Option<RequestId>,
 }
@@ -96,8 +98,13 @@ impl Application for TestApplication {
         door.respond(request, &ResponseHead::new(status_for(&body)), &[]);
     }
 
-    fn end_turn(&mut self, door: &mut Door, _: &mut Context<'_>) {
-        if self.0.lock().behind_for.is_some_and(|it| door.is_open(it)) {
+    fn end_turn(&mut self, door: &mut Door, context: &mut Context<'_>) {
+        let mut seen = self.0.lock();
+        seen.turns += 1;
+        if !seen.wakers.iter().any(|it| it.will_wake(context.waker())) {
+            seen.wakers.push(context.waker().clone());
+        }
+        if seen.behind_for.is_some_and(|it| door.is_open(it)) {
             door.hurry();
         }
     }
@@ -124,6 +131,7 @@ impl Application for TestApplication {
 /// | `/large` | Ten times the budget, once the pool has room |
 /// | `/two` | Two pieces, ten seconds apart |
 /// | `/flood` | Pieces of the budget's size without end |
+/// | `/held` | None, and fills the pool for responses for two seconds, even if it is evicted |
 /// | `/kept` | One piece, and keeps something until the connection closes |
 /// | Any other | 204 |
 async fn handle(path: String, request: RequestHandle) -> HandlerResponse {
@@ -151,6 +159,12 @@ async fn handle(path: String, request: RequestHandle) -> HandlerResponse {
         "/flood" => {
             body =
                 ResponseBody::Streaming(stream::repeat(Bytes::from(vec![0; BUDGET_BYTES])).boxed())
+        }
+        "/held" => {
+            let pool = &request.admission().responses;
+            let memory = request.hold(pool, pool.charge(Tenant::DEFAULT, BUDGET_BYTES));
+            tokio::spawn(sleep(2 * SECOND).map(|()| drop(memory)));
+            std::future::pending().await
         }
         "/kept" => {
             let kept = request.admission().requests.charge(Tenant::DEFAULT, 1);
