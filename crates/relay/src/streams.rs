@@ -21,6 +21,7 @@ use freshet_peer::wire::CallKind;
 use futures::future::try_join_all;
 
 use crate::calls::{AnswerInbox, SubmittedCalls, UnsentCall};
+use crate::view::page_of_view;
 use crate::{CallFuture, Erasure, FanOut, Feed, OrderedCalls, Relay, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
@@ -122,7 +123,7 @@ impl<'a> Streams<'a> {
         view: View,
     ) -> Result<PageOfView, ViewError> {
         let hides_log = !names.prefix.starts_with(StreamName::SYSTEM_PREFIX);
-        let mut page = self.relay.lists.view(self.requester, names, limit, view).await?;
+        let mut page = page_of_view(&self.relay.lists, self.requester, names, limit, view).await?;
         page.streams.retain(|it| !(hides_log && it.listed.name.as_str() == erasure_log::NAME));
         Ok(page)
     }

@@ -87,6 +87,14 @@ fn a_restored_command_log_that_grows_back_is_still_refused() {
 }
 
 #[test]
+fn a_restored_database_does_not_make_a_stale_node_refuse_a_feeds_position() {
+    holds(100, |plan| {
+        (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_secs(5));
+        (plan.blows, plan.blow_every_ms, plan.feeds) = (vec![Pause, CutFromDatabase], 800, 3);
+    });
+}
+
+#[test]
 fn a_join_that_the_database_has_forgotten_shares_no_epoch() {
     holds(100, |plan| {
         (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_millis(500));

@@ -24,7 +24,7 @@ use siphasher::sip::SipHasher13;
 use super::retry_after::RetryAfter;
 use crate::timing::{GATHER_RETRIES_FOR, KEEP_PLACE_FOR, OWNER_STALLED_AFTER, OWNER_WINDOW_WAIT};
 
-/// The [cost](freshet_admission::cost) of the requests that a door begins in one turn. The thread's other tasks then
+/// The [cost] of the requests that a door begins in one turn. The thread's other tasks then
 /// do the rest of their work, so requests begin only as fast as the node finishes them.
 pub const COST_PER_TURN: u32 = 6400;
 /// The window at one owner, for each request thread. It is what a thread can begin in two slow writes to the store.

@@ -123,10 +123,11 @@ impl BucketClaims {
         self.nonces.lock().clone()
     }
 
-    /// Whether `incarnation` of the database has the last claim that this node knows of. Any other
-    /// may have been restored from a backup, and has not been checked against the bucket.
-    pub fn is_granted_to(&self, incarnation: Incarnation) -> bool {
-        self.pairing.lock().claim.incarnation == incarnation
+    /// Whether `incarnation` of the database has the last claim that this node knows of, and that claim's lease
+    /// holds. Any other may have been restored from a backup, and has not been checked against the bucket.
+    pub async fn is_held_by(&self, incarnation: Incarnation) -> bool {
+        let is_granted = self.pairing.lock().claim.incarnation == incarnation;
+        is_granted && self.lease.holds().await
     }
 
     fn remember(&self, pairing: &Pairing) {

@@ -107,9 +107,7 @@ impl ReadBarrier {
             let claims = &self.context.claims;
             match self.context.map_watcher.current().await {
                 Some((map, _)) if !map.is_live(self.epoch) => return,
-                Some((_, incarnation))
-                    if claims.is_granted_to(incarnation) && claims.lease.holds().await =>
-                {
+                Some((_, incarnation)) if claims.is_held_by(incarnation).await => {
                     let now = self.context.host.now();
                     for (mut responder, outcome) in answers {
                         responder.waits.count_until(now);

@@ -81,14 +81,18 @@ impl FeedClient {
     }
 
     async fn judge_history(&self, history: &SeenHistory) -> Result<(), FeedError> {
-        let NodeContext { host, map_watcher, .. } = &*self.context;
+        let NodeContext { host, map_watcher, claims, .. } = &*self.context;
         let mut is_map_current = false;
         loop {
             let seen = map_watcher.peek(|map| map.position);
             let is_running = |&owner: &NodeEpoch| self.calls.pool.ready_link(owner).is_some();
             match history.status(&self.context.map(), self.calls.pool.table.own_epoch()) {
                 HistoryStatus::BeyondMap if !is_map_current => {
-                    is_map_current = map_watcher.current().await.is_some();
+                    // A database that has been rolled back answers too, and knows no more than the map.
+                    is_map_current = match map_watcher.current().await {
+                        Some((_, incarnation)) => claims.is_held_by(incarnation).await,
+                        None => false,
+                    };
                     if !is_map_current {
                         host.sleep(FEED_CHECK_INTERVAL).await;
                     }

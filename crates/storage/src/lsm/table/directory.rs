@@ -394,7 +394,7 @@ mod tests {
             tailed: if has(9) { TailState::Now } else { TailState::No },
             producers,
             cohorts,
-            annotations: (number % 3 == 0).then(|| {
+            annotations: number.is_multiple_of(3).then(|| {
                 let meta = has(1).then(|| format!(r#"{{"n":{number}}}"#).parse().unwrap());
                 Box::new(Annotations { meta, snapshot: has(2).then_some(Seq(number)) })
             }),
