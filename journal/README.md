@@ -747,6 +747,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [A trial of the restores](trial-of-restores.md): an unfinished copy gave out claims, keys ignored snapshots, and a refused restore left its note.
 - [A trial of salts](trial-of-salts.md): real processes of both releases under faults, which found that the clients' offsets were refused by forks and backups.
 - [A trial of the upgrade from 0.3.0](trial-of-the-upgrade-from-0-3-0.md): clients' records through upgrades and outages show no loss, and version 2 asks former members again.
+- [A trial of one writer, restarts and upgrades](trial-of-writers-and-restarts.md): clients' records under faults show no lost append, but a newly joined node ends TTLs early.
 - [What earlier releases did not store](what-earlier-releases-did-not-store.md): the proofs behind the upgrade steps and assumptions that concern old data and old clients.
 - [Seeds at peak load](peak-seeds.md): why they failed by chance, and what gives them room.
 - [The cost of the fixes after 0.3.0](cost-of-the-fixes-after-0-3-0.md): latency and CPU stay within their ranges, and memory and requests rise by up to 3%.
