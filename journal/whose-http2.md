@@ -46,6 +46,17 @@ Many connections cost `h2` most. The likely cause is its memory, which each requ
 
 ## What it costs now
 
+The first load, against the release before the door, in alternating runs on another quiet machine of 32 cores. Both had three writers, and 285 to 297 PUTs a second.
+
+| | `68a9f1c4` | `06053055` |
+|---|---|---|
+| µs for an append and its delivery | 161.8; 162.5; 174.5 | 109.2; 116.7; 112.2 |
+| Delivery p99, ms | 195 to 201 | 192 to 194 |
+| MiB for each node | 295 to 322 | 183 to 205 |
+
+That is 0.69 by the medians, and 0.64 to **0.72** by pairs. The limit was 0.7, and **the aim of 0.5 is missed.** On three busy cores the two could not be told apart: 109 to 177 µs against 118 to 134, with three of the six runs seconds behind.
+`182455ba` took only 92 µs above. The two builds have not run on one machine, so that difference may be the machines' or a regression.
+
 A profile of the three nodes, with TLS and small clients on the busy machine, at `182455ba`:
 
 | Kernel | Framing | Huffman code | TLS | The rest of the door | All else |
