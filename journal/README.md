@@ -746,6 +746,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [A trial of tokens and expiry](trial-of-tokens-and-expiry.md): what faults, floods and mixed releases did to the lease and to TTLs, and verdicts on the replaced tests.
 - [A trial of the restores](trial-of-restores.md): an unfinished copy gave out claims, keys ignored snapshots, and a refused restore left its note.
 - [A trial of salts](trial-of-salts.md): real processes of both releases under faults, which found that the clients' offsets were refused by forks and backups.
+- [A trial of the door](trial-of-the-door.md): faults and odd clients lost no record, but a shutdown left appends unanswered, and slow readers were cut off.
 - [A trial of the upgrade from 0.3.0](trial-of-the-upgrade-from-0-3-0.md): clients' records through upgrades and outages show no loss, and version 2 asks former members again.
 - [A trial of one writer, restarts and upgrades](trial-of-writers-and-restarts.md): clients' records under faults show no lost append, but a newly joined node ends TTLs early.
 - [What earlier releases did not store](what-earlier-releases-did-not-store.md): the proofs behind the upgrade steps and assumptions that concern old data and old clients.
