@@ -38,6 +38,7 @@ A quiet link, and any link to an idle owner, still sends at once. No message cha
 
 **Packets fall by 30% and the owner's CPU by 7 to 17%, and an append takes about 2 ms longer.** Loopback's packets are cheap, so real ones should save more. The relays' CPU and their four wake-ups for each append did not change:
 those are the clients'. The last column shows that a starved owner still lost its gathering. After one empty interval it announces nothing for 32 cuts, and a relay predicted only eight. A thin link now predicts 48.
+With that, and with the new door, three later runs of the starved owner had 0.40, 0.38 and 0.50 packets. **Their p99 was worse: 370, 272 and 307 ms.** We did not separate the two changes.
 
 We had expected the starved owner to show the gain of the log's own thread, and it shows none. On one core, the kernel shares the time among all threads anyway. The gain comes where the request threads have long queues.
 That is one node with `--threads 2` near its capacity, at 20,000 appends a second with 12,000 tails:

@@ -10,6 +10,7 @@ writers. So these need the whole, on 80 machines:
 
 1. What do the slowest 1% of the appends wait for: CPU, packets, the store, the database, moves, or a few slow machines?
 2. In creating the streams and after a kill of all, when have half, 90% and all of the machines finished, and why are the last ones last?
+3. After the new door, the new rule for writers, [thin links](thin-links.md) and the replacements in a restart: does the same job keep its promises, also through a power loss and a pause?
 
 A cluster of seven small machines first rehearses the scripts.
 
