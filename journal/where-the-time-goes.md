@@ -81,3 +81,91 @@ The 23 stayed, and their 1,170 PUTs a second made the requests $16,000 a month. 
 **After the kill, the last streams waited behind the backlog.** The review's 106 s did not recur. This time 78 nodes each adopted about three shards, and worked off the backlog and 1.3 million cold streams in 4 s.
 Then the last streams' clients were in their timeouts and pauses: 160,000 appends had been given up after 3 s. The price came afterwards. Going back to 23 writers took 90 s and 105 handoffs, at up to 7,400 PUTs and
 12,000 GETs a second. It also gave twelve shards to a machine that had lost 1.2 cores. When the load then read all streams back, 66,000 reads got 503, and those that we looked up had waited for that machine.
+
+## At `afd8a101`
+
+This has the new door, [one rule for writers](one-rule-for-writers.md), [thin links](thin-links.md), and replacements in a restart. **The bill and the CPU fell, and the promised times do not hold.** Every answer was right.
+These were other machines, and their hosts withheld two and a half times as much from a standby. [The control](#the-control) separates the two causes.
+
+| Phase | Took | The limit, counted as above | Half; 90%; the last |
+|---|---|---|---|
+| Create 38 million streams | 88 s | 14 s | Of the generators: 83; 85; 88 s |
+| Create 2 million singly, and attach the tails | 20 s | 6 s | 18; 19; 20 s |
+| Steady load: from append to delivery | p50 237 ms, **p99 1,230** | 155 and 220 ms, since PUTs now begin every 40 ms | The generators' p99s: 1,170; 1,480; 1,570 ms |
+| A kill of all: from the start until all have joined | 2.8 s | | Of the nodes: 2.4; 2.7; 2.8 s |
+| Until the dead logs are fenced | 4.6 s | | 3.8; 4.3; 4.6 s |
+| Until the shards are served | 6.9 s | About 1.5 s | 4.7; 5.7; 6.9 s |
+| Until every tail has caught up | 41 s | | Of the generators: 37; 38; 41 s |
+| Until every stream is served | **43 s** | About 3 s | 38; 41; 43 s |
+
+| An append, in ms | All | `wal` | `relay` | `queue` | `hold`, `load` | Elsewhere in the node | Outside the node |
+|---|---|---|---|---|---|---|---|
+| The typical one | 234 | 190 | 29 | 0 | 0 | 1 | 14 |
+| At the 99th percentile | 874 | 591 | 204 | 2 | 37 | 4 | 36 |
+| The slowest 1% | 1,150 | 615 | 200 | 1 | 298 | 3 | 33 |
+
+| Share of a machine's four cores | Computing | Sending | Disk | Withheld by the host | Idle | What it waited for |
+|---|---|---|---|---|---|---|
+| Creating: 13 writers | 18% | 9% | 0 | 10% | 65% | Moves, and the slowest writer of each batch |
+| Creating: 66 standbys | 1% | 3% | 0 | 5% | 92% | Shards |
+| Steady: 18 writers | 24% | 29% | 0 | 13% | 34% | A core: the request threads ran for 0.73 s a second, and stood in the run queue for 0.58 |
+| Steady: 62 standbys | 11% | 19% | 0 | 20% | 50% | Requests |
+| The 30 s after the shards were served: 35 writers | 24% | 27% | 0 | 18% | 31% | A core, on the starved ones |
+| Steady: the generators | 19% | 26% | 0 | 17% | 38% | Their schedule: 0.8 ms late at the median, and 12 at p99 |
+| Steady: the store | 3% | 7% | 0 | 7% | 85% | Its own delays. A bare PUT took 159 ms at p99. |
+| Steady: PostgreSQL, of eight cores | 17% | 8% | 0 | 43% | 32% | Its host. A heartbeat's statement took 0.2 ms on average, and 60 at most. |
+
+The generators had less slack this time. Five of them added 60 to 70 ms at the median. The other 35 still had p99s of over a second.
+
+| | `dd8f31ab` | `afd8a101` |
+|---|---|---|
+| Writers; PUTs a second; requests a month | 23; 1,170; $16,000 | 18; 570; $8,100 |
+| All nodes' request threads, in cores | 52 | 38 |
+| A standby's wake-ups of those threads for each append | 1.2 | 0.8 |
+| Segments for each append: between nodes; with clients | 1.5; 4.2 | 0.6; 4.2 |
+
+A third load met three faults, 20 and 33 s apart. Only the 29 nodes that were hurt were sealed. Stock producers dropped 1,178 records, and we did not trace at which nodes.
+
+| Fault | Sealed after | The longest that a stream was away at a well node: half; 90%; the last of those nodes | The longest that a tail was late |
+|---|---|---|---|
+| A writer is cut off and loses power | 1 to 1.6 s | 2.9; 3.0; 3.0 s | 4.6 s |
+| A writer pauses for 20 s | 1.2 s | 3.8; 4.1; 4.3 s | 2.6 s |
+| A zone of 27 nodes is cut off for 20 s | 1 to 2.3 s | 11; 14; 15 s | 12 s |
+
+### Why the last were last
+
+**One writer made 63% of the slow appends, and kept its shards for all 90 s.** Its host withheld 2.2 cores, its PUTs took 217 ms against 100, and `wal` took 520. Relief goes by how busy the request threads are,
+from 80% on. A host that withholds a core also delays the threads' wake-ups, which does not count as busy. That node first acted after 85 s, at a reading of 87%. Moving the log's writer off those threads also took its work out of that reading.
+Two other writers did give up their shards, and the appends that were held meanwhile waited for over 3 s.
+
+**The typical append pays for the lower bill.** A writer now cuts 25 batches a second, and an append needs two objects. That is 34 ms at the median and 49 at p99, before any queue.
+
+**After the kill, starved machines were among the 36 replacements.** Three had lost 2.2 to 2.5 cores. Each had seven shards, could not work off their backlog, and released none in the first 30 s.
+Requests were refused for 30 s, and **stock producers dropped 111,000 records.** Over 200,000 appends a second were accepted from the fifth second on, but for one. In the first run 78 nodes had shared the backlog.
+
+**Creating began on one writer,** and had three after 8 s and ten after 16.
+
+## The control
+
+We then ran `dd8f31ab` on the second run's machines, with a new database and an empty store. It had 45 quiet seconds and then the kill. Its load began 35 s after the streams were created, and the others' after 80 s.
+
+| | `dd8f31ab`, first machines | `dd8f31ab`, second machines | `afd8a101`, second machines |
+|---|---|---|---|
+| Cores withheld from a standby, on average | 0.32 | 0.78 | 0.82 |
+| Creating 38 million streams | 69 s | 107 s | 88 s |
+| Delivery p50; p99 | 174; 781 ms | 272; 4,200 ms | 237; 1,230 ms |
+| Writers under the steady load | 23 | 28, rising to 45 | 18 |
+| A standby's request threads, in cores | 0.54 | 0.62 | 0.41 |
+| After the kill: the last stream; the last tail | 12; 11 s | 38; 47 s | 43; 41 s |
+| Records that stock producers dropped | 0 | 8,500 | 111,000 |
+
+**The machines matter more than the code.** On the same machines, the new code has under a third of the p99, and its restart is no quicker. We had first blamed the replacements for the 43 s. But the old code, which was already behind
+when it was killed, took nearly as long with all 80 nodes adopting. The replacements may explain the dropped records.
+
+## What stands in the way
+
+1. **Every stream waits for its one writer, so the slowest machine sets the p99.** One writer of 18 has 5% of the appends. In each run a few machines had lost half of their cores, while dozens stood by.
+   Relief should go by the time that a writer's batches take, against its peers'. Neither new writers nor replacements should be chosen among machines that are short of CPU.
+2. **A move under load holds appends for seconds,** so relief has a price of its own.
+3. **$8,100 and 300 ms leave little room.** At 25 batches a second the limit is 220 ms, and the links and the clients' side add 43 to a typical append.
+4. **Sending is over half of a writer's work,** and seven eighths of all segments are now [the clients'](thin-links.md#what-stands-in-the-way).
