@@ -19,12 +19,14 @@ use freshet_relay::Relay;
 use parking_lot::Mutex;
 
 use super::peer_witnesses;
+use super::relay_watch::RelayWatch;
 use super::run_probe::RunProbe;
 
 pub struct Heartbeater {
     context: Arc<NodeContext>,
     relay: Arc<Relay>,
     owner: Arc<Owner>,
+    relay_watch: Arc<RelayWatch>,
     run_probe: Arc<RunProbe>,
     contact: Mutex<Option<DatabaseContact>>,
     /// How long the last two answered heartbeats took.
@@ -47,12 +49,18 @@ struct DatabaseContact {
 }
 
 impl Heartbeater {
-    pub(super) fn new(context: Arc<NodeContext>, relay: Arc<Relay>, owner: Arc<Owner>) -> Self {
+    pub(super) fn new(
+        context: Arc<NodeContext>,
+        relay: Arc<Relay>,
+        owner: Arc<Owner>,
+        relay_watch: Arc<RelayWatch>,
+    ) -> Self {
         Self {
             run_probe: RunProbe::new(context.clone()),
             context,
             relay,
             owner,
+            relay_watch,
             contact: Mutex::default(),
             round_trips: Mutex::default(),
             loads: Mutex::default(),
@@ -147,6 +155,7 @@ impl Heartbeater {
             index_percent: *self.index_percent.lock(),
             witnesses,
             wal_bytes: *self.wal_bytes.lock(),
+            awaited: self.relay_watch.awaited(map, now),
         };
         // If this heartbeat is the last, the recovery must still learn when the shards were last served.
         report.time = time - self.owner.shards.unstored_outage().saturating_sub(report.out_for());

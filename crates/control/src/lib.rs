@@ -77,7 +77,12 @@ impl Controller {
         relay_watch: Arc<RelayWatch>,
     ) -> Arc<Self> {
         let dialer = relay.peers.dialer.clone();
-        let heartbeater = Arc::new(Heartbeater::new(context.clone(), relay.clone(), owner.clone()));
+        let heartbeater = Arc::new(Heartbeater::new(
+            context.clone(),
+            relay.clone(),
+            owner.clone(),
+            relay_watch.clone(),
+        ));
         let store_probe = Arc::new(StoreProbe::new(context.clone(), owner.clone(), relay.clone()));
         let failure_detector = Arc::new(FailureDetector::new(
             context.clone(),
@@ -132,8 +137,9 @@ impl Controller {
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         let store_probe = host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever());
         let purges = missed_purge::repeat_and_watch_forever(&self.context, self.owner.epoch);
-        let relays =
-            self.relay_watch.run_forever(&self.owner, &self.dialer, &self.failure_detector);
+        let relays = self
+            .relay_watch
+            .run_forever(&self.owner, &self.dialer, || self.failure_detector.last_read());
         join(store_probe, join(relays, purges)).await.0
     }
 

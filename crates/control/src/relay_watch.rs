@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::{ClusterMap, Heartbeats};
+use freshet_core::cluster::{AwaitedNode, ClusterMap, Heartbeats};
 use freshet_core::timing::late_after;
 use freshet_host::{Instant, Task, ThreadPool};
 use freshet_membership::timing::control::{
@@ -29,9 +29,8 @@ use freshet_peer::handshake::Dialer;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use super::failure_detector::FailureDetector;
-
 /// The other nodes that may have clients. It outlasts this node's epochs, since the map forgets a node soon after its seal.
+/// For the same reason, heartbeats pass such nodes on to processes that start later.
 #[derive(Default)]
 pub struct RelayWatch(Mutex<BTreeMap<NodeEpoch, WatchedRelay>>);
 
@@ -41,8 +40,8 @@ struct WatchedRelay {
     heard_at: Instant,
     /// When this node last had no reason to doubt that. In a large cluster it reads the heartbeats only now and then.
     trusted_at: Instant,
-    /// When this node last saw it in the map, unsealed.
-    live_at: Instant,
+    /// [`SEALED_RELAY_AWAITED_FOR`] after it was last seen in the map, unsealed.
+    awaited_until: Instant,
     presence: Presence,
 }
 
@@ -77,12 +76,12 @@ impl RelayWatch {
         &self,
         owner: &Owner,
         dialer: &Arc<Dialer>,
-        failure_detector: &FailureDetector,
+        last_read: impl Fn() -> (Arc<Heartbeats>, Instant),
     ) -> ! {
         let context = &dialer.context;
         let mut stranger_since = None;
         loop {
-            let (map, (heartbeats, read_at)) = (context.map(), failure_detector.last_read());
+            let (map, (heartbeats, read_at)) = (context.map(), last_read());
             let says_so = heartbeats.iter().any(|(&node, heartbeat)| {
                 map.is_live(node) && heartbeat.report.unreachable.contains(&owner.epoch)
             });
@@ -115,6 +114,21 @@ impl RelayWatch {
         }
     }
 
+    /// The sealed nodes that may still have clients.
+    pub(super) fn awaited(&self, map: &ClusterMap, now: Instant) -> Vec<AwaitedNode> {
+        let relays = self.0.lock();
+        let awaited = relays.iter().filter(|&(&node, relay)| {
+            !map.is_live(node)
+                && matches!(relay.presence, Presence::Doubted(_))
+                && now < relay.awaited_until
+        });
+        Vec::from_iter(awaited.map(|(&node, relay)| AwaitedNode {
+            node,
+            address: relay.address.clone(),
+            left: relay.awaited_until - now,
+        }))
+    }
+
     /// Takes in what is new, such as the `heartbeats` from a read that began at `read_at`.
     fn call(
         &self,
@@ -135,20 +149,34 @@ impl RelayWatch {
                 address: member.peer_address.clone(),
                 heard_at: written_at,
                 trusted_at: now,
-                live_at: now,
+                awaited_until: now + SEALED_RELAY_AWAITED_FOR,
                 presence: Presence::Heard,
             });
             if !member.sealed {
-                relay.live_at = now;
+                relay.awaited_until = now + SEALED_RELAY_AWAITED_FOR;
                 if has_heartbeats && heartbeat.is_none_or(|it| it.lateness() <= late_after) {
                     relay.hear(written_at, now);
                 }
             }
         }
+        // Only older nodes are believed, so that no two prolong each other's waits.
+        for heartbeat in heartbeats.range(..dialer.own_epoch()).map(|(_, it)| it) {
+            for AwaitedNode { node, address, left } in &heartbeat.report.awaited {
+                let awaited_until = read_at + left.saturating_sub(heartbeat.age);
+                let heard_at = before(awaited_until, SEALED_RELAY_AWAITED_FOR);
+                relays.entry(*node).or_insert_with(|| WatchedRelay {
+                    address: address.clone(),
+                    heard_at,
+                    trusted_at: heard_at,
+                    awaited_until,
+                    presence: Presence::Heard,
+                });
+            }
+        }
         for (node, received_at) in std::mem::take(&mut *context.reach_reports.lock()) {
             relays.entry(node).and_modify(|it| it.hear(received_at, received_at));
         }
-        let is_awaited = |relay: &WatchedRelay| now - relay.live_at < SEALED_RELAY_AWAITED_FOR;
+        let is_awaited = |relay: &WatchedRelay| now < relay.awaited_until;
         relays.retain(|node, relay| map.members.contains_key(node) || is_awaited(relay));
 
         let latest_at =

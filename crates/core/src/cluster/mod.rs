@@ -44,7 +44,8 @@ pub use purge::{Purge, PurgeRequest, PurgeStage, Purges};
 pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap};
 pub use ref_repair::RefRepair;
 pub use report::{
-    BilledRequests, FailingRequest, Heartbeat, Heartbeats, NodeReport, RecentLatencies, ShardLoad,
+    AwaitedNode, BilledRequests, FailingRequest, Heartbeat, Heartbeats, NodeReport,
+    RecentLatencies, ShardLoad,
 };
 pub use rings::{MOST_WAL_BUCKETS, RingKey, Rings};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard, deferred_logs};

@@ -62,6 +62,18 @@ pub struct NodeReport {
     pub witnesses: Vec<String>,
     /// About how much a new owner would have to replay. Before the cluster's version 3, it is 0.
     pub wal_bytes: u64,
+    /// The sealed nodes whose clients this one still waits for, before it ends a TTL. A node that starts once the map has
+    /// forgotten them learns of them here. Before the cluster's version 3, a heartbeat names none.
+    pub awaited: Vec<AwaitedNode>,
+}
+
+/// A sealed node that may still run, and have clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitedNode {
+    pub node: NodeEpoch,
+    pub address: String,
+    /// For how much longer it is awaited.
+    pub left: Duration,
 }
 
 /// Histograms of the last few seconds, which are only shown to operators. Each has a count for each bucket of the
@@ -82,7 +94,7 @@ pub struct BilledRequests {
 
 impl NodeReport {
     fn added_in_version_3(&self) -> impl Serialize {
-        (&self.witnesses, self.wal_bytes)
+        (&self.witnesses, self.wal_bytes, &self.awaited)
     }
 
     /// The requests a second of all the node's shards.

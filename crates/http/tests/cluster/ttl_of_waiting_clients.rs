@@ -191,6 +191,34 @@ async fn a_ttl_outlasts_a_cut_of_which_its_clients_node_can_tell_nobody() {
     }
 }
 
+/// The map has forgotten the client's node by the time that the owner's successors start. Each knows only the one before.
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_later_wait_for_a_cut_off_nodes_clients_too_and_for_no_longer() {
+    for is_gentle in [true, false] {
+        let Cluster { mut rig, nodes: [mut owner, relay], databases } = Cluster::start().await;
+        create_with_ttl(&relay, &name(0), TTL).await;
+        let _silence = databases[1].hold("sql");
+        rig.split.cut_off(&relay.config().peer_address);
+        let cut_at = rig.host.now();
+        rig.config.weight = owner.config().weight;
+        for _ in 0..2 {
+            rig.host.sleep(SECOND * 20).await;
+            assert_eq!(owner.current_map().await.members.len(), 1);
+            if is_gentle {
+                let successor = rig.try_start().await.unwrap();
+                std::mem::replace(&mut owner, successor).leave().await;
+            } else {
+                drop(owner);
+                owner = rig.try_start().await.unwrap();
+            }
+        }
+        rig.host.sleep(cut_at + SECOND * 280 - rig.host.now()).await;
+        assert!(exists(&owner, &name(0)).await, "{is_gentle}");
+        rig.host.sleep(SECOND * 30 + GRACE).await;
+        assert!(!exists(&owner, &name(0)).await, "{is_gentle}");
+    }
+}
+
 /// The client's pauses are just shorter than the TTL, and somebody keeps asking the owner for the stream.
 #[tokio::test(start_paused = true)]
 async fn a_ttl_that_ends_just_after_its_clients_node_is_cut_off_is_not_judged_without_that_node() {
