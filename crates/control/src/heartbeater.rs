@@ -26,7 +26,7 @@ pub struct Heartbeater {
     context: Arc<NodeContext>,
     relay: Arc<Relay>,
     owner: Arc<Owner>,
-    relay_watch: Arc<RelayWatch>,
+    pub(super) relay_watch: Arc<RelayWatch>,
     run_probe: Arc<RunProbe>,
     contact: Mutex<Option<DatabaseContact>>,
     /// How long the last two answered heartbeats took.

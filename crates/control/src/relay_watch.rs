@@ -20,6 +20,7 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::{AwaitedNode, ClusterMap, Heartbeats};
 use freshet_core::timing::late_after;
 use freshet_host::{Instant, Task, ThreadPool};
+use freshet_membership::context::NodeContext;
 use freshet_membership::timing::control::{
     CLIENTS_TROUBLE_SHOWS_WITHIN, RELAY_WATCH_INTERVAL, REPORT_REACH_AFTER,
     SEALED_RELAY_AWAITED_FOR, UNHEARD_RELAY_IS_CUT_OFF_AFTER,
@@ -114,6 +115,25 @@ impl RelayWatch {
         }
     }
 
+    /// Takes over the nodes that others wait for. Any read of the `heartbeats` may be the last to show them.
+    pub(super) fn learn(&self, own: NodeEpoch, heartbeats: &Heartbeats, read_at: Instant) {
+        let mut relays = self.0.lock();
+        // Only older nodes are believed, so that no two prolong each other's waits.
+        for heartbeat in heartbeats.range(..own).map(|(_, it)| it) {
+            for AwaitedNode { node, address, left } in &heartbeat.report.awaited {
+                let awaited_until = read_at + left.saturating_sub(heartbeat.age);
+                let heard_at = before(awaited_until, SEALED_RELAY_AWAITED_FOR);
+                relays.entry(*node).or_insert_with(|| WatchedRelay {
+                    address: address.clone(),
+                    heard_at,
+                    trusted_at: heard_at,
+                    awaited_until,
+                    presence: Presence::Heard,
+                });
+            }
+        }
+    }
+
     /// The sealed nodes that may still have clients.
     pub(super) fn awaited(&self, map: &ClusterMap, now: Instant) -> Vec<AwaitedNode> {
         let relays = self.0.lock();
@@ -127,6 +147,15 @@ impl RelayWatch {
             address: relay.address.clone(),
             left: relay.awaited_until - now,
         }))
+    }
+
+    /// A node that leaves takes its heartbeat along, perhaps before any other has read it. So its shards get an outage
+    /// for all of the time that is left.
+    pub fn before_leaving(&self, owner: &Owner, context: &NodeContext) {
+        let awaited = self.awaited(&context.map(), context.host.now());
+        if let Some(left) = awaited.iter().map(|it| it.left).max() {
+            owner.server.note_clients_away(CLIENTS_TROUBLE_SHOWS_WITHIN, left);
+        }
     }
 
     /// Takes in what is new, such as the `heartbeats` from a read that began at `read_at`.
@@ -157,20 +186,6 @@ impl RelayWatch {
                 if has_heartbeats && heartbeat.is_none_or(|it| it.lateness() <= late_after) {
                     relay.hear(written_at, now);
                 }
-            }
-        }
-        // Only older nodes are believed, so that no two prolong each other's waits.
-        for heartbeat in heartbeats.range(..dialer.own_epoch()).map(|(_, it)| it) {
-            for AwaitedNode { node, address, left } in &heartbeat.report.awaited {
-                let awaited_until = read_at + left.saturating_sub(heartbeat.age);
-                let heard_at = before(awaited_until, SEALED_RELAY_AWAITED_FOR);
-                relays.entry(*node).or_insert_with(|| WatchedRelay {
-                    address: address.clone(),
-                    heard_at,
-                    trusted_at: heard_at,
-                    awaited_until,
-                    presence: Presence::Heard,
-                });
             }
         }
         for (node, received_at) in std::mem::take(&mut *context.reach_reports.lock()) {

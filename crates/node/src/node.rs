@@ -378,6 +378,7 @@ impl Node {
         let context = &self.supervisor.context;
         self.supervisor.status.send_modify(|status| status.is_draining = true);
         let Some(owner) = self.supervisor.owner() else { return };
+        self.supervisor.relay_watch.before_leaving(&owner, context);
         let drained = async {
             let node = owner.epoch;
             let no_weight = Command::SetWeight { node, weight: 0 };

@@ -29,7 +29,7 @@ pub(crate) struct Supervisor {
     network: Arc<dyn Network>,
     listener: Arc<PeerListener>,
     release_check: ReleaseCheck,
-    relay_watch: Arc<RelayWatch>,
+    pub relay_watch: Arc<RelayWatch>,
     pub status: watch::Sender<SupervisorState>,
     /// Notified to make the node end its epoch and stop.
     pub leave: Notify,

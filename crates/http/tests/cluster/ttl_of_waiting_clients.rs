@@ -194,7 +194,7 @@ async fn a_ttl_outlasts_a_cut_of_which_its_clients_node_can_tell_nobody() {
 /// The map has forgotten the client's node by the time that the owner's successors start. Each knows only the one before.
 #[tokio::test(start_paused = true)]
 async fn nodes_that_start_later_wait_for_a_cut_off_nodes_clients_too_and_for_no_longer() {
-    for is_gentle in [true, false] {
+    for way in ["is relieved", "stops first", "crashes"] {
         let Cluster { mut rig, nodes: [mut owner, relay], databases } = Cluster::start().await;
         create_with_ttl(&relay, &name(0), TTL).await;
         let _silence = databases[1].hold("sql");
@@ -204,18 +204,24 @@ async fn nodes_that_start_later_wait_for_a_cut_off_nodes_clients_too_and_for_no_
         for _ in 0..2 {
             rig.host.sleep(SECOND * 20).await;
             assert_eq!(owner.current_map().await.members.len(), 1);
-            if is_gentle {
-                let successor = rig.try_start().await.unwrap();
-                std::mem::replace(&mut owner, successor).leave().await;
-            } else {
-                drop(owner);
-                owner = rig.try_start().await.unwrap();
+            let successor = match way {
+                "is relieved" => Some(rig.try_start().await.unwrap()),
+                _ => None,
+            };
+            if way != "crashes" {
+                owner.drain().await;
+                owner.leave().await;
             }
+            drop(owner);
+            owner = match successor {
+                Some(successor) => successor,
+                None => rig.try_start().await.unwrap(),
+            };
         }
         rig.host.sleep(cut_at + SECOND * 280 - rig.host.now()).await;
-        assert!(exists(&owner, &name(0)).await, "{is_gentle}");
+        assert!(exists(&owner, &name(0)).await, "the owner {way}");
         rig.host.sleep(SECOND * 30 + GRACE).await;
-        assert!(!exists(&owner, &name(0)).await, "{is_gentle}");
+        assert!(!exists(&owner, &name(0)).await, "the owner {way}");
     }
 }
 
