@@ -4,7 +4,7 @@
 //! they are durable exactly when the op is, and a duplicate, which logs nothing, changes none. The cluster must have version 3.
 
 use super::{
-    Annotate, Annotations, Answer, Change, Context, Decision, OffsetTerm, Op, Refusal,
+    Ack, Annotate, Annotations, Answer, Change, Context, Decision, OffsetTerm, Op, Refusal,
     SnapshotMark, Start, StreamHead, Write,
 };
 use crate::StreamId;
@@ -38,6 +38,20 @@ pub fn annotate(
         Decision::Replace(..) => (context.call, None, None),
         Decision::Log(_, Change::Configure(_), _) => (head.id, own, None),
         Decision::Answer(Ok(Answer::Found(_))) if configures => (head.id, own, None),
+        // A second close that names no producer passes for a retry, unless its patch has not been applied.
+        &Decision::Answer(Ok(Answer::Appended(Ack {
+            highest_counter: None,
+            closed_at: Some(next),
+            ..
+        }))) => {
+            return match wanted.map(|wanted| changes(own, wanted, None)) {
+                Some(Ok(delta)) if !delta.is_empty() => {
+                    (Decision::Answer(Err(Refusal::Closed { next })), None)
+                }
+                Some(Err(refusal)) => (Decision::Answer(Err(refusal)), None),
+                _ => (decision, None),
+            };
+        }
         _ => return (decision, None),
     };
     let is_import = matches!(decision, Decision::Replace(..))

@@ -129,6 +129,19 @@ async fn a_retry_applies_its_metadata_once_and_a_refused_append_never() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_close_is_refused_if_its_metadata_would_be_dropped() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    assert_eq!(change(node, "PUT", "c", json!({}), "[]").await, 201);
+    for (state, status) in [("done", 204), ("done", 204), ("failed", 409)] {
+        let patch = json!({ "state": state }).to_string();
+        let headers = [("stream-closed", "true"), ("freshet-meta", &patch)];
+        assert_eq!(ask(node, "POST", "c", &headers, "").await.status(), status);
+        assert_eq!(meta_of(node, "c").await, json!({"state": "done"}));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn metadata_that_is_malformed_or_too_large_stores_nothing() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
