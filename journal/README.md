@@ -731,6 +731,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 526: expired tokens work while every clock is slow](bug-526-tokens-on-one-slow-clock.md)
 - [Bugs 530 and 531](bug-530-clients-that-are-kept-away.md): every refusal renews its stream or becomes an outage, and a silent node counts as cut off.
 - [A TTL is judged in the past](judging-a-ttl-in-the-past.md): a stream expires only once every other node has been heard since.
+- [Passing on awaited nodes](passing-on-awaited-nodes.md): heartbeats and a leaving node's outage tell later processes whose clients to wait for.
 - [Bug 532](bug-532-key-retire-leaves-the-key.md): one function replaces files, through links and with their permissions.
 - [Bug 535](bug-535-revoked-token-at-a-cut-off-node.md): tokens are taken under a lease of 2 s, which the settings' shard or any of eight beacons renews.
 - [Bug 536](bug-536-stale-page-dropped-turns.md): an edit or a regeneration replaces only what its page has seen.
@@ -748,7 +749,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [A trial of salts](trial-of-salts.md): real processes of both releases under faults, which found that the clients' offsets were refused by forks and backups.
 - [A trial of the door](trial-of-the-door.md): faults and odd clients lost no record, but a shutdown left appends unanswered, and slow readers were cut off.
 - [A trial of the upgrade from 0.3.0](trial-of-the-upgrade-from-0-3-0.md): clients' records through upgrades and outages show no loss, and version 2 asks former members again.
-- [A trial of one writer, restarts and upgrades](trial-of-writers-and-restarts.md): clients' records under faults show no lost append, but a newly joined node ends TTLs early.
+- [A trial of one writer, restarts and upgrades](trial-of-writers-and-restarts.md): clients' records under faults show no lost append, but a newly joined node ended TTLs early.
 - [What earlier releases did not store](what-earlier-releases-did-not-store.md): the proofs behind the upgrade steps and assumptions that concern old data and old clients.
 - [Seeds at peak load](peak-seeds.md): why they failed by chance, and what gives them room.
 - [The cost of the fixes after 0.3.0](cost-of-the-fixes-after-0-3-0.md): latency and CPU stay within their ranges, and memory and requests rise by up to 3%.

@@ -187,3 +187,20 @@ These verdicts come from reading the changes. The tests were not run without the
 | Put back bug 294's known seeds | Accepted. All six are back beside seeds 1 to 8, and none may seal a node. The search of 600 is not back, and any change to nodes sends a seed another way. |
 | Put back a withdrawn bound as an expected failure | Accepted as an open bug's test, but it bounds nothing. The load, the 36 round trips and the checks for lost records and rejoins are back. It would still pass if every seed took twice as long. |
 | Keep the writer alive until its witness is gone | Still lighter. The test of the main store's outage makes 119 appends where it made 599, and the commit gives no reason. |
+
+## Tests that changed with the door, one writer and the later fixes
+
+A maintainer who wrote none of these changes read each, and found it as strict as what it replaced, or changed only as far as the documented behaviour had.
+
+| Commits | What changed |
+|---|---|
+| `60836cfe`, `2783d91c`, `9e727748` | Tests of overloads go through the door's queue, with the same loads and limits. |
+| `40f919ba` | Bug 129's expected failure demands 30 seeds. |
+| `10c28508` | Ten bounds on TTLs move by the documented 3 s. |
+| `067cf236` | Three tests pass over a new, empty object. |
+| `a4031c79` | A long-poll's token ends within its shorter wait. |
+| `bfaab064` | The harness also cuts a rejoined node's connections. |
+| `ee2e75f2` | Two tests of a removed form of `storeAnswer` went, and one of its refusal came. |
+| `261ce5b8` | The releases' tests finalise before a restore by prefix. |
+
+Of the move of the transport's tests to the door, only the names of the 28 tests that went were checked: they are of deleted mechanisms.

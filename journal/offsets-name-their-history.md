@@ -61,3 +61,8 @@ The review's script for exports cannot parse the feed's new 400. A copy that can
 - If a snapshot of running nodes is put back and then rebuilt, it takes the positions that those same nodes gave out later.
 - [A record's key](bug-537-outbox-after-a-restore.md) has no salt, since a key must never change and salts are forgotten. It has the record's content instead. So a new record has a discarded one's key only if it has the same number, headers and body.
 - What [the trial](trial-of-salts.md#what-is-left) has left.
+
+## A stale node beside a restored database
+
+Seed 470 woke a paused node just after the database had been restored from an old backup. The database had nothing beyond the node's stale map, so the node took that map for current, and refused a good position as beyond the log.
+It now believes only a database that holds the bucket's claim, as the barrier of reads does.

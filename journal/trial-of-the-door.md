@@ -11,7 +11,7 @@ on four busy cores, so only answers were judged, and no times. The clients frame
 |---|---|---|
 | At shutdown, 29,375 accepted appends got no answer, and were cut off after 15 s. It took a backlog in the queue, and one door's clients hanging up. Without that hang-up, all were answered. | A door ended with its last connection, before it had told the shared queue. Its places in the window and its tickets stayed, and held up the other door. | Fixed in `8fe2d0d6` |
 | An HTTP/1.1 client that steadily read 8 MiB at 8 kB/s was cut off in three tries of four. In the same 150 s, 0.3.0 cut off none. | The door saw progress only when the kernel reported the socket writable. | Fixed in `8fe2d0d6` |
-| A second close of a stream, with `Freshet-Meta`, gets 204, and its patch is dropped. | Not traced | Open at the trial's end. A PATCH works. |
+| A second close of a stream, with `Freshet-Meta`, gets 204, and its patch is dropped. | Such a close passed for a retry. | It now gets 409, unless the patch changes nothing. |
 
 ## What held
 

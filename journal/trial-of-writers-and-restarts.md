@@ -1,7 +1,7 @@
 # A trial of one writer, restarts and upgrades
 
 An independent tester recorded what clients sent and got back from three real nodes under faults, and checked the record against [the promises](../docs/promises.md).
-No append was lost, repeated or reordered. **One TTL ended under its client, which is still open.**
+No append was lost, repeated or reordered. **One TTL ended under its client,** which [has since been fixed](passing-on-awaited-nodes.md).
 
 The build was a release of `afd8a101`, but for two runs on a slightly earlier development build. Eight cores were shared at a load average of 30 to 125, so **times are only indicative.** The scripts are not in this repository.
 
