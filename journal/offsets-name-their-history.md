@@ -66,3 +66,4 @@ The review's script for exports cannot parse the feed's new 400. A copy that can
 
 Seed 470 woke a paused node just after the database had been restored from an old backup. The database had nothing beyond the node's stale map, so the node took that map for current, and refused a good position as beyond the log.
 It now believes only a database that holds the bucket's claim, as the barrier of reads does.
+The first regression test passed without that fix. Of 24 sets of conditions, six showed the bug, and the test now has one in which 2 of its 100 seeds do.

@@ -89,8 +89,9 @@ fn a_restored_command_log_that_grows_back_is_still_refused() {
 #[test]
 fn a_restored_database_does_not_make_a_stale_node_refuse_a_feeds_position() {
     holds(100, |plan| {
-        (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_secs(5));
-        (plan.blows, plan.blow_every_ms, plan.feeds) = (vec![Pause, CutFromDatabase], 800, 3);
+        (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_secs(7));
+        (plan.blows, plan.blow_every_ms) = (vec![Pause, CutFromDatabase, Join], 300);
+        (plan.machines, plan.feeds) = (2, 3);
     });
 }
 
