@@ -100,7 +100,7 @@ The forks that really have no trace are in `an_erasure_names_a_fork_that_has_los
 
 Release 0.1.0 wrote a lineage only with the creation. If a loss took that, the source's reference and any rows since the upgrade, the fork looked like any other stream.
 
-A salvage now marks a stream that has lost its creation as untraced, if its ID is from before the [era](../crates/core/src/numbers.rs) that the upgrade from 0.1.0 began. To mark every such stream would make
+A salvage now marks a stream that has lost its creation as untraced, if its ID is from before the [era](../crates/values/src/numbers.rs) that the upgrade from 0.1.0 began. To mark every such stream would make
 each erasure exit with 5 for thousands that are known to be no forks. The mark is an original with the unknown tag, so it needs no new format. That matters, since the damage may have to be accepted before the upgrade is finalised.
 The test is `an_erasure_names_an_earlier_releases_fork_that_lost_its_creation_before_the_upgrade`.
 

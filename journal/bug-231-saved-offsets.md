@@ -8,7 +8,7 @@ acknowledgements had the same hole.
 
 ## The fix
 
-The second half of an [offset](../crates/core/src/offset.rs) is a tag of twelve digits, and four that are ignored. `decide` refuses an op whose offset the head does not
+The second half of an [offset](../crates/values/src/offset.rs) is a tag of twelve digits, and four that are ignored. `decide` refuses an op whose offset the head does not
 accept, under the stream's lock, so the check costs no round trip and has no race. The batch calls, the three clients and the command line give out `next_offset`, and take it wherever they take a number.
 
 | Choice | Alternative | Why |

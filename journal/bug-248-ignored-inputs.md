@@ -11,7 +11,7 @@
 | `GET ?from=`, `?ofset=`, `?until=`; a listing with `?prefx=` | Everything was returned. |
 | A subscription or an acknowledgement with a misspelt field; an operator's order with a query | The defaults were used. |
 
-**The fix.** `limit` works on catch-up reads and long-polls. For the rest, [each route states what it takes](../crates/http/src/inputs.rs), and one check refuses whatever else shows that its sender expects an effect.
+**The fix.** `limit` works on catch-up reads and long-polls. For the rest, [each route states what it takes](../crates/request/src/inputs.rs), and one check refuses whatever else shows that its sender expects an effect.
 
 | Not chosen | Why |
 |---|---|

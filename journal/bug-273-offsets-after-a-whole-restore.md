@@ -9,7 +9,7 @@ A whole restore keeps each stream's ID, and so kept [its offsets' tag](bug-231-s
 | A tag that depends on the cluster's life | The original's offsets must stay valid up to each stream's end in the backup, so each head would have to keep that end. And clients compute tags from IDs. |
 | Skipping numbers, as after an accepted loss | The code exists, and a stale offset would get 410. But so would every reader at a stream's end, after a drill or a planned move too, and every `Freshet-If-Next` would fail once. |
 
-The second was built. A restore begins its command log in a new [era](../crates/core/src/numbers.rs), which is the high bits of every epoch. A stream's state has its epoch already, so no encoding changed.
+The second was built. A restore begins its command log in a new [era](../crates/values/src/numbers.rs), which is the high bits of every epoch. A stream's state has its epoch already, so no encoding changed.
 Only a feed's changes have none, and its response has the era in a header.
 
 Each head must keep its end in the backup. An entry at a stream's first write would have put a check on every append, and a new kind of entry into the WAL. Instead the restore writes one run

@@ -6,7 +6,7 @@ Nothing was lost or leaked. **Found by** an independent test of the fix of [bug 
 
 **Cause.** A token's end is noticed only between chunks. The idle timeout used to end such a connection.
 
-**Fix.** The router makes every streaming response [a live one](../crates/http/src/handler/live.rs). If it has a token, a task watches that. A response that has not ended by itself 2 s after its token
+**Fix.** The router makes every streaming response [a live one](../crates/request/src/handler/live.rs). If it has a token, a task watches that. A response that has not ended by itself 2 s after its token
 is reset, or over HTTP/1.1 loses its connection. The stand-ins that an ended response leaves behind go with the token too.
 
 | Option | Why not |

@@ -7,38 +7,13 @@
 
 pub mod batch;
 pub mod cluster;
-pub mod codec;
 pub mod erasure;
 pub mod erasure_log;
 pub mod feed;
-mod headers;
-mod life;
 pub mod listing;
-pub mod mock_release;
-mod name;
-mod numbers;
-mod offset;
-mod offset_mark;
-mod portion;
-mod producer_id;
-mod record;
-pub mod rfc3339;
-mod salt;
 pub mod stand_in;
 pub mod stream;
 pub mod timing;
-mod version;
 pub mod view;
 
-pub use headers::{BadHeaders, Headers};
-pub use life::ClusterLife;
-pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
-pub use numbers::{
-    BatchNo, Era, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch,
-    StreamId, Timestamp,
-};
-pub use offset::{BadOffset, MarkedOffset, Offset, StreamTag};
-pub use offset_mark::{MAX_HELD_BYTES, OffsetMark};
-pub use portion::portion;
-pub use record::{Bodies, Record, RecordTooLarge, Span};
-pub use salt::{Salt, SaltRange, Salted, Salts};
+pub use freshet_values::*;

@@ -9,34 +9,25 @@
 //!    append, start at `streams/append.rs`.
 //! 5. `explain` gives the response its ID and timing, and counts, logs and traces the request.
 //!
-//! `handler` has what a request needs that is answered by a future. `admin` is the other port, with a door of its own
-//! and the same `auth`. `tenancy` keeps each subject's
-//! limits, revocations and usage. `subscriptions` wakes workers when streams have new records.
+//! `auth`, `inputs` and whatever else all routes share are in [`freshet_request`]. `admin` is the other port, with a door
+//! of its own and the same `auth`. [`freshet_subscriptions`] wakes workers when streams have new records.
 
 mod admin;
-mod auth;
 mod batch;
 mod cluster_id;
 mod compression;
 mod envelope;
-mod error;
 mod explain;
-mod handler;
-mod held;
-mod inputs;
-mod json_text;
-mod notation;
 mod openapi;
-mod port;
 mod records;
-mod response;
 mod router;
 mod streams;
-mod subscriptions;
-mod tenancy;
-mod timing;
-mod token_ends;
 mod turn;
+
+use freshet_request::{
+    auth, error, handler, held, inputs, json_text, notation, response, tenancy, timing, token_ends,
+};
+use freshet_subscriptions as subscriptions;
 
 pub use admin::AdminServer;
 pub use auth::{
@@ -44,8 +35,8 @@ pub use auth::{
     GrantRule, IdentityProvider, Keyring, Scope, TokenClaims,
 };
 pub use explain::export_spans_to;
+pub use freshet_request::Port;
 pub use json_text::JsonText;
-pub use port::Port;
 pub use router::{MemoryPort, serve, serve_one};
 pub use subscriptions::WebhookTargets;
 pub use tenancy::{SubjectLimits, Tenants, USAGE_STREAM, UsageRecord, record_usage_now};

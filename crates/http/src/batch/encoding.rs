@@ -1,10 +1,10 @@
 //! The two encodings of the batch calls: JSON, and the binary one that the Rust client uses.
 
-use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Invalid, Item};
+use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Item};
 use freshet_core::codec::DecodeError;
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName};
 use freshet_core::stream::{Annotations, Answer, Chunk, Outcome, Refusal, Terms};
-use freshet_core::{BadHeaders, Record, StreamName};
+use freshet_core::{Record, StreamName};
 use freshet_door::framing::{Head, Name};
 use http::StatusCode;
 use serde::de::DeserializeOwned;
@@ -184,17 +184,6 @@ fn bad_list(error: DecodeError) -> ApiError {
         "send a list of at most {} items: {error}",
         batch::MAX_ITEMS
     ))
-}
-
-impl From<Invalid> for ApiError {
-    fn from(invalid: Invalid) -> Self {
-        match invalid {
-            Invalid::RecordTooLarge(_)
-            | Invalid::AppendTooLarge
-            | Invalid::Headers(BadHeaders::TooLarge) => Self::too_large(invalid),
-            _ => Self::bad_request(invalid),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshet_admission::cost;
 use freshet_core::StreamName;
 use freshet_core::cluster::ClusterVersion;
-use freshet_core::feed::{FeedError, FeedEvent, FeedQuery, FeedRequest, StreamChange};
+use freshet_core::feed::{FeedEvent, FeedQuery, FeedRequest, StreamChange};
 use freshet_core::stream::Refusal;
 use freshet_node::{Feed, FeedPage, Node, PageRest};
 use futures::StreamExt;
@@ -207,15 +207,5 @@ impl FeedFrames {
         self.changes_until_position = self.limit.map_or(usize::MAX, |limit| limit.min(stride));
         let event = FeedEvent::Position { position, up_to_date: self.was_up_to_date };
         self.encoding.feed_frame(&Ok(event), frame);
-    }
-}
-
-impl From<FeedError> for ApiError {
-    fn from(error: FeedError) -> Self {
-        match error {
-            FeedError::BadPosition | FeedError::BadWorker => Self::bad_request(error),
-            FeedError::NotThisGroup | FeedError::GroupFull => Self::conflict(error),
-            FeedError::Refused(refusal) => refusal.into(),
-        }
     }
 }

@@ -71,7 +71,8 @@ mod tests {
 
     #[test]
     fn every_status_of_a_refusal_is_among_the_answers_to_an_append() {
-        let (_, refusals) = include_str!("../error.rs").split_once("match *refusal").unwrap();
+        let (_, refusals) =
+            include_str!("../../../request/src/error.rs").split_once("match *refusal").unwrap();
         let stream = &document()["paths"]["/v1/stream/{name}"];
         for status in (400..600).map(|code| http::StatusCode::from_u16(code).unwrap()) {
             let Some(reason) = status.canonical_reason() else { continue };

@@ -5,6 +5,7 @@ use freshet_core::stream::{Answer, Create, Op, Outcome, Refusal, Settings, Terms
 use freshet_core::{Bodies, StreamName, StreamTag};
 use freshet_door::framing::{Head, Name};
 use freshet_node::Node;
+use freshet_request::stream_path::location;
 use http::StatusCode;
 
 use super::describe::describe;
@@ -109,17 +110,4 @@ pub fn response_to(
             .static_header(Name::FreshetRefusalReason, "gone")),
         Err(refusal) => Err(ApiError::Refused(refusal, tag)),
     }
-}
-
-/// The request's URL, as for the `Location` header. It uses the host that the client asked for, which
-/// behind a load balancer is not this node's own.
-pub fn location(head: &Head, is_encrypted: bool) -> Vec<u8> {
-    let path = head.path().as_bytes();
-    let Some(host) = head.authority().map(str::as_bytes).or_else(|| head.get(Name::Host)) else {
-        return path.to_vec();
-    };
-    // Only HTTP/2 has a scheme in its requests.
-    let secure =
-        is_encrypted || head.is_https() || head.get(Name::XForwardedProto) == Some(b"https");
-    [if secure { b"https://" } else { &b"http://"[..] }, host, path].concat()
 }

@@ -5,7 +5,7 @@ use freshet_core::stream::{Answer, Expiry, Op, Outcome, Refusal};
 use freshet_core::{StreamName, StreamTag};
 use freshet_node::{Node, Streams};
 
-use super::path::name_in;
+use super::name_in;
 use super::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;

@@ -17,7 +17,6 @@ mod fork;
 pub mod format;
 mod list;
 mod live;
-mod path;
 mod query;
 mod read;
 mod sse;
@@ -35,11 +34,9 @@ use freshet_node::{Node, RefusedStreams};
 use http::{Method, StatusCode};
 
 pub use self::change::{ChangeReply, ChangeRequest};
-pub use self::create::location;
 pub use self::erasure::ErasureRequest;
 pub use self::list::ListStreamsRequest;
 pub use self::live::LiveRead;
-pub use self::path::name_in;
 pub use self::sse::{EventWriter, SSE_COMMENT};
 pub use self::text::has_no_news;
 use self::write::WriteHeaders;
@@ -48,6 +45,7 @@ use crate::error::ApiError;
 use crate::handler::{RequestContext, Upload};
 use crate::notation;
 use crate::response::ResponseBuilder;
+pub use freshet_request::stream_path::name_in;
 
 /// The methods that a stream's path takes.
 pub const METHODS: &str = "GET, HEAD, POST, PUT, PATCH, DELETE, OPTIONS";

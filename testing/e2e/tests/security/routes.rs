@@ -129,7 +129,9 @@ fn no_route_in_the_servers_source_is_left_out_of_these_tests() {
     let path = Regex::new(r#"(?:\.route\("(/[a-z/]+)|"(/v1/[a-z/]+))"#).unwrap();
     let tried = CLIENT_ROUTES.iter().chain(ADMIN_ROUTES).filter_map(|it| it.0.split(' ').nth(1));
     let tried = Vec::from_iter(tried.chain(["/health", "/ready"]));
-    let mut places = vec![PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../crates/http/src")];
+    let crates = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../crates");
+    let mut places =
+        Vec::from(["http/src", "request/src", "subscriptions/src"].map(|it| crates.join(it)));
     let mut found = 0;
     while let Some(place) = places.pop() {
         if place.is_dir() {

@@ -1,0 +1,452 @@
+//! A subscription's state, and the rules by which it changes. This file does no I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::{
+    Era, NodeEpoch, Offset, Salts, Seq, StreamId, StreamName, StreamTag, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::config::SubscriptionConfig;
+use freshet_request::tenancy::Principal;
+use freshet_request::timing::{
+    MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, UNCLAIMED_WAKE_LASTS, WAKE_LEASE_GRACE,
+};
+
+/// The most links in the state. A pattern may match any number of streams: a link with nothing
+/// pending makes room for another, since the feed says where a stream's new records begin.
+pub const MAX_LINKS: usize = 256;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SubscriptionState {
+    /// A number that tells this subscription from earlier ones with the same ID: see [`new_incarnation`].
+    pub incarnation: u64,
+    /// `None` in a state from before this was recorded.
+    pub home: Option<StateHome>,
+    pub config: SubscriptionConfig,
+    pub created_at: Timestamp,
+    /// The URL of `__ds/`, as the creator reached it.
+    pub root_url: String,
+    /// The creator's tenant, which is charged for the dispatcher's work.
+    pub tenant: Tenant,
+    /// Whose revocation pauses the subscription. `None` if it was created without a token, or before
+    /// this was recorded.
+    pub creator: Option<Principal>,
+    /// `None` until the subscription has been found to be within the limit on their number.
+    pub dispatcher: Option<DispatcherId>,
+    /// The position in the pattern's feed before which every change is in `links`.
+    pub position: Option<String>,
+    /// The number of saves that have put changes from the feed into `links`. It shows the dispatcher when
+    /// one of them has been lost with its record.
+    #[serde(default)]
+    pub feed_saves: u64,
+    pub links: BTreeMap<StreamName, StreamLink>,
+    /// The number of wakes so far, which is the fencing token.
+    pub generation: u64,
+    pub wake: Option<OpenWake>,
+    /// The deliveries that have failed in a row.
+    pub failures: u32,
+    pub next_attempt_at: Timestamp,
+}
+
+/// Where a state was written, which tells it from a restored copy.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateHome {
+    /// The fingerprint of the cluster's life. It changes with a restore of the cluster or `adopt-copy`,
+    /// and not with a failover or a rebuild.
+    pub life: Option<u64>,
+    /// The ID of the state's stream, which changes with a restore by prefix. The first record cannot know it.
+    pub stream: Option<StreamId>,
+}
+
+/// A node runs at most one dispatcher for a subscription, so the node names it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DispatcherId {
+    pub node: NodeEpoch,
+}
+
+/// A random number that leaves the tenant's slot as its remainder. It is part of the stream's type, so a
+/// listing shows how many subscriptions each tenant has.
+pub fn new_incarnation(tenant: Tenant, random: u64) -> u64 {
+    random - random % Tenant::SLOTS as u64 + tenant.slot() as u64
+}
+
+pub fn is_incarnation_of(tenant: Tenant, incarnation: u64) -> bool {
+    incarnation % Tenant::SLOTS as u64 == tenant.slot() as u64
+}
+
+/// A subscription's cursor in one stream.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct StreamLink {
+    /// `None` while no stream has the name, or the feed has yet to say where its new records begin.
+    pub stream: Option<StreamId>,
+    pub is_explicit: bool,
+    pub acked: Seq,
+    pub tail: Seq,
+    /// The tail that the current wake shows. Only a link that has one can be acknowledged, so that an
+    /// offset of a deleted stream cannot skip the records of the next one with its name.
+    pub offered: Option<Seq>,
+    /// Those of the offsets from `acked` to `tail`, as far as they are known.
+    #[serde(default, skip_serializing_if = "Salts::is_empty")]
+    pub salts: Salts,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct OpenWake {
+    pub is_delivered: bool,
+    /// The worker that has claimed a pull-wake.
+    pub holder: Option<String>,
+    /// Whose token made that claim.
+    pub claimant: Option<Principal>,
+    /// For a pull-wake without a holder, when it is given up for a new one.
+    pub lease_ends_at: Option<Timestamp>,
+}
+
+/// What a feed or an inspection has shown of a stream.
+pub struct TailObservation {
+    pub name: StreamName,
+    /// `None` if the stream does not exist.
+    pub stream: Option<StreamId>,
+    /// Where the cursor starts if the stream has no link yet.
+    pub first: Seq,
+    pub tail: Seq,
+    pub salts: Salts,
+}
+
+impl StreamLink {
+    pub fn is_pending(&self) -> bool {
+        self.tail > self.acked
+    }
+
+    fn tag(&self, era: Era) -> StreamTag {
+        self.stream.map_or(StreamTag::ANY, |id| StreamTag::in_era(id, era))
+    }
+
+    /// Whether the offset has a salt that the link does not know for its number. The worker may have read further than the
+    /// link knows, or in a history that a snapshot has discarded. Only the stream can tell which.
+    pub fn has_doubt_about(&self, offset: Offset, era: Era) -> bool {
+        let salt = offset.tag.salt_over(self.tag(era));
+        salt.is_some_and(|salt| !self.salts.cover(salt, offset.seq))
+    }
+
+    /// Whether the offset is of the link's stream, in [any history](Self::has_doubt_about).
+    fn has_tag(&self, tag: StreamTag, era: Era) -> bool {
+        [StreamTag::ANY, self.tag(era)].contains(&tag) || tag.salt_over(self.tag(era)).is_some()
+    }
+
+    fn extend_to(&mut self, seen: &TailObservation) {
+        if seen.tail >= self.tail {
+            self.tail = seen.tail;
+            self.salts.absorb(&seen.salts.within(self.acked.min(seen.tail), seen.tail));
+            self.salts.trim(self.acked);
+        }
+    }
+
+    pub fn to_json(&self, name: &StreamName, tail: Seq, era: Era) -> Value {
+        let text = |seq| self.tag(era).salted(self.salts.at(seq)).at(seq).to_string();
+        json!({
+            "path": name,
+            "link_type": if self.is_explicit { "explicit" } else { "glob" },
+            "acked_offset": text(self.acked),
+            "tail_offset": text(tail.max(self.acked)),
+            "has_pending": tail > self.acked,
+        })
+    }
+}
+
+impl SubscriptionState {
+    pub fn first_pending(&self) -> Option<&StreamName> {
+        self.links.iter().find(|(_, link)| link.is_pending()).map(|(name, _)| name)
+    }
+
+    pub fn explicit_streams(&self) -> impl Iterator<Item = &StreamName> {
+        self.links.iter().filter(|(_, link)| link.is_explicit).map(|(name, _)| name)
+    }
+
+    /// Brings a stream's link up to date. Returns false if the stream needs a link and there is no room.
+    pub fn observe(&mut self, seen: &TailObservation) -> bool {
+        let TailObservation { ref name, stream, first, tail, .. } = *seen;
+        match self.links.get_mut(name) {
+            Some(link) if link.stream == stream => link.extend_to(seen),
+            Some(link) if stream.is_some() || link.is_explicit => {
+                let is_explicit = link.is_explicit;
+                let acked = if link.stream.is_none() { link.acked.min(first) } else { Seq(0) };
+                let salts = seen.salts.within(acked.min(tail), tail);
+                *link = StreamLink { stream, is_explicit, acked, tail, offered: None, salts };
+            }
+            _ if stream.is_none() => drop(self.links.remove(name)),
+            _ => {
+                if !self.make_room() {
+                    return false;
+                }
+                let salts = seen.salts.within(first.min(tail), tail);
+                let link =
+                    StreamLink { stream, acked: first, tail, salts, ..StreamLink::default() };
+                self.links.insert(name.clone(), link);
+            }
+        }
+        true
+    }
+
+    /// Like [`Self::observe`], for an inspection, which cannot say where the new records begin. So a link
+    /// whose cursor the feed may still move back stays without its stream.
+    pub fn observe_inspection(&mut self, seen: &TailObservation) {
+        let awaits_feed = |link: &StreamLink| link.stream.is_none() && link.acked > Seq(0);
+        match self.links.get_mut(&seen.name) {
+            Some(link) if awaits_feed(link) && self.config.matches(&seen.name) => {
+                link.tail = link.tail.max(seen.tail);
+            }
+            _ => _ = self.observe(seen),
+        }
+    }
+
+    /// Removes a link whose stream an inspection has shown to be deleted, and returns whether it did. The feed
+    /// has yet to tell of any later stream of the name.
+    pub fn remove_if_deleted(&mut self, seen: &TailObservation) -> bool {
+        let is_deleted = |link: &StreamLink| {
+            !link.is_explicit && link.stream.is_some() && link.stream != seen.stream
+        };
+        self.links.get(&seen.name).is_some_and(is_deleted)
+            && self.links.remove(&seen.name).is_some()
+    }
+
+    /// Links a stream at its tail, unless it is linked already. This needs no room, so that a backlog
+    /// cannot refuse it.
+    pub fn link_explicitly(&mut self, seen: &TailObservation) {
+        let TailObservation { ref name, stream, tail, .. } = *seen;
+        let salts = seen.salts.within(tail, tail);
+        let at_tail = StreamLink { stream, acked: tail, tail, salts, ..StreamLink::default() };
+        self.links.entry(name.clone()).or_insert(at_tail).is_explicit = true;
+    }
+
+    /// Moves a cursor back to `seen.first`, and its tail to the stream's.
+    pub fn rewind(&mut self, seen: &TailObservation) {
+        if let Some(link) = self.links.get_mut(&seen.name).filter(|it| it.stream == seen.stream) {
+            link.acked = link.acked.min(seen.first);
+            link.tail = link.tail.min(seen.tail);
+            link.salts = seen.salts.within(link.acked.min(link.tail), link.tail);
+        }
+    }
+
+    pub fn unlink(&mut self, name: &StreamName) {
+        match self.links.get_mut(name) {
+            Some(link) if self.config.matches(name) => link.is_explicit = false,
+            _ => drop(self.links.remove(name)),
+        }
+    }
+
+    fn make_room(&mut self) -> bool {
+        let excess = (self.links.len() + 1).saturating_sub(MAX_LINKS);
+        let idle = self.links.extract_if(.., |_, link| !link.is_explicit && !link.is_pending());
+        idle.take(excess).count() == excess
+    }
+
+    pub fn wake_id(&self) -> String {
+        format!("w_{:016x}_{}", self.incarnation, self.generation)
+    }
+
+    pub fn is_current_wake(&self, wake_id: &str) -> bool {
+        self.wake.is_some() && self.wake_id() == wake_id
+    }
+
+    /// Whose revocation ends the token of the current wake.
+    pub fn wake_principal(&self) -> Option<&Principal> {
+        self.wake.as_ref().and_then(|wake| wake.claimant.as_ref()).or(self.creator.as_ref())
+    }
+
+    /// Starts a new generation, which fences the worker of the last one.
+    pub fn begin_wake(&mut self) {
+        self.generation += 1;
+        self.wake = Some(OpenWake::default());
+        self.offer_tails();
+    }
+
+    pub fn offer_tails(&mut self) {
+        self.links.values_mut().for_each(|link| link.offered = Some(link.tail));
+    }
+
+    /// The `streams` of a webhook or a claim.
+    pub fn offered_streams(&self, era: Era) -> Value {
+        self.links
+            .iter()
+            .filter_map(|(name, it)| Some(it.to_json(name, it.offered?, era)))
+            .collect()
+    }
+
+    /// A worker may have read beyond the offered tail. That counts only if the link has a stream, since it
+    /// could not tell that stream's successor otherwise. An offset of another stream acknowledges none of this one's records.
+    pub fn acknowledge(&mut self, name: &StreamName, Offset { seq, tag }: Offset, era: Era) {
+        let Some(link) = self.links.get_mut(name) else { return };
+        let Some(offered) = link.offered else { return };
+        let known = match link.stream {
+            None => seq.min(offered),
+            Some(_) if link.has_tag(tag, era) => seq,
+            Some(_) => return,
+        };
+        link.acked = link.acked.max(known);
+    }
+
+    pub fn acknowledge_all_offered(&mut self) {
+        for link in self.links.values_mut() {
+            link.acked = link.acked.max(link.offered.unwrap_or_default());
+        }
+    }
+
+    pub fn note_delivered(&mut self) {
+        self.failures = 0;
+        self.next_attempt_at = Timestamp::default();
+        self.wake.iter_mut().for_each(|wake| wake.is_delivered = true);
+    }
+
+    /// Ends a wake that could not be delivered, and puts the next one off. `random` is any number.
+    pub fn note_failure(&mut self, now: Timestamp, random: u64) {
+        let pause = MIN_WAKE_RETRY_PAUSE.saturating_mul(2u32.saturating_pow(self.failures));
+        let percent = 80 + (random % 41) as u32;
+        let jittered = pause.min(MAX_WAKE_RETRY_PAUSE) * percent / 100;
+        self.next_attempt_at = now + jittered.clamp(MIN_WAKE_RETRY_PAUSE, MAX_WAKE_RETRY_PAUSE);
+        self.failures = self.failures.saturating_add(1);
+        self.wake = None;
+    }
+
+    pub fn renew_lease(&mut self, now: Timestamp) {
+        let ends_at = now + self.config.lease() + WAKE_LEASE_GRACE;
+        self.wake.iter_mut().for_each(|wake| wake.lease_ends_at = Some(ends_at));
+    }
+
+    /// Gives a pull-wake an end, since its record may be trimmed, or read by a worker that then fails.
+    pub fn await_claim(&mut self, now: Timestamp) {
+        self.wake.iter_mut().for_each(|wake| wake.lease_ends_at = Some(now + UNCLAIMED_WAKE_LASTS));
+    }
+
+    /// A delivered wake without an end is an unclaimed one of an older release.
+    pub fn expire_lease(&mut self, now: Timestamp) {
+        self.wake.take_if(|wake| wake.lease_ends_at.map_or(wake.is_delivered, |end| end <= now));
+    }
+
+    /// The time until a lease runs out or a wake is due, if either lies ahead.
+    pub fn next_deadline(&self, now: Timestamp) -> Option<Duration> {
+        let deadline = match &self.wake {
+            Some(wake) => wake.lease_ends_at,
+            None => self.first_pending().map(|_| self.next_attempt_at),
+        };
+        deadline.map(|it| it.since(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_that_names_no_creator_and_whose_dispatcher_has_a_nonce_is_still_read() {
+        let stored = r#"{
+            "incarnation": 16873288439726596848,
+            "config": {"type": "pull-wake", "wake_stream": "a/w", "pattern": "a/s/*", "streams": [],
+                "lease_ttl_ms": 600000, "description": null},
+            "created_at": 1799181503853, "root_url": "http://localhost/v1/stream/__ds/", "tenant": 404,
+            "dispatcher": {"node": 1, "nonce": 16208909494727718039},
+            "position": "AQEA____________AQKlnMy8rjQAAK0DoGt3BlVp",
+            "links": {"a/s/1": {"stream": {"node": 1, "serial": 24}, "is_explicit": false,
+                "acked": 0, "tail": 1, "offered": 1}},
+            "generation": 1,
+            "wake": {"is_delivered": true, "holder": "w", "lease_ends_at": 1799182106274},
+            "failures": 0, "next_attempt_at": 0
+        }"#;
+        let state: SubscriptionState = serde_json::from_str(stored).unwrap();
+        assert!(state.dispatcher == Some(DispatcherId { node: NodeEpoch(1) }));
+        assert!(state.is_current_wake(&format!("w_{:016x}_1", 16873288439726596848u64)));
+        assert!(state.wake_principal().is_none());
+        assert_eq!(state.first_pending().map(StreamName::as_str), Some("a/s/1"));
+    }
+
+    fn new_state() -> SubscriptionState {
+        let stored = r#"{
+            "incarnation": 1, "created_at": 0, "root_url": "", "tenant": 0, "links": {},
+            "config": {"type": "pull-wake", "wake_stream": "w", "pattern": "s/*", "streams": [],
+                "lease_ttl_ms": 600000},
+            "generation": 0, "failures": 0, "next_attempt_at": 0
+        }"#;
+        serde_json::from_str(stored).unwrap()
+    }
+
+    #[test]
+    fn an_offset_of_a_stream_that_was_never_seen_hides_no_records_of_the_next() {
+        let mut state = new_state();
+        let name = StreamName::new("named").unwrap();
+        let seen = |stream, tail| TailObservation {
+            salts: Salts::default(),
+            name: name.clone(),
+            stream,
+            first: tail,
+            tail,
+        };
+        state.link_explicitly(&seen(None, Seq(0)));
+        state.begin_wake();
+        state.acknowledge(&name, Seq(3).into(), Era(0));
+        state.observe_inspection(&seen(None, Seq(0)));
+        state.observe_inspection(&seen(Some(StreamId::default()), Seq(2)));
+        assert_eq!(state.links[&name].acked..state.links[&name].tail, Seq(0)..Seq(2));
+    }
+
+    #[test]
+    fn a_deleted_streams_offset_acknowledges_nothing_in_a_later_wake() {
+        let mut state = new_state();
+        let name = StreamName::new("s/1").unwrap();
+        let offered = |state: &mut SubscriptionState, serial, tail| {
+            let stream = Some(StreamId { serial, ..StreamId::default() });
+            state.observe(&TailObservation {
+                salts: Salts::default(),
+                name: name.clone(),
+                stream,
+                first: Seq(0),
+                tail,
+            });
+            state.begin_wake();
+            state.offered_streams(Era(0))[0]["tail_offset"].as_str().unwrap().parse().unwrap()
+        };
+        let (old, new) = (offered(&mut state, 1, Seq(3)), offered(&mut state, 2, Seq(5)));
+        state.acknowledge(&name, old, Era(0));
+        assert_eq!(state.links[&name].acked, Seq(0));
+        state.acknowledge(&name, new, Era(0));
+        assert_eq!(state.links[&name].acked, Seq(5));
+    }
+
+    #[test]
+    fn the_pause_after_a_failure_stays_within_its_bounds_whatever_the_jitter() {
+        let now = Timestamp::default();
+        for random in 0..100 {
+            let mut state = new_state();
+            for _ in 0..10 {
+                state.note_failure(now, random);
+                let pause = state.next_attempt_at.since(now);
+                assert!(
+                    (MIN_WAKE_RETRY_PAUSE..=MAX_WAKE_RETRY_PAUSE).contains(&pause),
+                    "{pause:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn an_inspection_hides_no_records_that_the_feed_has_yet_to_show() {
+        let mut state = new_state();
+        let name = StreamName::new("s/1").unwrap();
+        let seen = |stream, first, tail| TailObservation {
+            salts: Salts::default(),
+            name: name.clone(),
+            stream,
+            first: Seq(first),
+            tail: Seq(tail),
+        };
+        let pending = |state: &SubscriptionState| state.links[&name].acked..state.links[&name].tail;
+        let id = Some(StreamId::default());
+        state.link_explicitly(&seen(None, 3, 3));
+        state.observe_inspection(&seen(id, 4, 4));
+        assert_eq!(pending(&state), Seq(3)..Seq(4));
+        state.observe(&seen(id, 1, 4));
+        assert_eq!(pending(&state), Seq(1)..Seq(4));
+    }
+}
