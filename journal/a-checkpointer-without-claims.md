@@ -16,7 +16,11 @@ A trial's simple saver for LangGraph took 1,364 ms for a turn of four nodes and 
 
 The test counts rounds of answers for four nodes, the input and the start: at most 6, and 11 if each append waits for the one before.
 
-A process that looks at a thread learns its new end, which would let its own stale run write again. So it remembers the checkpoints that its runs were going on from when a rival wrote.
+A process that looks at a thread learns its new end, which would let its own stale run write again. The first version remembered the checkpoints that its runs were going on from when a rival wrote.
+An independent check lost a turn with that: a second look forgot them, and a look at the run's own checkpoint cleared it, since a new run may go back there.
+
+A checkpoint cannot tell two runs apart, so now a load puts a mark into the config that LangGraph passes to each of that run's writes. The mark changes whenever the saver sees a rival's record.
+A run that found no checkpoint gets no config, and so no mark. It may write while the saver has seen no rival's record. After a deletion the saver tells it from a new run by its checkpoint.
 
 ## Layout
 

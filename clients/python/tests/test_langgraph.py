@@ -9,6 +9,7 @@ from unittest import IsolatedAsyncioTestCase, TestCase
 
 import rig
 from langgraph.channels import DeltaChannel
+from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
@@ -95,10 +96,12 @@ class Async(IsolatedAsyncioTestCase):
         )
 
     async def test_a_stale_worker_stores_nothing_and_can_take_the_next_turn(self):
-        for looks_meanwhile in [False, True]:
-            await self.check_stale_worker(looks_meanwhile)
+        looks = ["never", "once", "after each turn", "at its own checkpoint"]
+        await asyncio.gather(
+            *(self.check_stale_worker(it, is_new) for it in looks for is_new in [True, False])
+        )
 
-    async def check_stale_worker(self, looks_meanwhile):
+    async def check_stale_worker(self, looks, is_new):
         has_paused, may_go_on, thread = asyncio.Event(), asyncio.Event(), new_thread()
 
         async def pause(_):
@@ -108,17 +111,34 @@ class Async(IsolatedAsyncioTestCase):
 
         stale = chain(step("a"), ("b", pause), step("c")).compile(await self.saver())
         successor = chain(step("a"), step("b"), step("c")).compile(await self.saver())
+        if not is_new:
+            await successor.ainvoke({"steps": []}, thread)
         run = asyncio.create_task(stale.ainvoke({"steps": []}, thread, durability="sync"))
         await has_paused.wait()
+        own = (await successor.aget_state(thread)).config
         await successor.ainvoke(None, thread)
-        if looks_meanwhile:
+        if looks != "never":
+            await stale.aget_state(own if looks == "at its own checkpoint" else thread)
+        if looks == "after each turn":
+            await successor.ainvoke({"steps": []}, thread)
             await stale.aget_state(thread)
         may_go_on.set()
-        with self.assertRaises(StaleWorkerError):
+        with self.assertRaises(StaleWorkerError, msg=looks):
             await run
-        self.assertEqual((await successor.aget_state(thread)).values["steps"], ["a", "b", "c"])
+        steps = [*"abc"] * (1 + (not is_new) + (looks == "after each turn"))
+        self.assertEqual((await successor.aget_state(thread)).values["steps"], steps)
         state = await stale.ainvoke({"steps": []}, thread)
-        self.assertEqual(state["steps"], ["a", "b", "c", "a", "stale", "c"])
+        self.assertEqual(state["steps"], [*steps, "a", "stale", "c"])
+        # Going back to the stale run's checkpoint is a new run.
+        self.assertEqual((await stale.ainvoke(None, own))["steps"][-3:], ["a", "stale", "c"])
+
+    async def test_a_run_that_found_no_thread_does_not_replace_a_rivals(self):
+        saver, thread = await self.saver(), new_thread()
+        self.assertIsNone(await saver.aget_tuple(thread))
+        await chain(step("a")).compile(await self.saver()).ainvoke({"steps": []}, thread)
+        await saver.aget_tuple(thread)
+        with self.assertRaises(StaleWorkerError):
+            await saver.aput(thread, empty_checkpoint(), {}, {})
 
     async def test_a_step_waits_for_one_append(self):
         """Answers are given in rounds, each when the client has sent all that it can."""

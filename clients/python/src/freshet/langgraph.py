@@ -5,6 +5,7 @@ A checkpoint holds all of its values, so loading the latest reads only the strea
 """
 
 import asyncio
+import secrets
 from collections import OrderedDict
 from collections.abc import AsyncGenerator, AsyncIterator, Coroutine, Iterator, Mapping, Sequence
 from contextlib import aclosing
@@ -41,6 +42,8 @@ T = TypeVar("T")
 _REMEMBERED_STREAMS = 100_000
 # The records in the first page of a load, which are enough for most. Each further page has four times as many.
 _FIRST_PAGE = 8
+# LangGraph passes what a load's config has to each of the run's writes. Keys with this beginning stay out of metadata.
+_MARK_KEY = "__freshet_writer"
 
 
 class StaleWorkerError(Exception):
@@ -49,13 +52,21 @@ class StaleWorkerError(Exception):
 
 @dataclass(slots=True)
 class _Writer:
-    """What a process knows of a stream that it has loaded."""
+    """Writes a stream for the runs that have loaded it since another worker last wrote.
+
+    A run shows the mark that it got with its checkpoint. A run that found no checkpoint has no mark.
+    """
 
     log: GuardedLog
-    latest: set[str] = field(default_factory=set)
-    """The checkpoints that runs are going on from."""
+    start: int
+    """Where the stream ended when it was loaded."""
+    takes_unmarked: bool
+    """Whether the stream was empty then, or had never been loaded."""
     stale: set[str] = field(default_factory=set)
-    """The checkpoints that runs were going on from when another worker wrote."""
+    """The checkpoints that runs without a mark were going on from under earlier writers."""
+    latest: set[str] = field(default_factory=set)
+    """The checkpoints that runs without a mark are going on from."""
+    mark: str = field(default_factory=lambda: secrets.token_hex(8))
     first_writes: dict[str, int] = field(default_factory=dict)
     """Where each checkpoint's writes begin. LangGraph may store those before the checkpoint."""
 
@@ -183,12 +194,11 @@ class FreshetSaver(BaseCheckpointSaver[int]):
 
     async def _load(self, config: RunnableConfig) -> CheckpointTuple | None:
         stream, wanted = self._stream(config), get_checkpoint_id(config)
-        async with aclosing(self._checkpoints(stream, is_for_a_run=True)) as checkpoints:
+        marks: dict[str, str] = {}
+        async with aclosing(self._checkpoints(stream, marks)) as checkpoints:
             async for found in checkpoints:
                 if wanted in (None, found.checkpoint["id"]):
-                    if writer := self._writers.get(stream):
-                        writer.stale.discard(found.checkpoint["id"])
-                        writer.latest.add(found.checkpoint["id"])
+                    found.config["configurable"][_MARK_KEY] = marks
                     return found
         return None
 
@@ -243,13 +253,13 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         return ancestors.get_delta_channel_history(config=config, channels=channels)
 
     async def _checkpoints(
-        self, stream: str, is_for_a_run: bool = False
+        self, stream: str, marks: dict[str, str] | None = None
     ) -> AsyncGenerator[CheckpointTuple, None]:
         """Yields the stream's checkpoints, the last stored first."""
         writes: dict[str, list[Record]] = {}
         waiting: dict[str, Record] = {}
         seen: set[str] = set()
-        async with aclosing(self._newest_first(stream, is_for_a_run)) as records:
+        async with aclosing(self._newest_first(stream, marks)) as records:
             async for record in records:
                 checkpoint_id = record.headers["checkpoint"]
                 if "writes-from" not in record.headers:
@@ -263,7 +273,10 @@ class FreshetSaver(BaseCheckpointSaver[int]):
                     del waiting[checkpoint_id]
                     yield self._decode(saved, writes.pop(checkpoint_id, []))
 
-    async def _newest_first(self, stream: str, is_for_a_run: bool) -> AsyncGenerator[Record, None]:
+    async def _newest_first(
+        self, stream: str, marks: dict[str, str] | None
+    ) -> AsyncGenerator[Record, None]:
+        """If the read is for a run, `marks` gets the run's mark under the stream's name."""
         before, limit = None, _FIRST_PAGE
         while True:
             known = self._writers.get(stream)
@@ -274,27 +287,35 @@ class FreshetSaver(BaseCheckpointSaver[int]):
                 if error.code != "not_found" or before:
                     raise
                 page = None
-            if is_for_a_run and not before:
+            if marks is not None and not before:
                 end = page.records[-1].seq + 1 if page and page.records else 0
-                self._note_end(stream, end, settled_end)
+                writer = self._note_end(stream, end, settled_end)
+                # A later read may have been answered first, with another worker's records.
+                marks[stream] = writer.mark if end >= writer.start else "stale"
             for record in reversed(page.records if page else []):
                 yield record
             if not page or not page.more:
                 return
             before, limit = page.first_offset, limit * 4
 
-    def _note_end(self, stream: str, end: int, settled_end: int | None) -> None:
+    def _note_end(self, stream: str, end: int, settled_end: int | None) -> _Writer:
         """`settled_end` is where the stream's log ended before the read, if it had no write in flight."""
         writer = self._writers.get(stream)
-        if not writer:
-            writer = _Writer(GuardedLog(self._client, stream, end, self._options))
-        elif writer.log.has_failed or end > writer.log.end or end < (settled_end or 0):
-            log = GuardedLog(self._client, stream, end, self._options)
-            writer = _Writer(log, stale=writer.latest or writer.stale)
-        self._writers[stream] = writer
+        if not writer or writer.log.has_failed or not (settled_end or 0) <= end <= writer.log.end:
+            writer = self._begin_writer(stream, end)
         self._writers.move_to_end(stream)
         if len(self._writers) > _REMEMBERED_STREAMS:
             self._writers.popitem(last=False)
+        return writer
+
+    def _begin_writer(self, stream: str, end: int) -> _Writer:
+        log, earlier = (
+            GuardedLog(self._client, stream, end, self._options),
+            self._writers.get(stream),
+        )
+        stale = earlier.stale | earlier.latest if earlier else set()
+        self._writers[stream] = _Writer(log, end, not earlier or end == 0, stale)
+        return self._writers[stream]
 
     def _decode(self, saved: Record, writes: Sequence[Record]) -> CheckpointTuple:
         thread_id, namespace = (unquote(it[1:]) for it in saved.stream.rsplit("/", 2)[1:])
@@ -324,20 +345,16 @@ class FreshetSaver(BaseCheckpointSaver[int]):
     async def _put(
         self, config: RunnableConfig, checkpoint: Checkpoint, metadata: CheckpointMetadata
     ) -> RunnableConfig:
-        writer, parent, own = (
-            await self._writer(config),
-            get_checkpoint_id(config),
-            checkpoint["id"],
-        )
-        writer.latest.discard(parent or "")
-        writer.latest.add(own)
+        writer = await self._writer(config, successor=checkpoint["id"])
+        parent, own = get_checkpoint_id(config), checkpoint["id"]
         writer.first_writes.pop(parent or "", None)
         start = writer.first_writes.setdefault(own, writer.log.end)
         value = [checkpoint, get_serializable_checkpoint_metadata(config, metadata), parent]
         await self._append(writer, value, {"checkpoint": own, "writes-from": str(start)})
         names = config["configurable"]
+        marks = {writer.log.stream: writer.mark}
         place = {"thread_id": names["thread_id"], "checkpoint_ns": names.get("checkpoint_ns", "")}
-        return {"configurable": place | {"checkpoint_id": own}}
+        return {"configurable": place | {"checkpoint_id": own, _MARK_KEY: marks}}
 
     async def _put_writes(
         self, config: RunnableConfig, writes: Sequence[tuple[str, Any]], task_id: str, path: str
@@ -346,14 +363,23 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         writer.first_writes.setdefault(own, writer.log.end)
         await self._append(writer, [task_id, path, [[*it] for it in writes]], {"checkpoint": own})
 
-    async def _writer(self, config: RunnableConfig) -> _Writer:
+    async def _writer(self, config: RunnableConfig, successor: str | None = None) -> _Writer:
+        """The writer for a run that goes on from `config`, and perhaps to the checkpoint `successor`."""
         stream = self._stream(config)
         if stream not in self._writers:
             # No run has loaded the stream, as when a program stores checkpoints by itself.
-            async with aclosing(self._newest_first(stream, is_for_a_run=True)) as records:
+            async with aclosing(self._newest_first(stream, {})) as records:
                 await anext(records, None)
-        writer = self._writers[stream]
-        if get_checkpoint_id(config) in writer.stale:
+        writer, current = self._writers[stream], get_checkpoint_id(config) or ""
+        if mark := config["configurable"].get(_MARK_KEY, {}).get(stream):
+            may_write = mark == writer.mark
+        else:
+            may_write = writer.takes_unmarked and current not in writer.stale
+            if successor:
+                # LangGraph goes on to store later checkpoints, even after this one is refused.
+                (writer.latest if may_write else writer.stale).add(successor)
+                writer.latest.discard(current)
+        if not may_write:
             raise StaleWorkerError(stream)
         return writer
 
@@ -371,8 +397,7 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         streams = [listed.name async for listed in self._client.list(folder)]
         await asyncio.gather(*map(self._client.delete, streams))
         for stream in [it for it in self._writers if it.startswith(folder)]:
-            log = GuardedLog(self._client, stream, 0, self._options)
-            self._writers[stream] = _Writer(log, stale=self._writers[stream].latest)
+            self._begin_writer(stream, 0)
 
 
 class _LoadedCheckpoints(BaseCheckpointSaver[int]):
