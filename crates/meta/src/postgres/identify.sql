@@ -13,7 +13,7 @@ begin
         end if;
         -- Even `if not exists` would need the right to create schemas.
         if to_regnamespace('freshet') is null then create schema freshet; end if;
-        execute $install$ {schema} {replica_identities} {guards} {make_durable} {reads} {writes} $install$;
+        execute $install$ {schema} {replica_identities} {guards} {make_durable} {reads} {writes} {heartbeats} $install$;
         -- The planner takes a table that it has not analysed for a thousand rows, so it would have a
         -- join of two tables of one row compiled by LLVM, at up to half a second for each call.
         for _function in

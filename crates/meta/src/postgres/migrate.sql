@@ -11,9 +11,12 @@ begin
     if {lacks_replica_identities} then
         {replica_identities}
     end if;
+    if {has_earlier_heartbeats} then
+        {heartbeats}
+    end if;
     {make_durable}
 exception when insufficient_privilege or raise_exception or lock_not_available then
     -- The role may not change the tables, by its rights or an event trigger, or not now.
 end $migrate$;
 
-select {lacks_replica_identities} or {has_earlier_make_durable};
+select {lacks_replica_identities} or {has_earlier_make_durable} or {has_earlier_heartbeats};

@@ -43,6 +43,11 @@ const MAKE_DURABLE: &str = include_str!("make_durable.sql");
 /// Whether the schema's `make_durable` still counts other applications' waits for a standby.
 const HAS_EARLIER_MAKE_DURABLE: &str = "exists (select from pg_proc where proname = 'make_durable'
     and pronamespace = to_regnamespace('freshet') and prosrc not like '%pg_locks%')";
+const HEARTBEATS: &str = include_str!("heartbeats.sql");
+/// Whether the heartbeats' key is still the node alone.
+const HAS_EARLIER_HEARTBEATS: &str = "exists (select from pg_index join pg_class on oid = indrelid
+    where relname = 'heartbeats' and relnamespace = to_regnamespace('freshet')
+    and indisprimary and indnatts = 1)";
 
 /// A [`Database`] on PostgreSQL. It has one session for each kind of call, so that no kind queues
 /// behind another. It needs a tokio runtime. A call has no time limit of its own: drop it to give
@@ -90,11 +95,13 @@ impl Postgres {
             lacks_replica_identities = LACKS_REPLICA_IDENTITIES,
             make_durable = MAKE_DURABLE,
             has_earlier_make_durable = HAS_EARLIER_MAKE_DURABLE,
+            heartbeats = HEARTBEATS,
+            has_earlier_heartbeats = HAS_EARLIER_HEARTBEATS,
         );
         if self.durable.write(&sql).await? == "t" {
             tracing::warn!(
-                "cannot update the schema, so a publication of its tables, or another application's wait \
-                 for a standby, would stop all failovers; run `freshet verify` once as its owner"
+                "cannot update the schema, so a publication of its tables, a long transaction, or another \
+                 application's wait for a standby could stop all failovers; run `freshet verify` once as its owner"
             );
         }
         Ok(())
@@ -112,7 +119,7 @@ impl Database for Postgres {
         let sql = format!(
             "select current_setting('transaction_read_only')::boolean, exists (
             select from pg_tables where schemaname = 'freshet' and tablename = 'cluster'),
-            {LACKS_REPLICA_IDENTITIES} or {HAS_EARLIER_MAKE_DURABLE}"
+            {LACKS_REPLICA_IDENTITIES} or {HAS_EARLIER_MAKE_DURABLE} or {HAS_EARLIER_HEARTBEATS}"
         );
         let rows = self.bulk.read(&sql, &[]).await?;
         let row = rows.first().ok_or_else(malformed)?;
@@ -142,6 +149,7 @@ impl Database for Postgres {
             make_durable = MAKE_DURABLE,
             reads = include_str!("reads.sql"),
             writes = include_str!("writes.sql"),
+            heartbeats = HEARTBEATS,
             version = SCHEMA_VERSION,
             fresh = fresh.sql(),
         );
@@ -287,15 +295,17 @@ impl Database for Postgres {
         let beat = call("beat", &[&node, &report]);
         let digest = |report: &Bytes| Bytes::copy_from_slice(&Sha256::digest(report)).sql();
         let (node, old, new) = (node.sql(), digest(&replaced), digest(&report));
-        let if_expected = format!(
-            "from (select from freshet.heartbeats \
-             where node = {node} and sha256(report) in ({old}, {new}) for update) as expected"
+        // `heartbeats.sql` has the reason for the order.
+        let stored = format!(
+            "select report from freshet.heartbeats where node = {node} order by at desc limit 1"
         );
+        let if_expected =
+            format!("from ({stored} for update) as stored where sha256(report) in ({old}, {new})");
         // The epoch is read after the commit, since a lock on it would wait for the node's other commits.
         let outcome = format!(
             "select coalesce((select \
              case when sha256(report) <> {new} then 'refused' when not sealed then 'unsealed' end \
-             from freshet.epochs join freshet.heartbeats using (node) where node = {node}), 'sealed')"
+             from freshet.epochs, ({stored}) as stored where node = {node}), 'sealed')"
         );
         let write = async |padding| {
             let sql = format!("begin; {beat}, '{padding}' {if_expected}; commit; {outcome}");

@@ -59,12 +59,3 @@ begin
             where (node, serial) in (select * from unnest(_nodes, _serials))
         ) as wanted;
 end $$;
-
-create function freshet.survey() returns table (_node bigint, _age_us bigint, _report bytea)
-stable language plpgsql as $$
-begin
-    perform freshet.require_primary();
-    return query
-        select node, abs(extract(epoch from clock_timestamp() - at) * 1e6)::bigint, report
-        from freshet.heartbeats order by node;
-end $$;

@@ -58,9 +58,9 @@ create table freshet.epochs (
     autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500
 );
 
--- Apart from the epochs, so that a heartbeat never waits for a commit's lock.
+-- Apart from the epochs, so that a heartbeat never waits for a commit's lock. `heartbeats.sql` adds the key.
 create table freshet.heartbeats (
-    node   bigint      primary key,
+    node   bigint      not null,
     at     timestamptz not null,
     report bytea       not null
 ) with (

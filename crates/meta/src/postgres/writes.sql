@@ -164,9 +164,3 @@ begin
     delete from freshet.heartbeats where node = _node;
     return freshet.append(_command);
 end $$;
-
-create function freshet.beat(_node bigint, _report bytea) returns void language plpgsql as $$
-begin
-    perform set_config('synchronous_commit', 'off', true);
-    update freshet.heartbeats set at = clock_timestamp(), report = _report where node = _node;
-end $$;

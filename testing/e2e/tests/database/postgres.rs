@@ -376,6 +376,47 @@ async fn a_publication_of_all_tables_stops_no_write_even_in_the_schema_of_an_ear
     Ok(replace(20).await?)
 }
 
+/// The schema begins as 0.3.0 left it, and the work is counted in pages.
+#[tokio::test]
+async fn a_heartbeat_and_its_reading_pass_none_of_the_versions_that_an_open_transaction_keeps()
+-> Result<()> {
+    const OTHERS: &str = "backend_type = 'client backend' and pid <> pg_backend_pid() \
+        and query not like '%pg_sleep%'";
+    let (server, db, _logs) = start().await?;
+    let node = join(&*db, 1).await?;
+    let earlier = "alter table freshet.heartbeats set (autovacuum_enabled = false), \
+        drop constraint heartbeats_pkey, add primary key (node)";
+    server.query(earlier).await?;
+    db.identity().await?;
+    drop(db);
+    let report = |number: usize| bytes(&"report ".repeat(number.min(1) * 50 + number % 2));
+    // A session counts its pages at the latest when it ends.
+    let pages_after = async |beats: std::ops::Range<usize>| -> Result<u64> {
+        let db = open(&server.url()).await?;
+        for number in beats {
+            assert!(db.write_heartbeat(node, report(number), report(number + 1)).await?);
+            assert_eq!(db.read_heartbeats().await?[0].report, report(number + 1));
+        }
+        drop(db);
+        let has_ended = format!("not exists (select from pg_stat_activity where {OTHERS})");
+        server.wait_until(&has_ended).await?;
+        let pages = "select heap_blks_hit + heap_blks_read + idx_blks_hit + idx_blks_read \
+            from pg_statio_user_tables where relname = 'heartbeats'";
+        Ok(server.query(pages).await?.parse()?)
+    };
+    let measure = async {
+        until(&server, "wait_event = 'PgSleep'").await?;
+        let before = pages_after(0..1000).await?;
+        let each = (pages_after(1000..1100).await? - before) / 100;
+        assert!((1..50).contains(&each), "{each} pages");
+        Ok(())
+    };
+    tokio::select! {
+        ended = server.query("select pg_sleep(600)") => panic!("{ended:?}"),
+        measured = measure => measured,
+    }
+}
+
 #[tokio::test]
 async fn a_role_that_may_not_change_the_schema_of_an_earlier_release_can_still_use_it() -> Result<()>
 {
