@@ -62,6 +62,18 @@ class Runs(IsolatedAsyncioTestCase):
         self.assertEqual(await read_run(client, "slow", last_id), [])
         await store_run(client, "slow", iterate([self.fail]))
 
+    async def test_a_reader_whose_tail_is_frozen_does_not_take_the_worker_for_lost(self):
+        class FrozenTails(httpx.AsyncHTTPTransport):
+            async def handle_async_request(self, request):
+                await asyncio.sleep(8.5 if request.url.path == "/v1/tail" else 0)
+                return await super().handle_async_request(request)
+
+        reader = AsyncFreshet(URL, token=mint, transport=FrozenTails())
+        reading = asyncio.create_task(read_run(await self.enterAsyncContext(reader), "frozen"))
+        events = iterate([STARTED, lambda: asyncio.sleep(8), FINISHED])
+        await store_run(await self.client(), "frozen", events)
+        self.assertEqual([event for _, event in await reading], [STARTED, FINISHED])
+
     async def test_a_successor_fences_the_worker_and_ends_what_that_has_left_open(self):
         client, has_begun = await self.client(), asyncio.Event()
         opened = [

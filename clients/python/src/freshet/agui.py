@@ -149,7 +149,7 @@ async def _has_ended_before(client: AsyncFreshet, stream: str, offset: str) -> b
 async def _tail_once_created(
     client: AsyncFreshet, stream: str, start: Start
 ) -> AsyncGenerator[Record, None]:
-    while not start and not await _exists(client, stream):
+    while not start and await _end_of(client, stream) is None:
         await asyncio.sleep(_timing.RUN_CREATION_POLL)
     async with aclosing(client.tail(stream, **start)) as records:
         async for record in records:
@@ -157,22 +157,24 @@ async def _tail_once_created(
 
 
 async def _arrives(arriving: asyncio.Future[Any], client: AsyncFreshet, stream: str) -> bool:
-    """Waits for a record. Silence shows a dead worker only if the stream's owner has answered promptly meanwhile."""
-    prompt_answers = 0
+    """Waits for a record. Silence may be the tail's fault, or a failover's.
+
+    So it shows a dead worker only if the stream's owner names the same end twice in a row, and promptly.
+    """
+    prompt_ends: list[int | None] = []
     while not (await asyncio.wait([arriving], timeout=_timing.RUN_BEAT_INTERVAL + 1))[0]:
         asked = time.monotonic()
-        await _exists(client, stream)
-        prompt_answers = prompt_answers + 1 if time.monotonic() - asked < 1 else 0
-        if prompt_answers == 2:
+        end = await _end_of(client, stream)
+        prompt_ends = [*prompt_ends[-1:], end] if time.monotonic() - asked < 1 else []
+        if prompt_ends == [end, end]:
             return arriving.done()
     return True
 
 
-async def _exists(client: AsyncFreshet, stream: str) -> bool:
+async def _end_of(client: AsyncFreshet, stream: str) -> int | None:
     try:
-        await client.info(stream)
+        return (await client.info(stream)).next
     except FreshetError as error:
         if error.code != "not_found":
             raise
-        return False
-    return True
+        return None
