@@ -295,7 +295,8 @@ impl Database for Postgres {
         let beat = call("beat", &[&node, &report]);
         let digest = |report: &Bytes| Bytes::copy_from_slice(&Sha256::digest(report)).sql();
         let (node, old, new) = (node.sql(), digest(&replaced), digest(&report));
-        // `heartbeats.sql` has the reason for the order.
+        // `heartbeats.sql` has the reason for these two.
+        let by_index = "set local enable_sort = off; set local jit = off";
         let stored = format!(
             "select report from freshet.heartbeats where node = {node} order by at desc limit 1"
         );
@@ -308,7 +309,9 @@ impl Database for Postgres {
              from freshet.epochs, ({stored}) as stored where node = {node}), 'sealed')"
         );
         let write = async |padding| {
-            let sql = format!("begin; {beat}, '{padding}' {if_expected}; commit; {outcome}");
+            let sql = format!(
+                "begin; {by_index}; {beat}, '{padding}' {if_expected}; commit; {by_index}; {outcome}"
+            );
             match self.control.write(&sql).await?.as_str() {
                 "refused" => Err(Unavailable::other_heartbeat()),
                 outcome => Ok(outcome == "unsealed"),
