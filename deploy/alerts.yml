@@ -28,6 +28,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: '{{ $labels.instance }} has read wrong bytes from the store. None were served.'
+      # Suits a daily backup. The series comes from `freshet backup --metrics-file`.
+      - alert: FreshetBackupOld
+        expr: time() - max(freshet_backup_timestamp_seconds) > 26 * 3600 or absent(freshet_backup_timestamp_seconds)
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup is known from the last 26 hours.
 
   - name: freshet-service
     rules:
@@ -60,6 +67,12 @@ groups:
 
   - name: freshet-dependencies
     rules:
+      - alert: FreshetGroupBehind
+        expr: min by (group) (freshet_group_lag_seconds) > 300
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The workers of {{ $labels.group }} are {{ $value | humanizeDuration }} behind. See `freshet group status`.
       - alert: FreshetDatabaseSilent
         expr: freshet_database_silence_seconds > 30
         labels: {severity: page}

@@ -1,5 +1,6 @@
 //! `freshet backup`: takes, lists, checks and prunes backups.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -17,6 +18,7 @@ use serde_json::json;
 
 use crate::cli::{OutputFormat, with_progress};
 use crate::flags::{LOCAL_SQL, LOCAL_STORE, Locations};
+use crate::replace_file::replace_file;
 use crate::runtime::run_until_exit;
 use crate::store::{self, StoreUser};
 use crate::{log_store, stall};
@@ -48,6 +50,9 @@ pub struct BackupFlags {
     /// Also read the objects that earlier backups have copied, and replace those that are damaged
     #[arg(long)]
     recheck: bool,
+    /// After a backup, write its time to this file, for the textfile collector of Prometheus's node exporter
+    #[arg(long, value_name = "FILE")]
+    metrics_file: Option<PathBuf>,
     #[command(flatten)]
     output: OutputFormat,
 }
@@ -222,7 +227,11 @@ async fn take(flags: &BackupFlags, backups: &BackupStore, host: Host) -> anyhow:
     let taking = backup::take(source, &witness, backups, earlier_copies, progress.clone());
     let backup = with_progress(taking, describe).await?;
     eprintln!("{}", describe());
-    print(&backup, flags.output)
+    print(&backup, flags.output)?;
+    let Some(file) = &flags.metrics_file else { return Ok(()) };
+    let metric = format!("freshet_backup_timestamp_seconds {}\n", backup.time.0 / 1000);
+    replace_file(file, metric.as_bytes())
+        .with_context(|| format!("the backup is whole, but {} cannot be written", file.display()))
 }
 
 /// A backup matters most when the database has failed, so no error of this function may stop it.

@@ -91,7 +91,25 @@ async fn relayed_bytes_are_counted_both_ways_but_only_between_zones() {
 async fn every_series_that_an_alert_or_the_dashboard_names_exists() {
     let node = Solo::start().await;
     node.stream("s", Version::Http1).put("1").expect(201).await;
-    let metrics = node.admin("/metrics").await.unwrap().text().await.unwrap();
+    let command = |line: &str| {
+        let mut command = tokio::process::Command::new(programs::freshet().unwrap());
+        command.env("FRESHET_SERVER", format!("http://{}", node.address()));
+        command.args(line.split(' ')).current_dir(&node.dir).kill_on_drop(true);
+        command
+    };
+    let _worker = command("feed s --group g --worker w").spawn().unwrap();
+    let backup = command("backup --backups b --metrics-file b.prom").output().await.unwrap();
+    assert!(backup.status.success(), "{backup:?}");
+    let with_the_group = async {
+        loop {
+            match scrape(&node.admin_url()).await {
+                metrics if metrics.contains("group=\"g\"") => return metrics,
+                _ => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    let mut metrics = tokio::time::timeout(crate::solo::PATIENCE, with_the_group).await.unwrap();
+    metrics += &std::fs::read_to_string(node.dir.path().join("b.prom")).unwrap();
     let selector = Regex::new(r"\b((?:freshet|process)_\w+)(?:\{(.*?)\})?").unwrap();
     let matcher = Regex::new(r#"(\w+)=~?"(.*?)""#).unwrap();
     assert!(selector.find_iter(ALERTS).count() >= ALERTS.matches("- alert:").count());
