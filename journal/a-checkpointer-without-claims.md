@@ -31,3 +31,6 @@ LangGraph can store a checkpoint's writes before the checkpoint, so each checkpo
 ## Telling that a worker has died
 
 A run's worker stores a beat every 2.5 s. A reader that has heard nothing asks the stream's owner twice, 3.5 s apart, and counts only prompt answers. So a failover delays the verdict, and does not cause it.
+
+An independent check paused one node of three behind a balancer of connections. 8 of 9 chat pages and 4 of 9 readers of runs were told that their healthy writer had died, 6 to 11 s after the pause. With the nodes' addresses,
+HAProxy or nginx, none of 18 was. A reader of a run had counted two answers without looking at them, and now demands the same end in both. A writer that is itself on the frozen connection really is silent, until its client leaves that after 15 s.
