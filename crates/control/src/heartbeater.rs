@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NodeReport, ShardLoad};
+use freshet_core::cluster::{ClusterMap, Heartbeats, Moment, NodeReport, ShardLoad, WakeDelay};
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Instant, ThreadPool};
 use freshet_membership::context::NodeContext;
@@ -37,8 +37,15 @@ pub struct Heartbeater {
     wal_bytes: Mutex<u64>,
     /// When the owner was last seen to be working off a backlog.
     last_behind: Mutex<Option<Instant>>,
-    /// The report's `busy_percent` and `waived_parts`.
-    strain: Mutex<(u8, u8)>,
+    strain: Mutex<Strain>,
+}
+
+/// The reliever's part of the [`NodeReport`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct Strain {
+    pub busy_percent: u8,
+    pub wake_delay: WakeDelay,
+    pub waived_parts: u8,
 }
 
 /// A period in which this node's heartbeats have reached the database without a break.
@@ -71,8 +78,8 @@ impl Heartbeater {
         }
     }
 
-    pub(super) fn set_strain(&self, busy_percent: u8, waived_parts: u8) {
-        *self.strain.lock() = (busy_percent, waived_parts);
+    pub(super) fn set_strain(&self, strain: Strain) {
+        *self.strain.lock() = strain;
     }
 
     /// Sends heartbeats. During `probation` they ask for no shards, unless no other node takes them.
@@ -127,7 +134,7 @@ impl Heartbeater {
         self.owner.wal.witnesses.name_peers(&witnesses);
         let durable = self.owner.wal.stored();
         let [earlier_round_trip, round_trip] = *self.round_trips.lock();
-        let (busy_percent, waived_parts) = *self.strain.lock();
+        let Strain { busy_percent, wake_delay, waived_parts } = *self.strain.lock();
         // No node is worth sealing for the sake of a node that serves no client yet.
         let (unreachable, doubted) = match self.has_joined() {
             true => (self.relay.peers.unreachable(map), self.relay.peers.suspected()),
@@ -156,6 +163,7 @@ impl Heartbeater {
             witnesses,
             wal_bytes: *self.wal_bytes.lock(),
             awaited: self.relay_watch.awaited(map, now),
+            wake_delay,
         };
         // If this heartbeat is the last, the recovery must still learn when the shards were last served.
         report.time = time - self.owner.shards.unstored_outage().saturating_sub(report.out_for());

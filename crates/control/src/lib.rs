@@ -6,7 +6,7 @@
 //! | [`StoreProbe`] | every node | tests whether this node can reach the store |
 //! | [`FailureDetector`] | every node | reads all heartbeats, and seals the nodes that have failed |
 //! | [`Failover`] | every node | starts this node's share of the [recoveries](recover) of sealed nodes |
-//! | [`Reliever`] | every node | gives up clients and shards while the node is much busier than its peers |
+//! | [`Reliever`] | every node | gives up clients and shards while the node is much slower than its peers |
 //! | [`RelayWatch`] | every node | keeps TTLs from ending while another node may be cut off from this one |
 //! | [`Coordinator`] | the oldest node | chooses the writers, places shards, and truncates the command log |
 //! | [`WalAuditor`] | the oldest node | checks that recovered WALs had no gap |

@@ -56,6 +56,11 @@ impl Host {
         self.machine.busy_time()
     }
 
+    /// See [`Machine::wake_ups`].
+    pub fn wake_ups(&self) -> crate::WakeUps {
+        self.machine.wake_ups()
+    }
+
     /// See [`Machine::boot_id`].
     pub fn boot_id(&self) -> Option<u128> {
         self.machine.boot_id()

@@ -22,6 +22,10 @@ pub trait Machine: Send + Sync + 'static {
     fn busy_time(&self) -> Duration {
         Duration::ZERO
     }
+    /// How late the machine has woken a thread that only sleeps. It stays zero if it is not measured.
+    fn wake_ups(&self) -> WakeUps {
+        WakeUps::default()
+    }
     /// The time of day by this machine's own clock. It may be wrong, and may jump either way.
     fn wall(&self) -> Timestamp;
     /// The wait begins with this call, not with the first poll.
@@ -29,6 +33,20 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>);
     /// Unpredictable enough for secrets.
     fn random(&self) -> u64;
+}
+
+/// A number of wake-ups, and the sum of their delays.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WakeUps {
+    pub count: u64,
+    pub delay: Duration,
+}
+
+impl WakeUps {
+    /// The mean delay of the wake-ups since an `earlier` reading, if there were any.
+    pub fn mean_delay_since(self, earlier: Self) -> Option<Duration> {
+        (self.delay - earlier.delay).checked_div((self.count - earlier.count) as u32)
+    }
 }
 
 /// The threads on which a task runs. The pools are bulkheads: load on one does not delay the

@@ -3,13 +3,15 @@
 
 use std::cell::Cell;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use freshet_core::Timestamp;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Instant, Machine, ThreadPool};
+use crate::{Instant, Machine, ThreadPool, WakeUps, sleeper};
 
 thread_local! {
     static IS_CONTROL: Cell<bool> = const { Cell::new(false) };
@@ -33,6 +35,7 @@ pub struct RealMachine {
     helpers: Handle,
     compute: Handle,
     background: Handle,
+    wake_ups: Arc<Mutex<WakeUps>>,
 }
 
 impl RealMachine {
@@ -49,6 +52,7 @@ impl RealMachine {
             compute: requests.clone(),
             background: requests.clone(),
             requests,
+            wake_ups: Arc::default(),
         }
     }
 
@@ -68,6 +72,7 @@ impl RealMachine {
             compute,
             background,
             wall_start: None,
+            wake_ups: sleeper::start()?,
             ..Self::on_current_runtime()
         })
     }
@@ -145,6 +150,10 @@ impl Machine for RealMachine {
         let threads = metrics.num_workers();
         let total: Duration = (0..threads).map(|it| metrics.worker_total_busy_duration(it)).sum();
         total / threads as u32
+    }
+
+    fn wake_ups(&self) -> WakeUps {
+        *self.wake_ups.lock()
     }
 
     fn wall(&self) -> Timestamp {

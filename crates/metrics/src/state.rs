@@ -3,7 +3,7 @@
 use freshet_core::cluster::{ClusterMap, Ownership};
 use freshet_host::{Event, Host};
 use freshet_node::{Gauges, Node};
-use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Opts, Registry};
+use prometheus::{Counter, Gauge, GaugeVec, IntCounter, IntCounterVec, Opts, Registry};
 
 use crate::common::VALID_METRIC;
 
@@ -22,6 +22,7 @@ pub fn of(node: Option<&Node>) -> Registry {
         registry.cluster(&node.map());
         registry.groups(node);
         registry.events(node.host());
+        registry.wake_ups(node.host());
     }
     registry.0
 }
@@ -125,6 +126,19 @@ impl GaugeRegistry {
             events.with_label_values(&[event.name()]).inc_by(host.count(event));
         }
         self.0.register(Box::new(events)).expect(VALID_METRIC);
+    }
+
+    fn wake_ups(&self, host: &Host) {
+        let wake_ups = host.wake_ups();
+        let help = "Wake-ups of a thread that only sleeps.";
+        let count = IntCounter::new("wake_ups_total", help).expect(VALID_METRIC);
+        count.inc_by(wake_ups.count);
+        self.0.register(Box::new(count)).expect(VALID_METRIC);
+        let help =
+            "How late they were in all. A mean of over a millisecond shows a crowded machine.";
+        let delay = Counter::new("wake_delay_seconds_total", help).expect(VALID_METRIC);
+        delay.inc_by(wake_ups.delay.as_secs_f64());
+        self.0.register(Box::new(delay)).expect(VALID_METRIC);
     }
 
     fn gauge(&self, name: &str, help: &str, value: f64) {

@@ -3,12 +3,14 @@
 //! Each test takes a new seed, and prints it. `FRESHET_TEST_SEED` gives it one instead.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::Timestamp;
-use freshet_host::{Instant, Machine, RealMachine, ThreadPool};
+use freshet_host::{Instant, Machine, RealMachine, ThreadPool, WakeUps};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::runtime::Builder;
 
 /// A seed is the time of day at which its test began, in milliseconds, times this, plus a random rest.
@@ -23,6 +25,9 @@ pub struct SeededMachine {
     real: RealMachine,
     start: Timestamp,
     state: AtomicU64,
+    /// What the machine reports as the delay of its wake-ups. Its timers stay on time.
+    pub wake_delay: Arc<Mutex<Duration>>,
+    wake_ups: Mutex<WakeUps>,
 }
 
 impl SeededMachine {
@@ -31,7 +36,8 @@ impl SeededMachine {
         let (seed, machines) = TEST.get().unwrap_or_else(|| (choose_seed(&real), 0));
         TEST.set(Some((seed, machines + 1)));
         let start = Timestamp(seed / SEEDS_PER_MS);
-        Self { real, start, state: mix(mix(seed) ^ machines).into() }
+        let (wake_delay, wake_ups) = Default::default();
+        Self { real, start, state: mix(mix(seed) ^ machines).into(), wake_delay, wake_ups }
     }
 }
 
@@ -65,6 +71,13 @@ fn mix(state: u64) -> u64 {
 impl Machine for SeededMachine {
     fn now(&self) -> Instant {
         self.real.now()
+    }
+
+    fn wake_ups(&self) -> WakeUps {
+        let mut wake_ups = self.wake_ups.lock();
+        wake_ups.count += 1;
+        wake_ups.delay += *self.wake_delay.lock();
+        *wake_ups
     }
 
     fn wall(&self) -> Timestamp {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::rendezvous::rendezvous_score;
-use super::{ClusterMap, Heartbeats, Shard, ShardLoad, relief};
+use super::{ClusterMap, Heartbeats, Shard, ShardLoad, waiver, wake_delay};
 use crate::{NameHash, NodeEpoch};
 
 /// The base load of one node's fair share of the hashes. Traffic far below this moves no shard,
@@ -24,7 +24,7 @@ pub(super) struct LoadModel<'a> {
     by_weight: BTreeMap<u32, BTreeSet<(i64, NodeEpoch)>>,
 }
 
-/// A node's weight without what it has [waived](relief), and the total load of its shards.
+/// A node's weight without what it has [waived](waiver), and the total load of its shards.
 #[derive(Clone, Copy)]
 pub(super) struct NodeLoad {
     pub weight: u32,
@@ -43,7 +43,7 @@ impl<'a> LoadModel<'a> {
         let reported = heartbeats.values().flat_map(|heartbeat| &heartbeat.report.loads);
         let nodes = map.live().filter(|(node, member)| member.weight > 0 && fit.contains(node));
         let unloaded = |node, weight: u16| {
-            let weight = u32::from(weight) * u32::from(relief::kept_parts(heartbeats, node));
+            let weight = u32::from(weight) * u32::from(waiver::kept_parts(heartbeats, node));
             (node, NodeLoad { weight, load: 0 })
         };
         let mut load_model = Self {
@@ -70,16 +70,19 @@ impl<'a> LoadModel<'a> {
         load_model
     }
 
-    /// Narrows the candidates for placement to the `count` nodes with the lowest rendezvous scores
-    /// for `key`.
-    pub fn shortlist(&mut self, count: usize, key: u64) {
-        let mut scores: Vec<_> =
-            self.nodes.keys().map(|&node| rendezvous_score(node, key)).collect();
-        if count < scores.len() {
-            let (_, &mut first_out, _) = scores.select_nth_unstable(count);
-            for same_weight in self.by_weight.values_mut() {
-                same_weight.retain(|&(_, node)| rendezvous_score(node, key) < first_out);
-            }
+    /// Narrows the candidates for placement to `count` nodes: those on the best machines, and of equals those with the lowest
+    /// rendezvous scores for `key`. A standby on a late machine is left out in any case.
+    pub fn shortlist(&mut self, heartbeats: &Heartbeats, count: usize, key: u64) {
+        let standbys = self.nodes.iter().filter(|(_, it)| it.load == 0).map(|(&node, _)| node);
+        let late = wake_delay::late_among(heartbeats, standbys);
+        let mut ranked = Vec::from_iter(self.nodes.keys().filter(|it| !late.contains(it)).copied());
+        ranked.sort_by_cached_key(|&node| {
+            let grade = heartbeats.get(&node).map(|it| it.report.wake_delay.grade());
+            (grade, rendezvous_score(node, key))
+        });
+        let listed = BTreeSet::from_iter(ranked.into_iter().take(count));
+        for same_weight in self.by_weight.values_mut() {
+            same_weight.retain(|(_, node)| listed.contains(node));
         }
     }
 

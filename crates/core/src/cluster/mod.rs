@@ -9,7 +9,7 @@
 //! - [`restart`] decides who gets the shards after a restart of all nodes;
 //! - [`writers`] decides how many nodes own shards, and which;
 //! - [`placement`] decides where shards go, and which are split;
-//! - [`relief`] decides what a node gives up when it is much busier than its peers.
+//! - [`relief`] decides what a node gives up when it is much busier than its peers, or [later](wake_delay).
 
 mod command;
 pub mod failover;
@@ -17,6 +17,7 @@ pub mod failure_detector;
 mod fingerprint;
 mod load_model;
 mod map;
+mod median;
 mod member;
 pub mod placement;
 mod prefix_fences;
@@ -32,6 +33,8 @@ mod shard;
 mod shard_table;
 mod shards_done;
 mod time;
+pub mod waiver;
+pub mod wake_delay;
 mod wal_audit;
 pub mod writers;
 
@@ -45,7 +48,7 @@ pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap
 pub use ref_repair::RefRepair;
 pub use report::{
     AwaitedNode, BilledRequests, FailingRequest, Heartbeat, Heartbeats, NodeReport,
-    RecentLatencies, ShardLoad,
+    RecentLatencies, ShardLoad, WakeDelay,
 };
 pub use rings::{MOST_WAL_BUCKETS, RingKey, Rings};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard, deferred_logs};

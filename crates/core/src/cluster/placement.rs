@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::num::NonZero;
 
 use super::load_model::{LoadModel, NodeLoad};
-use super::{ClusterMap, Heartbeats, NewOwner, NodeReport, Plan, PlanChange, Shard};
+use super::{ClusterMap, Heartbeats, NewOwner, NodeReport, Plan, PlanChange, Shard, waiver};
 use crate::NodeEpoch;
 
 /// A shard is split when its load passes this fraction of a node's fair load, which leaves each
@@ -67,7 +67,7 @@ pub fn choose_owners<'a>(
     // When many nodes fail at once, their recoverers all choose from the same map. Each draws its
     // own shortlist, or else the few lightest nodes would get everything.
     let key = shards.first().map_or(0, |shard| shard.id().0);
-    load_model.shortlist(MIN_CANDIDATES.max(2 * shards.len()), key);
+    load_model.shortlist(heartbeats, MIN_CANDIDATES.max(2 * shards.len()), key);
     let full = load_model.level_among(expected);
     let fair = load_model.fair_level().min(full);
     let mut readers = BTreeMap::<_, Vec<NodeEpoch>>::new();
@@ -194,7 +194,8 @@ pub fn can_wait(
 
 /// Takes out the changes to the shards of overloaded writers, which must be neither put off nor paced:
 /// all streams of such a node are slow until it is relieved. It has half as much traffic again as both
-/// its share among the `writers` and the `writer_load`. A draining node has no share, and keeps its pace.
+/// its share among the `writers` and the `writer_load`, or is so slow that a standby takes its place. A draining node
+/// has no share, and keeps its pace.
 pub fn take_urgent(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
@@ -209,9 +210,11 @@ pub fn take_urgent(
     let total = heartbeats.values().map(|it| it.report.ops_per_s()).sum::<u64>();
     let weights = writers.iter().map(weight_of).sum::<u64>().max(1);
     let is_urgent = |change: &mut PlanChange| {
-        let weight = map.shard_of(change.range.start).owner().as_ref().map_or(0, weight_of);
+        let Some(owner) = map.shard_of(change.range.start).owner() else { return false };
+        let weight = weight_of(&owner);
+        let is_replaced = waiver::is_slow(heartbeats, owner) && !writers.contains(&owner);
         let limit = (total * weight / weights).max(writer_load.get().into()) * 3 / 2;
-        weight > 0 && owners_traffic(map, heartbeats, change) > limit
+        weight > 0 && (is_replaced || owners_traffic(map, heartbeats, change) > limit)
     };
     changes.extract_if(.., is_urgent).collect()
 }

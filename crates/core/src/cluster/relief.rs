@@ -1,29 +1,32 @@
-//! Relief: how a node that is much busier than its peers gives them some of its work.
+//! Relief: how a node that is much slower than its peers gives them some of its work.
 //!
 //! The balancer takes nodes of equal weight to be equally fast. A node on a slow or crowded machine is not, and
 //! its queues would set the whole cluster's p99. So each node compares how [busy](NodeReport::busy_percent) it is
-//! with the median of its peers. A writer's peers are the other writers, since standbys are idler by design.
+//! with the median of its peers, and how [late](super::wake_delay) its machine wakes it. A writer's peers are the other
+//! writers, since standbys are idler by design.
 //!
 //! | The node is | It |
 //! |---|---|
-//! | Nearly full, and most peers have room | Asks some of its clients to connect again, which a load balancer sends elsewhere |
-//! | A writer, and still so after that | Waives a part of its weight, so that the balancer takes shards from it. If its machine is to blame and standbys have room, one of those takes its place. |
+//! | Nearly full, and most peers have room; or far later than most peers | Asks some of its clients to connect again, which a load balancer sends elsewhere |
+//! | A writer that is far later than both the best writers and a standby | Waives over half of its weight, so that this standby takes its place |
+//! | A writer, and still nearly full after it has dismissed clients | Waives a part of its weight, so that the balancer takes shards from it. If its machine is to blame and standbys have room, one of those takes its place. |
 //! | No busier than most writers | Takes that weight back, in small steps |
 //!
-//! Nothing happens while all nodes are full, since moving work would only add to it. Between the last two rows lies a
+//! Nothing happens while all nodes are full or late, since moving work would only add to it. Between the last two rows lies a
 //! band in which the weight stays as it is, so a node that stays slow comes to rest.
 
 use std::time::Duration;
 
-use super::{ClusterMap, Heartbeats, NodeReport};
+use super::median::median;
+use super::waiver::{REPLACED_PARTS, WEIGHT_PARTS};
+use super::wake_delay::limit_us;
+use super::{ClusterMap, Heartbeats, NodeReport, writers};
 use crate::NodeEpoch;
 use crate::timing::{
     DISMISS_CLIENTS_EVERY, GIVE_UP_SHARDS_AFTER, LONGEST_DISMISSAL_PAUSE, REGAIN_WEIGHT_EVERY,
-    RELIEF_AFTER,
+    RELIEF_AFTER, REPLACE_LATE_WRITER_AFTER,
 };
 
-/// A node's weight is waived in this many parts.
-pub const WEIGHT_PARTS: u8 = 8;
 /// A node's connections are dismissed in this many groups, one after another.
 pub const CLIENT_GROUPS: usize = 8;
 
@@ -37,16 +40,8 @@ const ROOM_FACTOR: f64 = 2.5;
 /// A node that is at most this busy takes its weight back, however idle its peers are.
 const EASY_PERCENT: u8 = 50;
 
-/// Whether the node has waived over half of its weight. A standby then takes its place as a writer.
-pub fn is_slow(heartbeats: &Heartbeats, node: NodeEpoch) -> bool {
-    kept_parts(heartbeats, node) < WEIGHT_PARTS / 2
-}
-
-/// How many of the [`WEIGHT_PARTS`] of its weight the node has not waived. It is at least one.
-pub fn kept_parts(heartbeats: &Heartbeats, node: NodeEpoch) -> u8 {
-    let waived = heartbeats.get(&node).map_or(0, |heartbeat| heartbeat.report.waived_parts);
-    WEIGHT_PARTS.saturating_sub(waived).max(1)
-}
+/// A writer with fewer requests a second stays on a late machine, since too few would gain by a move.
+const FEWEST_OPS_PER_S_TO_REPLACE: u64 = 10;
 
 /// How one node compares with its peers, at one moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,6 +57,10 @@ pub struct Standing {
     pub may_waive: bool,
     /// Whether a standby would do better in the node's place: most have room, and the node's traffic is the usual.
     pub is_replaceable: bool,
+    /// Whether the node's machine wakes it far later than most of its peers.
+    pub is_late: bool,
+    /// A writer's wake delay over the limit from which its successor would do clearly better. It is 0 if it has none.
+    pub lateness: f64,
 }
 
 impl Standing {
@@ -74,25 +73,55 @@ impl Standing {
         let standbys = peers.clone().filter(|(it, _)| !owners.contains(it));
         let standbys_percent = median(standbys.map(|(_, it)| it.report.busy_percent));
         let peers = peers.map(|(_, heartbeat)| &heartbeat.report);
-        let usual_traffic = median(writers.clone().map(NodeReport::ops_per_s)).unwrap_or_default();
-        let others_relieved = peers.clone().filter(|report| report.waived_parts > 0).count();
-        let writers_percent = median(writers.map(|report| report.busy_percent));
+        let is_writer = owners.contains(&node);
+        let likes =
+            if is_writer { Vec::from_iter(writers.clone()) } else { peers.clone().collect() };
+        let usual_traffic = median(writers.clone().map(NodeReport::ops_per_s));
+        let usual_traffic = usual_traffic.unwrap_or(own.ops_per_s());
+        let usual_delay = median(likes.iter().map(|report| report.wake_delay.recent_us));
+        // A node that is well again without its shards may have been slow for their sake.
+        let others_relieved = peers.filter(|it| it.waived_parts > 0 && !it.wake_delay.is_harmful());
+        let may_waive = is_writer
+            && own.ops_per_s() <= usual_traffic * 3 / 2
+            && (own.waived_parts > 0 || others_relieved.count() * 3 < owners.len())
+            && !map.is_failing_over();
         Some(Self {
             busy_percent: own.busy_percent,
-            peers_percent: match owners.contains(&node) {
-                true => writers_percent,
-                false => median(peers.map(|report| report.busy_percent)),
-            },
-            writers_percent,
+            peers_percent: median(likes.iter().map(|report| report.busy_percent)),
+            writers_percent: median(writers.map(|report| report.busy_percent)),
             shards: map.shards_of(node).count(),
-            may_waive: owners.contains(&node)
-                && own.ops_per_s() <= usual_traffic * 3 / 2
-                && (own.waived_parts > 0 || others_relieved * 3 < owners.len())
-                && !map.is_failing_over(),
+            may_waive,
+            is_late: usual_delay.is_some_and(|it| own.wake_delay.recent_us > limit_us(it)),
+            lateness: may_waive
+                .then(|| lateness(map, heartbeats, node, &likes))
+                .flatten()
+                .unwrap_or_default(),
             is_replaceable: standbys_percent.is_some_and(|it| it <= EASY_PERCENT)
                 && own.ops_per_s() <= usual_traffic * 6 / 5,
         })
     }
+}
+
+/// See [`Standing::lateness`]. The better quarter of the `other_writers` show what a writer's load does to a good machine. An
+/// only writer has no such comparison, so it must have little load. With more it gets other writers.
+fn lateness(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    writer: NodeEpoch,
+    other_writers: &[&NodeReport],
+) -> Option<f64> {
+    let own = &heartbeats.get(&writer)?.report;
+    if !own.wake_delay.is_harmful() || own.ops_per_s() < FEWEST_OPS_PER_S_TO_REPLACE {
+        return None;
+    }
+    let mut delays = Vec::from_iter(other_writers.iter().map(|it| it.wake_delay.recent_us));
+    delays.sort_unstable();
+    let under_load = delays.get(delays.len() / 4).copied();
+    let under_load = under_load.or((own.busy_percent <= EASY_PERCENT).then_some(0))?;
+    let successor = &heartbeats.get(&writers::successor(map, heartbeats, writer)?)?.report;
+    let limit = limit_us(under_load.max(successor.wake_delay.expected_us()));
+    (successor.busy_percent <= EASY_PERCENT)
+        .then(|| f64::from(own.wake_delay.recent_us) / f64::from(limit))
 }
 
 /// Whether a node that is so busy is nearly full, while its peers have room.
@@ -104,13 +133,6 @@ fn is_far_busier(percent: u8, peers_percent: Option<u8>) -> bool {
         && peers_percent.is_some_and(|it| it <= NEARLY_FULL_PERCENT && has_room(it))
 }
 
-/// The upper median, so that one idle node of two does not pass for most.
-pub(super) fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    values.get(values.len() / 2).copied()
-}
-
 /// One node's decisions. Times are readings of its own clock.
 #[derive(Debug, Default)]
 pub struct Relief {
@@ -119,8 +141,10 @@ pub struct Relief {
     /// Since when the first and the last row of the module's table have applied, and led to no step.
     crowded: Spell,
     easy: Spell,
-    /// For how much longer the second row has applied than not. A starved node's readings dip now and then.
+    /// For how much longer the third row has applied than not. A starved node's readings dip now and then.
     strained_for: Duration,
+    /// The same for the second row, where each moment counts by how far the delay was over or under its limit.
+    late_for_s: f64,
     measured_at: Option<Duration>,
     /// How many groups of clients have been dismissed without a long calm between, and when the node was last crowded.
     dismissals: usize,
@@ -135,7 +159,7 @@ impl Relief {
         let is_strained =
             standing.may_waive && is_far_busier(standing.busy_percent, standing.writers_percent);
         let easy_percent = standing.writers_percent.unwrap_or(100).max(EASY_PERCENT);
-        let is_easy = standing.busy_percent <= easy_percent;
+        let is_easy = standing.busy_percent <= easy_percent && !standing.is_late;
         let patience = if self.waived_parts == 0 { GIVE_UP_SHARDS_AFTER } else { RELIEF_AFTER };
         let elapsed = now - self.measured_at.replace(now).unwrap_or(now);
         // One reading after a pause of the process proves nothing.
@@ -146,9 +170,15 @@ impl Relief {
             (true, false) => self.strained_for.saturating_sub(elapsed),
         };
         if self.strained_for >= patience {
-            let most = if standing.is_replaceable { WEIGHT_PARTS / 2 - 1 } else { WEIGHT_PARTS };
+            let most = if standing.is_replaceable { REPLACED_PARTS } else { WEIGHT_PARTS };
             let kept = ((WEIGHT_PARTS - self.waived_parts) * 2 / 3).clamp(1, most);
             (self.waived_parts, self.strained_for) = (WEIGHT_PARTS - kept, Duration::ZERO);
+        }
+        let excess = (standing.lateness - 1.0).min(2.0);
+        self.late_for_s = (self.late_for_s + excess * elapsed.as_secs_f64()).max(0.0);
+        if self.late_for_s >= REPLACE_LATE_WRITER_AFTER.as_secs_f64() {
+            self.waived_parts = self.waived_parts.max(WEIGHT_PARTS - REPLACED_PARTS);
+            (self.late_for_s, self.easy) = (0.0, Spell::default());
         }
         if self.easy.has_lasted(now, is_easy, REGAIN_WEIGHT_EVERY) {
             self.waived_parts = self.waived_parts.saturating_sub(1);
@@ -161,7 +191,8 @@ impl Relief {
     /// Clients that know only this node come straight back. So each time that all groups have had their turn, the
     /// pace is halved.
     pub fn must_dismiss_clients(&mut self, now: Duration, standing: Standing) -> bool {
-        let is_crowded = is_far_busier(standing.busy_percent, standing.peers_percent);
+        let is_crowded =
+            standing.is_late || is_far_busier(standing.busy_percent, standing.peers_percent);
         if now - self.last_crowded > LONGEST_DISMISSAL_PAUSE {
             self.dismissals = 0;
         }

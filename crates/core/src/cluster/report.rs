@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::rings::Rings;
 use crate::codec::{self, DecodeError, Versioned};
-use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
+use crate::timing::{
+    HARMLESS_WAKE_DELAY_US, PROMPT_WAKE_DELAY_US, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT,
+};
 use crate::version::ClusterVersion;
 use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
 
@@ -51,7 +53,7 @@ pub struct NodeReport {
     pub requests: [BilledRequests; 2],
     /// For how much of the last seconds the node's request threads had work. That includes their waits for a core.
     pub busy_percent: u8,
-    /// How many [parts](super::relief::WEIGHT_PARTS) of its weight the node asks the balancer to leave out.
+    /// How many [parts](super::waiver::WEIGHT_PARTS) of its weight the node asks the balancer to leave out.
     pub waived_parts: u8,
     /// The size of the indexes of the node's shards, in percent of what it can keep in memory. Beyond 100, creates
     /// need GETs.
@@ -65,6 +67,34 @@ pub struct NodeReport {
     /// The sealed nodes whose clients this one still waits for, before it ends a TTL. A node that starts once the map has
     /// forgotten them learns of them here. Before the cluster's version 3, a heartbeat names none.
     pub awaited: Vec<AwaitedNode>,
+    /// How well the node's machine runs. Before the cluster's version 3, it is zero.
+    pub wake_delay: WakeDelay,
+}
+
+/// Two moving averages of [how late a machine wakes a thread](super::wake_delay), in microseconds. Both are zero if it is not measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WakeDelay {
+    /// Work is taken from a machine by this average.
+    pub recent_us: u16,
+    /// Work is given to a machine only if this average is good too, since a crowded host has quiet moments.
+    pub lasting_us: u16,
+}
+
+impl WakeDelay {
+    /// The delay to expect of a machine that is given work.
+    pub fn expected_us(self) -> u16 {
+        self.recent_us.max(self.lasting_us)
+    }
+
+    /// The machine's rank as a new owner. It is 0 for the best, and rises with each doubling of the delay.
+    pub fn grade(self) -> u8 {
+        (self.expected_us() / PROMPT_WAKE_DELAY_US).checked_ilog2().map_or(0, |log| log as u8 + 1)
+    }
+
+    /// Whether the machine is still delaying its node's work, whatever other machines do.
+    pub fn is_harmful(self) -> bool {
+        self.expected_us() > HARMLESS_WAKE_DELAY_US
+    }
 }
 
 /// A sealed node that may still run, and have clients.
@@ -94,7 +124,7 @@ pub struct BilledRequests {
 
 impl NodeReport {
     fn added_in_version_3(&self) -> impl Serialize {
-        (&self.witnesses, self.wal_bytes, &self.awaited)
+        (&self.witnesses, self.wal_bytes, &self.awaited, self.wake_delay)
     }
 
     /// The requests a second of all the node's shards.

@@ -20,8 +20,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
 use std::time::Duration;
 
+use super::failure_detector::fit_nodes;
+use super::median::median;
 use super::rendezvous::rendezvous_score;
-use super::{ClusterMap, ClusterVersion, Heartbeats, NodeReport, Plan, Shard, ShardLoad, relief};
+use super::{
+    ClusterMap, ClusterVersion, Heartbeat, Heartbeats, NodeReport, Plan, Shard, ShardLoad, waiver,
+};
 use crate::NodeEpoch;
 use crate::timing::{
     ADD_WRITERS_AFTER, FAILOVER_BACKLOG_CLEARS_WITHIN, HELP_ONLY_WRITER_AFTER,
@@ -109,7 +113,7 @@ impl Demand {
 
         let standbys =
             heartbeats.iter().filter(|(it, _)| map.takes_shards(**it) && !owners.contains(it));
-        let relaying = relief::median(standbys.map(|(_, it)| it.report.busy_percent));
+        let relaying = median(standbys.map(|(_, it)| it.report.busy_percent));
         let relaying = relaying.unwrap_or(0).min(MOST_RELAYING_PERCENT);
         let cpu = |report: &NodeReport| {
             f64::from(report.busy_percent.saturating_sub(relaying)) / f64::from(100 - relaying)
@@ -289,26 +293,45 @@ pub fn choose(
 }
 
 /// Takes `count` of the `candidates`, from each zone in turn, and within a zone those with the most
-/// shards first. So the choice stays the same while shards move to carry it out. Among standbys the
-/// idler ones come first, and slow nodes come last.
+/// shards first. So the choice stays the same while shards move to carry it out. Among standbys those
+/// on the best machines come first, and then the idler ones. Slow nodes come last.
 pub fn spread_over_zones(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
     candidates: &BTreeSet<NodeEpoch>,
     count: usize,
 ) -> BTreeSet<NodeEpoch> {
+    spread_avoiding(map, heartbeats, candidates, count, |node| waiver::is_slow(heartbeats, node))
+}
+
+/// The standby that would be [chosen](choose) in the place of `writer`, if that were slow.
+pub(super) fn successor(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    writer: NodeEpoch,
+) -> Option<NodeEpoch> {
+    let (owners, is_slow) = (map.owners(), |it| it == writer || waiver::is_slow(heartbeats, it));
+    let candidates = &fit_nodes(map, heartbeats) | &owners;
+    let chosen = spread_avoiding(map, heartbeats, &candidates, count(map), is_slow);
+    chosen.difference(&owners).next().copied().filter(|_| !chosen.contains(&writer))
+}
+
+fn spread_avoiding(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    candidates: &BTreeSet<NodeEpoch>,
+    count: usize,
+    is_slow: impl Fn(NodeEpoch) -> bool,
+) -> BTreeSet<NodeEpoch> {
     let held = hashes_held(map);
     let has_weight = |node: &&NodeEpoch| map.members.get(node).is_some_and(|it| it.weight > 0);
     let mut ranked = Vec::from_iter(candidates.iter().filter(has_weight).copied());
     ranked.sort_by_cached_key(|&node| {
         let standby = heartbeats.get(&node).filter(|_| !held.contains_key(&node));
-        let busy = standby.map(|heartbeat| heartbeat.report.busy_percent / BUSY_PERCENT_STEP);
-        (
-            relief::is_slow(heartbeats, node),
-            Reverse(held.get(&node)),
-            busy,
-            rendezvous_score(node, 0),
-        )
+        let health = standby.map(|Heartbeat { report, .. }| {
+            (report.wake_delay.grade(), report.busy_percent / BUSY_PERCENT_STEP)
+        });
+        (is_slow(node), Reverse(held.get(&node)), health, rendezvous_score(node, 0))
     });
     let mut taken_from = BTreeMap::<&str, usize>::new();
     let mut by_round = Vec::from_iter(ranked.into_iter().map(|node| {

@@ -20,6 +20,7 @@ pub struct Fleet {
     /// How many nodes should own shards, if not all.
     pub writers: Option<usize>,
     pub waived_parts: BTreeMap<NodeEpoch, u8>,
+    pub wake_delays: BTreeMap<NodeEpoch, WakeDelay>,
 }
 
 pub fn member(weight: u16) -> Member {
@@ -69,6 +70,7 @@ impl Fleet {
         }
         for (node, heartbeat) in &mut heartbeats {
             heartbeat.report.waived_parts = self.waived_parts.get(node).copied().unwrap_or(0);
+            heartbeat.report.wake_delay = self.wake_delays.get(node).copied().unwrap_or_default();
         }
         heartbeats
     }

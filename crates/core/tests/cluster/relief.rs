@@ -1,9 +1,11 @@
 //! A model cluster in which each node's threads are as busy as its shards and its speed make them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_core::cluster::placement::choose_owners;
 use freshet_core::cluster::relief::{CLIENT_GROUPS, Relief, Standing};
+use freshet_core::cluster::wake_delay::WakeDelayMeter;
 use freshet_core::{NameHash, NodeEpoch};
 
 use crate::fleet::Fleet;
@@ -11,10 +13,14 @@ use crate::fleet::Fleet;
 /// What takes 60% of a node of the usual speed.
 const WRITER_OPS_PER_S: f64 = 60_000.0;
 
+#[derive(Default)]
 struct Machines {
     fleet: Fleet,
     slowdowns: BTreeMap<NodeEpoch, u64>,
-    reliefs: BTreeMap<NodeEpoch, Relief>,
+    /// Each machine's wake delay in microseconds, as a standby and as a writer. The default is a good machine's.
+    delays: BTreeMap<NodeEpoch, [u64; 2]>,
+    reliefs: BTreeMap<NodeEpoch, (Relief, WakeDelayMeter)>,
+    dismissers: BTreeSet<NodeEpoch>,
     now: Duration,
 }
 
@@ -24,7 +30,7 @@ impl Machines {
         let mut fleet = Fleet { even_ops_per_s, writers: Some(writers), ..Fleet::default() };
         fleet.join(vec![1; nodes]);
         fleet.settle();
-        Self { fleet, slowdowns: BTreeMap::new(), reliefs: BTreeMap::new(), now: Duration::ZERO }
+        Self { fleet, ..Self::default() }
     }
 
     fn busy_percent(&self, node: NodeEpoch) -> u8 {
@@ -36,14 +42,24 @@ impl Machines {
     fn run(&mut self, seconds: u64) -> f64 {
         let second = |_| {
             self.now += Duration::from_secs(1);
+            let owners = self.fleet.map.owners();
+            for node in self.fleet.fit() {
+                let delays = self.delays.get(&node).unwrap_or(&[100, 300]);
+                let delay = Duration::from_micros(delays[usize::from(owners.contains(&node))]);
+                let (_, meter) = self.reliefs.entry(node).or_default();
+                self.fleet.wake_delays.insert(node, meter.add(Duration::from_secs(1), delay));
+            }
             let mut heartbeats = self.fleet.heartbeats();
             for (&node, heartbeat) in &mut heartbeats {
                 heartbeat.report.busy_percent = self.busy_percent(node);
             }
             for &node in heartbeats.keys() {
                 let standing = Standing::of(&self.fleet.map, &heartbeats, node).unwrap();
-                let waived = self.reliefs.entry(node).or_default().waive(self.now, standing);
-                self.fleet.waived_parts.insert(node, waived);
+                let (relief, _) = self.reliefs.entry(node).or_default();
+                self.fleet.waived_parts.insert(node, relief.waive(self.now, standing));
+                if relief.must_dismiss_clients(self.now, standing) {
+                    self.dismissers.insert(node);
+                }
             }
             self.fleet.settle()
         };
@@ -139,7 +155,7 @@ fn a_slow_writer_dismisses_clients_before_it_gives_up_shards() {
         writers_percent,
         shards: 9,
         may_waive: true,
-        is_replaceable: false,
+        ..Standing::default()
     };
     let (mut relief, mut dismissals) = (Relief::default(), 0);
     let has_waived = (0..100).map(|tick| Duration::from_millis(250) * tick).any(|now| {
@@ -169,4 +185,61 @@ fn a_starved_writer_is_replaced_in_one_step_and_one_with_peaks_is_left_alone() {
     };
     assert_eq!(waived_after_twenty_seconds([94, 89, 93, 96, 91, 92, 86, 89]), Some(5));
     assert_eq!(waived_after_twenty_seconds([80, 85, 89, 82, 82, 86, 83, 91]), None);
+}
+
+const LATE: [u64; 2] = [3000, 4000];
+
+#[test]
+fn late_writers_give_their_places_to_the_promptest_standbys_within_seconds() {
+    for (writers, late) in [(1, 1), (3, 2), (6, 4)] {
+        let mut machines = Machines::new(16, writers);
+        machines.fleet.even_ops_per_s /= 2.0;
+        let owners = machines.fleet.map.owners();
+        let standbys = Vec::from_iter(&machines.fleet.fit() - &owners);
+        let (best, middling) = standbys.split_at(late);
+        machines.delays.extend(middling.iter().map(|&node| (node, [600, 900])));
+        assert_eq!(machines.run(30), 0.0);
+
+        machines.delays.extend(owners.iter().take(late).map(|&node| (node, LATE)));
+        machines.run(6);
+        let expected = BTreeSet::from_iter(owners.iter().skip(late).chain(best).copied());
+        assert_eq!(machines.fleet.map.owners(), expected, "{late} of {writers}");
+        assert_eq!(machines.run(300), 0.0);
+    }
+}
+
+#[test]
+fn nothing_moves_and_no_client_is_dismissed_while_all_machines_are_late_or_owning_makes_them_so() {
+    for (writers, delays) in [(1, LATE), (3, LATE), (1, [100, 4000]), (3, [100, 4000])] {
+        let mut machines = Machines::new(12, writers);
+        machines.run(30);
+        machines.delays = machines.fleet.fit().into_iter().map(|node| (node, delays)).collect();
+        assert_eq!(machines.run(300), 0.0, "{writers} with {delays:?}");
+        assert_eq!(machines.dismissers.len(), 0);
+    }
+}
+
+#[test]
+fn a_late_writer_keeps_its_shards_if_no_standby_is_clearly_better() {
+    let mut machines = Machines::new(8, 3);
+    let standbys = &machines.fleet.fit() - &machines.fleet.map.owners();
+    machines.delays.extend(standbys.into_iter().map(|node| (node, [2000, 4000])));
+    machines.delays.insert(machines.a_writer(), LATE);
+    assert_eq!(machines.run(300), 0.0);
+}
+
+#[test]
+fn a_late_standby_dismisses_clients_and_gets_no_shard_in_a_failover() {
+    let mut machines = Machines::new(8, 3);
+    let standbys = &machines.fleet.fit() - &machines.fleet.map.owners();
+    let late = BTreeSet::from_iter(standbys.into_iter().take(2));
+    machines.delays.extend(late.iter().map(|&node| (node, LATE)));
+    machines.run(5);
+    assert_eq!(machines.dismissers, late);
+
+    let (fleet, dead) = (&machines.fleet, machines.a_writer());
+    let fit = &fleet.fit() - &BTreeSet::from([dead]);
+    let chosen = choose_owners(&fleet.map, &fleet.heartbeats(), &fit, 1, fleet.map.shards_of(dead));
+    assert_eq!(chosen.len(), fleet.map.shards_of(dead).count());
+    assert!(chosen.iter().all(|it| !late.contains(&it.node)), "{chosen:?}");
 }

@@ -1,13 +1,15 @@
 //! Only as many nodes own shards as the load needs.
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::time::Duration;
 
 use freshet_core::Bodies;
 use freshet_core::cluster::Command;
 use freshet_core::stream::{Append, Create, Op};
-use freshet_host::Event;
+use freshet_host::{Event, Host};
 use freshet_node::Node;
+use freshet_rig::seeded::SeededMachine;
 use freshet_rig::short_store::ShortStore;
 use freshet_rig::{Rig, create, name};
 use futures::future::{join, join_all};
@@ -210,4 +212,31 @@ async fn a_cluster_is_balanced_although_one_writer_has_only_pinned_shards() {
     }
     rig.host.sleep(Duration::from_secs(20)).await;
     assert!(nodes.iter().all(Node::is_balanced));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_whose_machine_turns_late_hands_all_its_shards_to_a_prompt_standby_within_seconds()
+{
+    let mut rig = rig();
+    let (mut nodes, mut delays) = (Vec::new(), BTreeMap::new());
+    for _ in 0..6 {
+        let machine = SeededMachine::new();
+        let delay = machine.wake_delay.clone();
+        rig.host = Host::new(machine);
+        let node = rig.start(1).await.remove(0);
+        delays.insert(node.epoch().unwrap(), delay);
+        nodes.push(node);
+    }
+    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    load(&rig, &nodes[0], 200, 10).await;
+
+    let mut writers = nodes[0].map().owners();
+    let mut late = Vec::from_iter(delays.keys().filter(|it| !writers.contains(it)).copied());
+    let prompt = late.pop().unwrap();
+    late.push(writers.pop_first().unwrap());
+    late.iter().for_each(|node| *delays[node].lock() = Duration::from_millis(4));
+    let longest = load(&rig, &nodes[0], 200, 5).await;
+    writers.insert(prompt);
+    assert_eq!(nodes[0].map().owners(), writers);
+    assert!(longest < Duration::from_secs(1), "an append took {longest:?}");
 }
