@@ -52,6 +52,9 @@ pub struct LoadOptions {
     /// Act as many small clients: a connection carries this many requests at once, with a token that it draws
     #[arg(long, value_name = "N")]
     pub requests_per_connection: Option<NonZeroUsize>,
+    /// Send clients whose connection a node closes to any node, as a balancer of TCP connections does
+    #[arg(long)]
+    pub follow_goaway: bool,
     /// Threads that generate the load
     #[arg(long, default_value_t = 4)]
     pub workers: usize,
@@ -111,6 +114,7 @@ impl LoadOptions {
                 Some(clients) => clients.kinds(self.timeout.unwrap_or(IMPATIENT_TIMEOUT)),
                 None => vec![ClientKind::Patient],
             },
+            follows_goaway: self.follow_goaway,
             tokens: target.tokens.clone(),
             share: self.share,
             workers: self.workers,
