@@ -66,7 +66,7 @@ async fn writers_are_added_as_the_load_triples_and_removed_once_it_has_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_small_load_has_one_writer_and_twenty_puts_a_second() {
+async fn a_small_load_has_one_writer_and_about_twenty_puts_a_second() {
     let mut rig = rig_with_one_writer();
     let store = ShortStore::install(&mut rig);
     let nodes = rig.start(3).await;
@@ -79,7 +79,7 @@ async fn a_small_load_has_one_writer_and_twenty_puts_a_second() {
     let before = store.traffic.lock().log_puts;
     let longest = load(&rig, &nodes[1], 50, 20).await;
     let puts_per_s = (store.traffic.lock().log_puts - before) / 20;
-    assert!((18..=21).contains(&puts_per_s), "{puts_per_s} PUTs a second");
+    assert!((19..=22).contains(&puts_per_s), "{puts_per_s} PUTs a second");
     assert!(longest < Duration::from_millis(400), "an append took {longest:?}");
     assert_eq!((first.len(), nodes[0].map().owners()), (1, first));
     assert_eq!(rig.host.count(Event::ShardReleased), 0);

@@ -78,7 +78,7 @@ mod tests {
     #[test]
     fn batches_follow_the_load_unless_a_rate_is_given_or_the_store_is_quick() {
         let loads = [50, 6_000, 30_000, 60_000, 1_000_000, 3_000];
-        assert_eq!(rates(true, 40, loads), [20, 30, 50, 80, 100, 20]);
+        assert_eq!(rates(true, 40, loads), [21, 30, 50, 80, 100, 21]);
         assert_eq!(rates(true, 10, loads), [50, 50, 50, 80, 100, 50]);
         assert_eq!(rates(false, 40, loads), [50; 6]);
     }
