@@ -282,6 +282,23 @@ class Plain(TestCase):
         self.assertEqual((len(set(first) - {None}), keys(True)), (2, first))
         self.assertEqual(keys(False), [None, None])
 
+    def test_a_parked_change_comes_again_when_it_is_retried(self):
+        client = self.enterContext(Freshet(URL, token=mint()))
+        name = {"prefix": "parking/", "group": "groups/parking"}
+        headers = {"authorization": f"Bearer {mint()}"}
+        client.append("parking/1", ["poison"], create=True)
+        with closing(client.work(**name, auto_commit=True)) as work:
+            poison = next(work)
+            client.park(change=poison, reason=ValueError("\ud800 is bad"), **name)
+            client.append("parking/1", ["healthy"])
+            self.assertEqual([it.value for it in next(work).records], ["healthy"])
+            [parked] = httpx.post(f"{URL}/v1/feed/parked", json=name, headers=headers).json()
+            self.assertEqual(parked["change"]["reason"], "? is bad")
+            self.assertEqual(client.group_status(**name).parked, 1)
+            retry = name | {"retry": [parked["number"]]}
+            httpx.post(f"{URL}/v1/feed/parked", json=retry, headers=headers).raise_for_status()
+            self.assertEqual(next(work), poison)
+
     def test_a_groups_status_shows_its_workers(self):
         client = self.enterContext(Freshet(URL, token=mint()))
         client.create("status/1")

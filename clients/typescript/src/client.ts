@@ -31,6 +31,8 @@ import {
   type BatchOptions,
   groupStatus,
   type GroupStatus,
+  park,
+  type ParkOptions,
   type Work,
   work,
   workInBatches,
@@ -266,6 +268,15 @@ export class Freshet {
   ): Promise<void> {
     checkOptions("workInBatches", options);
     return workInBatches(this.#cluster, prefix, options, handle);
+  }
+
+  /**
+   * Sets aside a change that a worker of `group` keeps failing at, so that the worker can commit it and go on.
+   * `freshet group retry` gives it to the workers again.
+   */
+  async park(prefix: string, change: Change, options: ParkOptions): Promise<void> {
+    checkOptions("park", { ...options, reason: undefined });
+    await park(this.#cluster, prefix, change, options);
   }
 
   /** How far behind the workers of `group` are, which follow `prefix`. */

@@ -9,6 +9,7 @@ export type ErrorCode =
   | "closed"
   | "wrong_content_type"
   | "not_next"
+  | "key_reused"
   | "no_retention"
   | "meta_too_large"
   | "not_finalised"

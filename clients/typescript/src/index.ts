@@ -20,4 +20,11 @@ export type {
 } from "./records.js";
 export type { ReadOptions, Start, TailOptions, TailSource } from "./tail.js";
 export type { LatestOptions, ListOptions, ViewedStream } from "./view.js";
-export type { BatchOptions, GroupOptions, GroupStatus, Work, WorkOptions } from "./worker.js";
+export type {
+  BatchOptions,
+  GroupOptions,
+  GroupStatus,
+  ParkOptions,
+  Work,
+  WorkOptions,
+} from "./worker.js";

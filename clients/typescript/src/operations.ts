@@ -60,6 +60,11 @@ export interface MetaChange {
 export interface AtomicAppendOptions extends StreamSettings, MetaChange {
   /** Append only if the stream ends here. Otherwise it fails with `not_next`, which has the real `next`. */
   ifNext?: Position;
+  /**
+   * Lets any process repeat the append. For at least a day, the same append with this key stores nothing and gets
+   * the first one's numbers, whatever its `ifNext`. Another append with this key fails with `key_reused`.
+   */
+  key?: string;
   /** Create the stream if it does not exist. */
   create?: boolean;
   /** Drop all earlier records, if and only if these are stored. It needs the right to trim. */
@@ -158,7 +163,7 @@ export function claim(stream: string): Operation<[StreamInfo, ClaimedOpening], C
 }
 
 /**
- * Records that are stored together or not at all. They have a producer's stamp, which the owner checks
+ * Records that are stored together or not at all. They have a key or a producer's stamp, which the owner checks
  * before `ifNext`. So a retry of an append that was stored learns its numbers, wherever the stream ends now.
  */
 export class AtomicAppend implements Operation<AppendResult, AppendReply> {
@@ -167,12 +172,13 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
   readonly records: EncodedRecord[];
   readonly #isJson: boolean;
   readonly #ifNext: Position | undefined;
+  readonly #key: string | undefined;
   readonly #fields: string;
   readonly #isPlain: boolean;
   #bytes = 0;
 
   constructor(stream: string, values: readonly unknown[], options: AtomicAppendOptions) {
-    const { ifNext, create = false, trim, close, headers, meta, snapshot } = options;
+    const { ifNext, key, create = false, trim, close, headers, meta, snapshot } = options;
     const hasOwnHeaders = Array.isArray(headers);
     if (!Array.isArray(values) || values.length === 0) throw invalid("give an array of records");
     if (hasOwnHeaders && headers.length !== values.length) {
@@ -181,12 +187,16 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
     // JSON has `null` for all of these, which would mean no condition.
     if (ifNext === null || ifNext === Infinity || ifNext === -Infinity)
       throw invalid(`ifNext is ${ifNext}`);
+    if (key !== undefined && typeof key !== "string") throw invalid("give the key as a string");
     this.stream = stream;
+    this.#key = key;
     this.looksUp = create ? "name" : "stream";
     this.#isJson = isJsonType(options.contentType);
     this.#ifNext = ifNext;
-    this.#isPlain = ifNext === undefined && !trim && !close && !snapshot && meta === undefined;
+    this.#isPlain =
+      [ifNext, key, meta].every((it) => it === undefined) && !trim && !close && !snapshot;
     const conditions = stringifyExactly({
+      key,
       if_next: ifNext,
       trim: trim || undefined,
       close,
@@ -225,7 +235,8 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
   item({ lastDeletion, takeStamp }: Opening): Item {
     const { stream } = this;
     const records = joinRecords(this.records, this.#isJson);
-    const head = `{"append":{"stream":${JSON.stringify(stream)},${records},"producer":${takeStamp()}`;
+    const producer = this.#key === undefined ? `,"producer":${takeStamp()}` : "";
+    const head = `{"append":{"stream":${JSON.stringify(stream)},${records}${producer}`;
     const encode = (deletion: string) => `${head},"last_deletion":"${deletion}"${this.#fields}}}`;
     const correct = (refusal: FreshetError, inDoubt: boolean) => {
       const mayOpenAgain = this.looksUp === "name" && !inDoubt && !resendsRequests();
@@ -241,7 +252,8 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
 
   /** A stream that had the append would have called it a duplicate. It cannot take it later either. */
   endsDoubt({ code, next = 0 }: FreshetError): boolean {
-    return code === "closed" || (code === "not_next" && next > seqAt(this.#ifNext ?? Infinity));
+    if (code === "not_next") return next > seqAt(this.#ifNext ?? Infinity);
+    return code === "closed" || code === "key_reused";
   }
 }
 

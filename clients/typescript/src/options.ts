@@ -16,7 +16,7 @@ const KNOWN_OPTIONS = {
   configure: [...LIFE, "meta"],
   producer: PRODUCER,
   claim: PRODUCER,
-  append: [...SETTINGS, "create", "ifNext", "trim", "close", "headers", "meta", "snapshot"],
+  append: [...SETTINGS, "create", "ifNext", "key", "trim", "close", "headers", "meta", "snapshot"],
   "a producer's append": ["headers"],
   list: LIST,
   latest: [...LIST, "limit"],
@@ -37,6 +37,7 @@ const KNOWN_OPTIONS = {
   loadPage: ["size"],
   work: [...GROUP, "autoCommit"],
   groupStatus: ["group"],
+  park: ["group", "reason"],
   workInBatches: [...GROUP, "maxRecords", "lingerMs"],
 };
 

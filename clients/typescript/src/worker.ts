@@ -54,6 +54,28 @@ export interface GroupStatus {
   position: string;
   /** Each holds a `share` of all streams, from 0 to 1, and has a lag unless that is 0. */
   workers: { name: string; share: number; lagMs: number | null }[];
+  /** How many changes they have parked. Those do not count towards the lag. */
+  parked: number;
+}
+
+export interface ParkOptions {
+  group: string;
+  /** For whoever runs `freshet group parked`, such as the error. Its first 256 bytes are kept. */
+  reason?: unknown;
+}
+
+export async function park(
+  cluster: Cluster,
+  prefix: string,
+  { stream, id, next, closed, deleted, records }: Change,
+  { group, reason = "" }: ParkOptions,
+): Promise<void> {
+  const first = records[0]?.seq ?? next;
+  // Decoding replaces half of a surrogate pair, which a node would refuse.
+  const text = new TextDecoder().decode(new TextEncoder().encode(String(reason).slice(0, 256)));
+  const change = { stream, id, first, next, closed, deleted, reason: text };
+  const body = JSON.stringify({ group, prefix, park: change });
+  await cluster.callWithRetries({ method: "POST", path: "/v1/feed/parked", body });
 }
 
 export async function groupStatus(
@@ -67,9 +89,11 @@ export async function groupStatus(
     first_pass: boolean;
     position: string;
     workers: { name: string; share: number; lag_ms: number | null }[];
+    parked?: number;
   }>({ method: "POST", path: "/v1/feed/status", body });
   const workers = status.workers.map(({ name, share, lag_ms: lagMs }) => ({ name, share, lagMs }));
-  return { lagMs: status.lag_ms, firstPass: status.first_pass, position: status.position, workers };
+  const { position, parked = 0 } = status;
+  return { lagMs: status.lag_ms, firstPass: status.first_pass, position, workers, parked };
 }
 
 const DEFAULT_BATCH_RECORDS = 10_000;

@@ -33,6 +33,42 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
       range(50).map(async (n) => `${prefix}${n} ${await producer.append(prefix + n, n)}`),
     );
 
+  async function retriesAParkedChange() {
+    const group = "groups/parking";
+    const parked = async (request) => {
+      const body = JSON.stringify({ group, prefix: "parking/", ...request });
+      const headers = {
+        authorization: `Bearer ${cluster.token()}`,
+        "content-type": "application/json",
+      };
+      return (
+        await fetch(`${cluster.urls[0]}/v1/feed/parked`, { method: "POST", headers, body })
+      ).json();
+    };
+    let isMended = false;
+    const billed = [];
+    const worker = follow(
+      (signal) => client.work("parking/", { group, autoCommit: true, signal }),
+      async (change) => {
+        const values = change.records.map((it) => it.value);
+        if (isMended || !values.includes("poison")) return billed.push(...values);
+        await client.park("parking/", change, { group, reason: new Error("\ud800".repeat(300)) });
+      },
+    );
+    await producer.append("parking/1", "poison");
+    await until(() => worker.seen.length === 1);
+    await producer.append("parking/1", "healthy");
+    await until(() => billed.length === 1);
+    assert.equal((await client.groupStatus("parking/", { group })).parked, 1);
+    isMended = true;
+    await parked({ retry: (await parked()).map((it) => it.number) });
+    await until(async () => (await parked()).length === 0);
+    await producer.append("parking/1", "later");
+    await until(() => billed.includes("later"));
+    await worker.stop();
+    assert.deepEqual([...new Set(billed)], ["healthy", "poison", "later"]);
+  }
+
   async function catchesUpFromASavedPosition() {
     let position;
     const catchUp = async (options) => {
@@ -341,6 +377,7 @@ test("following a prefix", { timeout: 180_000, concurrency: true }, async (t) =>
       silentNodeTakesNoLease,
     ),
     t.test("a feed catches up from a saved position", catchesUpFromASavedPosition),
+    t.test("a parked change comes again when it is retried", retriesAParkedChange),
     t.test("a feed that resumes repeats nothing", dropsRepeats),
     t.test("workers share the streams, and one that leaves hands over", workersShareAndHandOver),
     t.test(

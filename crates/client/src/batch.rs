@@ -352,6 +352,9 @@ fn may_create(op: &Op) -> bool {
 /// Whether the outcome shows that no attempt at a conditional append has been stored, or ever will be. An owner
 /// recognizes a repeat before it tests the condition, and a stream's end never goes back.
 fn settles_doubt(op: &Op, outcome: &Outcome) -> bool {
+    if *outcome == Err(Refusal::KeyReused) {
+        return true;
+    }
     let Op::Append(Append { stamp: Some(_), if_next: Some(wanted), .. }) = op else { return false };
     match outcome {
         Err(Refusal::NotNext { next }) => next > wanted,
@@ -392,7 +395,7 @@ fn is_idempotent(op: &Op) -> bool {
 
 fn producer(op: &Op) -> Option<&ProducerId> {
     match op {
-        Op::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
+        Op::Append(Append { stamp: Some(stamp), .. }) if !stamp.is_key() => Some(&stamp.producer),
         _ => None,
     }
 }

@@ -99,6 +99,11 @@ impl Client {
         FeedWorker::new(self.cluster.clone(), join, with_records)
     }
 
+    /// The changes that the workers of a group have set aside, and the way to add to them.
+    pub fn parked(&self, name: GroupName) -> crate::ParkedChanges {
+        crate::ParkedChanges::new(self.cluster.clone(), name)
+    }
+
     /// How far behind the workers of a group are.
     pub async fn group_status(&self, name: &GroupName) -> Result<GroupStatus, Error> {
         worker::group_status(&self.cluster, name).await

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use freshet_core::batch::Invalid;
 use freshet_core::feed::FeedEvent;
-use freshet_core::stream::Refusal;
+use freshet_core::stream::{BadKey, Refusal};
 use freshet_core::{BadHeaders, BadName, RecordTooLarge};
 
 /// Why a call failed. After any error but [`Error::UNKNOWN`], the call has had no effect and will
@@ -70,6 +70,12 @@ impl Error {
 
 impl From<RecordTooLarge> for Error {
     fn from(error: RecordTooLarge) -> Self {
+        Self::Invalid(error.into())
+    }
+}
+
+impl From<BadKey> for Error {
+    fn from(error: BadKey) -> Self {
         Self::Invalid(error.into())
     }
 }

@@ -45,6 +45,7 @@ mod lanes;
 mod last_refusal;
 mod listing;
 mod node_client;
+mod parking;
 mod producer;
 mod recognition;
 mod retry;
@@ -58,14 +59,14 @@ mod worker;
 pub use freshet_core::batch::{ConditionalItem, Invalid, Item};
 pub use freshet_core::erasure::{ErasedPage, ForksPage, Relative};
 pub use freshet_core::feed::{
-    CommitRequest, FeedEvent, FeedRequest, FeedStart, GroupName, GroupStatus, StreamChange,
-    WorkerStatus,
+    CommitRequest, FailedChange, FeedEvent, FeedRequest, FeedStart, GroupName, GroupStatus,
+    ParkedChange, StreamChange, WorkerStatus,
 };
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{
-    Ack, Activity, Annotate, Annotations, Answer, Append, BadMeta, Chunk, Configure, ContentType,
-    Create, Expiry, Info, Meta, OffsetTerm, Op, Page, Paging, ProducerId, Read, Refusal, Retention,
-    Settings, SnapshotMark, Stamp, Start,
+    Ack, Activity, Annotate, Annotations, Answer, Append, BadKey, BadMeta, Chunk, Configure,
+    ContentType, Create, Expiry, Info, Meta, OffsetTerm, Op, Page, Paging, ProducerId, Read,
+    Refusal, Retention, Settings, SnapshotMark, Stamp, Start,
 };
 pub use freshet_core::view::View;
 pub use freshet_core::{
@@ -82,6 +83,7 @@ pub use self::handshake::explain_tls;
 pub use self::in_hand::ChangeTicket;
 pub use self::last_refusal::LastRefusal;
 pub use self::listing::{ViewPage, ViewedStream};
+pub use self::parking::ParkedChanges;
 pub use self::producer::{Producer, ProducerConfig, Receipt};
 pub use self::stream::Stream;
 pub use self::worker::FeedWorker;

@@ -99,7 +99,7 @@ impl Stream {
         self.append_with(append).await?.offsets().ok_or(Error::UNKNOWN)
     }
 
-    /// Appends with a condition, a stamp of the caller's own, or any other option.
+    /// Appends with a condition, a [key](Append::with_key), a stamp of the caller's own, or any other option.
     ///
     /// An append that has `if_next` or `trim` is retried after a lost answer, and learns whether it was stored.
     pub async fn append_with(&self, append: Append) -> Result<Ack, Error> {

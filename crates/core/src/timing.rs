@@ -5,6 +5,10 @@
 
 use std::time::Duration;
 
+/// How long a stream remembers a key, from its append's timestamp. A day is promised, and that counts from the
+/// acknowledgement, which a failover or a slow store can delay.
+pub const KEY_LIFETIME: Duration = Duration::from_secs(25 * 3600);
+
 // The change feed.
 
 /// A feed's position has one time for ranges whose times are this close. It allows for the half second

@@ -54,6 +54,7 @@ impl RunRepair<'_> {
                 from_oldest: true,
                 tombstone_retention: Some(config.feed_retention),
                 tombstone_grace: Default::default(),
+                keys_expired_before: Default::default(),
             };
             match compaction.repair(|loss| tracing::warn!(%shard, "repair: {loss}")).await {
                 Ok(output) => {

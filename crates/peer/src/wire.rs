@@ -179,12 +179,14 @@ impl Call {
             {
                 true
             }
-            _ => self.terms.saved_head().is_some() || self.uses_annotations(),
+            _ => self.terms.saved_head().is_some() || self.uses_v3_feature(),
         }
     }
 
-    pub fn uses_annotations(&self) -> bool {
+    /// Whether the call's client has asked for annotations or given a key.
+    pub fn uses_v3_feature(&self) -> bool {
         match &self.kind {
+            kind if kind.stamp().is_some_and(Stamp::is_key) => true,
             CallKind::Do(Op::Read(read)) | CallKind::Subscribe(read, _) => {
                 read.from == Start::Snapshot
             }

@@ -9,6 +9,7 @@ use freshet_core::erasure::{
 use freshet_core::erasure_log;
 use freshet_core::feed::{
     Assignment, CommitRequest, FeedError, FeedQuery, FeedStart, GroupName, GroupStatus,
+    ParkedChange, ParkingRequest,
 };
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
@@ -22,7 +23,7 @@ use futures::future::try_join_all;
 
 use crate::calls::{AnswerInbox, SubmittedCalls, UnsentCall};
 use crate::view::page_of_view;
-use crate::{CallFuture, Erasure, FanOut, Feed, OrderedCalls, Relay, Tail};
+use crate::{CallFuture, Erasure, FanOut, Feed, OrderedCalls, Relay, RetryFeed, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
 #[derive(Clone, Copy)]
@@ -91,6 +92,16 @@ impl<'a> Streams<'a> {
     /// Carries out the commit of a worker in a group that shares a feed. It may be repeated.
     pub async fn commit_feed(self, request: &CommitRequest) -> Result<Assignment, FeedError> {
         crate::commit(&self.relay.feeds, self.requester, request).await
+    }
+
+    /// The feed from `position`, if that is the position of a worker's round of retries.
+    pub fn retry_feed(self, query: &FeedQuery, position: &str) -> Option<RetryFeed> {
+        RetryFeed::open(&self.relay.feeds, self.requester, query, position)
+    }
+
+    /// Parks a change of a group's worker, retries or drops some, or lists them. It may be repeated.
+    pub async fn parking(self, request: ParkingRequest) -> Result<Vec<ParkedChange>, FeedError> {
+        crate::parking(&self.relay.feeds, self.requester, request).await
     }
 
     /// How far behind the workers of a group are.

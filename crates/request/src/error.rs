@@ -112,8 +112,12 @@ impl From<Invalid> for ApiError {
 impl From<FeedError> for ApiError {
     fn from(error: FeedError) -> Self {
         match error {
-            FeedError::BadPosition | FeedError::BadWorker => Self::bad_request(error),
-            FeedError::NotThisGroup | FeedError::GroupFull => Self::conflict(error),
+            FeedError::BadPosition | FeedError::BadWorker | FeedError::BadParking => {
+                Self::bad_request(error)
+            }
+            FeedError::NotThisGroup | FeedError::GroupFull | FeedError::ParkingFull => {
+                Self::conflict(error)
+            }
             FeedError::Refused(refusal) => refusal.into(),
         }
     }
@@ -216,6 +220,7 @@ fn response_for(refusal: &Refusal, tag: StreamTag) -> ResponseBuilder {
         | Refusal::NotFinalised => conflict(),
         Refusal::Unpinned { id } => ResponseBuilder::new(StatusCode::PRECONDITION_REQUIRED)
             .text(Name::FreshetStreamId, id.to_string()),
+        Refusal::KeyReused => ResponseBuilder::new(StatusCode::UNPROCESSABLE_ENTITY),
         Refusal::Gone => absent(StatusCode::GONE),
         Refusal::EpochStartsLate
         | Refusal::BeyondRecord

@@ -74,6 +74,7 @@ const APPEND_HEADERS: &[&str] = &[
     "producer-id",
     "producer-epoch",
     "producer-seq",
+    "idempotency-key",
     "stream-seq",
     "stream-closed",
     "freshet-if-next",
@@ -193,19 +194,23 @@ impl RouteInputs {
         Ok(())
     }
 
+    fn takes_header(&self, name: &str) -> bool {
+        self.headers.iter().any(|taken| taken.contains(&name))
+    }
+
     fn check_header(&self, name: &str, method: &Method) -> Result<(), ApiError> {
         let advice = match name {
             "if-match" | "if-none-match" | "if-unmodified-since" => {
                 "make an append conditional with Freshet-If-Next; a PUT answers 201 only if it creates"
             }
-            "idempotency-key" if method == Method::POST => {
-                "keep a retry from being stored twice with a producer's ID, epoch and counter"
+            "idempotency-key" if method == Method::POST && !self.takes_header(name) => {
+                "an append takes it, and each append in a batch takes a `key`"
             }
             "content-range" => "send each append whole",
             "x-http-method-override" => "use that method itself",
             "freshet-cluster" => return Ok(()),
             _ if !OWN_HEADER_PREFIXES.iter().any(|it| name.starts_with(it)) => return Ok(()),
-            _ if self.headers.iter().any(|taken| taken.contains(&name)) => return Ok(()),
+            _ if self.takes_header(name) => return Ok(()),
             _ => "/openapi.json lists those that it takes",
         };
         Err(ApiError::bad_request(format_args!("this request takes no header {name}; {advice}")))

@@ -174,6 +174,7 @@ impl Tree {
                     inputs: manifest.runs[due.runs].to_vec(),
                     tombstone_retention: None,
                     tombstone_grace: Default::default(),
+                    keys_expired_before: Default::default(),
                 };
                 let tables = compaction.run().await.unwrap().tables;
                 self.written_bytes += tables.iter().map(Table::bytes).sum::<u64>();

@@ -199,6 +199,7 @@ impl Fixture {
             inputs: self.manifest.runs.clone(),
             tombstone_retention: None,
             tombstone_grace: Default::default(),
+            keys_expired_before: Default::default(),
             from_oldest: true,
         }
     }

@@ -148,6 +148,7 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
         inputs: vec![Run::new(vec![table])],
         tombstone_retention: None,
         tombstone_grace: Default::default(),
+        keys_expired_before: Default::default(),
         from_oldest: false,
     };
     assert_eq!(compaction.run().await.map(|output| output.tables.len()), Ok(1));

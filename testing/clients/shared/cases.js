@@ -149,6 +149,19 @@ export const cases = {
     await assert.rejects(direct.info(stream), { code: "not_found" });
   },
 
+  async "an append with a key is stored once, whichever client repeats it"({ connect, network, direct, stream }) {
+    const [call, other] = [await connect(), await connect()];
+    const pay = { stream, records: ["paid", { cents: 5 }], key: "pay-é", create: true, ifNext: 0 };
+    network.plan("paid", loseAnswerWhile(() => direct.append(stream, ["rival"])));
+    assert.deepEqual([await call("append", pay), await other("append", pay)], [[0, 2], [0, 2]]);
+    assert.equal((await direct.append(stream, pay.records, { key: pay.key })).first, 0);
+    await assert.rejects(other("append", { ...pay, records: ["more"] }), { code: "key_reused" });
+    const items = [["a", 1], [undefined, 2], ["a", 1], ["a", 3], ["b", 4]];
+    const results = await call("batch", { items: items.map(([key, it]) => ({ kind: "append", stream, records: [it], key })) });
+    assert.deepEqual(results, [[3, 4], [4, 5], [3, 4], "key_reused", [5, 6]]);
+    assert.deepEqual(await values(direct.read(stream)), [...pay.records, "rival", 1, 2, 4]);
+  },
+
   async "a snapshot trims only if it is stored"({ connect, direct, stream }) {
     const call = await connect();
     await direct.append(stream, [0, 1], { create: true });

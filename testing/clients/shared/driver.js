@@ -15,7 +15,7 @@ async function* givenLater(stream) {
 
 const numbers = ({ first, next }) => [first, next];
 const toPage = ({ records, more }) => ({ values: records.map((it) => it.value), more });
-const toItem = ({ kind, stream, records }) => ({ [kind]: { stream, records } });
+const toItem = ({ kind, stream, records, key }) => ({ [kind]: { stream, records, key } });
 
 const commands = {
   connect: (_, { client, urls, token, patienceMs, direct }) =>
@@ -25,8 +25,8 @@ const commands = {
   appendAll: (client, { stream, values, create, contentType, ttlSeconds }) =>
     client.producer({ create, contentType, ttlSeconds }).appendAll(stream, values ?? givenLater(stream)),
   give: (_, { stream, values }) => waiting.get(stream)(values),
-  append: (client, { stream, records, ifNext, create, trim, meta, snapshot }) =>
-    client.append(stream, records, { ifNext, create, trim, meta, snapshot }).then(numbers),
+  append: (client, { stream, records, ifNext, key, create, trim, meta, snapshot }) =>
+    client.append(stream, records, { ifNext, key, create, trim, meta, snapshot }).then(numbers),
   async claim(client, { stream, holder }) {
     const claim = await client.claim(stream);
     holders.set(holder, claim);

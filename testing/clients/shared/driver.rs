@@ -76,7 +76,7 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
                 if_next: number("ifNext").map(Seq),
                 or_create: (command["create"] == true).then_some(Expiry::Never),
                 trim: command["trim"] == true,
-                ..append(list(&command["records"]))
+                ..keyed_append(&command)
             };
             let stream = meta().into_iter().fold(stream()?, |it, patch| it.with_meta(patch));
             let stream = if command["snapshot"] == true { stream.as_snapshot() } else { stream };
@@ -160,7 +160,7 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
 
 fn item(fields: &Value) -> Item {
     let op = match text(&fields["kind"]) {
-        "append" => Op::Append(append(list(&fields["records"]))),
+        "append" => Op::Append(keyed_append(fields)),
         "create" => Op::Create(Create { settings: ContentType::JSON.into(), ..Create::default() }),
         "delete" => Op::Delete,
         _ => Op::Inspect,
@@ -171,6 +171,11 @@ fn item(fields: &Value) -> Item {
 fn append<'a>(values: impl IntoIterator<Item = &'a Value>) -> Append {
     let bodies = Bodies::new(&Vec::from_iter(values.into_iter().map(Value::to_string))).unwrap();
     Append { content_type: ContentType::JSON, bodies, ..Append::default() }
+}
+
+fn keyed_append(fields: &Value) -> Append {
+    let append = append(list(&fields["records"]));
+    fields["key"].as_str().into_iter().fold(append, |append, key| append.with_key(key).unwrap())
 }
 
 fn expiry(seconds: &Value) -> Expiry {
@@ -201,6 +206,7 @@ fn code(error: &Error) -> String {
         Error::Refused(Refusal::Unavailable) | Error::Unreachable(_) => "unavailable",
         Error::Rejected { status: 400 | 413, .. } => "invalid",
         Error::Refused(Refusal::MetaTooLarge) => "meta_too_large",
+        Error::Refused(Refusal::KeyReused) => "key_reused",
         Error::Halted(_) => "halted",
         other => return format!("{other:?}"),
     };

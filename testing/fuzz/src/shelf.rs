@@ -67,6 +67,7 @@ impl Shelf {
             inputs: manifest.runs.clone(),
             tombstone_retention: None,
             tombstone_grace: Default::default(),
+            keys_expired_before: Default::default(),
             from_oldest: true,
         };
         let compacted =

@@ -48,7 +48,14 @@ from ._stream_queue import Outcome, QueuedRecord, RecordSequence
 from ._tail import Delivery, OnEnd, Start, TailSources
 from ._view import ListOptions, ViewedStream
 from ._work import AsyncWork
-from ._worker import DEFAULT_BATCH_RECORDS, BatchHandler, GroupStatus, GroupWorker, group_status
+from ._worker import (
+    DEFAULT_BATCH_RECORDS,
+    BatchHandler,
+    GroupStatus,
+    GroupWorker,
+    group_status,
+    park,
+)
 
 
 class AsyncProducer:
@@ -278,6 +285,14 @@ class AsyncFreshet:
 
     async def info(self, stream: str) -> StreamInfo:
         return await self._executors.get().one(Inspect(stream))
+
+    async def park(self, prefix: str, change: Change, *, group: str, reason: object = "") -> None:
+        """Sets aside a change that a worker of `group` keeps failing at, so that it can go on.
+
+        `freshet group parked` shows the first 256 bytes of the `reason`, such as an exception, and
+        `freshet group retry` gives the change to the workers again.
+        """
+        await park(self._cluster, prefix, change, group, reason)
 
     async def group_status(self, prefix: str, *, group: str) -> GroupStatus:
         """How far behind the workers of `group` are, which follow `prefix`."""

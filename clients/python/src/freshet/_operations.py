@@ -49,6 +49,9 @@ class AppendOptions(CreateOptions, total=False):
     if_next: int | str | None
     """Append only if the stream ends at this `next_offset` or number. Otherwise it fails with
     `not_next`, which has the real `next`."""
+    key: str | None
+    """Lets any process repeat the append. For at least a day, the same append with this key stores
+    nothing and gets the first one's numbers, whatever its `if_next`. Another fails with `key_reused`."""
     create: bool
     """Create the stream if it does not exist."""
     trim: bool
@@ -177,8 +180,8 @@ class TakeOver(Operation[tuple[StreamInfo, ClaimedOpening]]):
 class AtomicAppend(Operation[Appended]):
     """Records that are stored together or not at all.
 
-    They have a producer's stamp, which the owner checks before `if_next`. So a retry of an append that
-    was stored learns its numbers, wherever the stream ends now.
+    They have a key or a producer's stamp, which the owner checks before `if_next`. So a retry of an
+    append that was stored learns its numbers, wherever the stream ends now.
     """
 
     def __init__(self, stream: str, values: Sequence[Any], options: AppendOptions) -> None:
@@ -201,6 +204,11 @@ class AtomicAppend(Operation[Appended]):
             conditions += f",{json.dumps(meta)[1:-1]}"
         if self._if_next is not None:
             conditions += f',"if_next":{json.dumps(self._if_next)}'
+        self._key = options.get("key")
+        if self._key is not None:
+            if not isinstance(self._key, str):
+                raise FreshetError("invalid", "give the key as a string")
+            conditions += f',"key":{quote(self._key)}'
         self._is_plain = not conditions
         self._fields = append_fields(options, self.looks_up == "name") + conditions
         self.records = [encode_record(it, self._is_json, own) for it, own in zip(values, each)]
@@ -229,8 +237,9 @@ class AtomicAppend(Operation[Appended]):
 
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         values, headers = zip(*self.records)
+        producer = f'"producer":{take_stamp(self.stream)},' if self._key is None else ""
         head = (
-            f'{{"append":{{"stream":{quote(self.stream)},"producer":{take_stamp(self.stream)},'
+            f'{{"append":{{"stream":{quote(self.stream)},{producer}'
             f"{join_records(values, headers, self._is_json)}{self._fields}"
         )
 
@@ -251,4 +260,4 @@ class AtomicAppend(Operation[Appended]):
         # A stream that had the append would have called it a duplicate. It cannot take it later.
         if refusal.code == "not_next" and self._if_next is not None:
             return (refusal.next or 0) > seq_at(self._if_next)
-        return refusal.code == "closed"
+        return refusal.code in ("closed", "key_reused")

@@ -224,6 +224,9 @@ class Freshet:
     def info(self, stream: str) -> StreamInfo:
         return self._thread.run(self._client.info(stream))
 
+    def park(self, prefix: str, change: Change, *, group: str, reason: object = "") -> None:
+        self._thread.run(self._client.park(prefix, change, group=group, reason=reason))
+
     def group_status(self, prefix: str, *, group: str) -> GroupStatus:
         return self._thread.run(self._client.group_status(prefix, group=group))
 

@@ -42,13 +42,30 @@ class GroupStatus:
     position: str
     """Its saved position. A feed from there gives what it has yet to commit."""
     workers: list[WorkerStatus]
+    parked: int = 0
+    """How many changes they have parked. Those do not count towards the lag."""
 
 
 async def group_status(cluster: Cluster, prefix: str, group: str) -> GroupStatus:
     request = Request("POST", "/v1/feed/status", json.dumps({"group": group, "prefix": prefix}))
     status = await cluster.call_with_retries(request)
     workers = [WorkerStatus(it["name"], it["share"], it["lag_ms"]) for it in status["workers"]]
-    return GroupStatus(status["lag_ms"], status["first_pass"], status["position"], workers)
+    parked = status.get("parked", 0)
+    return GroupStatus(status["lag_ms"], status["first_pass"], status["position"], workers, parked)
+
+
+async def park(cluster: Cluster, prefix: str, change: Change, group: str, reason: object) -> None:
+    failed = {
+        "stream": change.stream,
+        "id": change.id,
+        "first": change.records[0].seq if change.records else change.next,
+        "next": change.next,
+        "closed": change.closed,
+        "deleted": change.deleted,
+        "reason": str(reason)[:256].encode(errors="replace").decode(),
+    }
+    body = json.dumps({"group": group, "prefix": prefix, "park": failed})
+    await cluster.call_with_retries(Request("POST", "/v1/feed/parked", body))
 
 
 class GroupWorker:

@@ -5,8 +5,8 @@ use serde::de::IgnoredAny;
 
 use super::{Item, MAX_READS};
 use crate::stream::{
-    Annotate, Append, BadProducerId, Configure, ContentType, Create, Expiry, Op, ProducerId, Read,
-    SnapshotMark, Start,
+    Annotate, Append, BadKey, BadProducerId, Configure, ContentType, Create, Expiry, Op,
+    ProducerId, Read, SnapshotMark, Start,
 };
 use crate::{BadHeaders, Bodies, Record, RecordTooLarge};
 
@@ -25,6 +25,8 @@ pub enum Invalid {
     RecordTooLarge(#[from] RecordTooLarge),
     #[error(transparent)]
     ProducerId(#[from] BadProducerId),
+    #[error(transparent)]
+    Key(#[from] BadKey),
     #[error(transparent)]
     Headers(#[from] BadHeaders),
     #[error("put at least one byte in each record")]
@@ -87,7 +89,7 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
             check_append(append)
         }
         Op::Import(append) | Op::Replace(append) => {
-            let is_first = append.stamp.as_ref().is_some_and(|stamp| stamp.counter == 0);
+            let is_first = append.stamp.as_ref().is_some_and(|it| it.counter == 0 && !it.is_key());
             let has_room = append.if_next.is_some_and(|first| first.0 <= MAX_IMPORTED_SEQ);
             require(is_first && has_room && append.or_create.is_some(), Invalid::Import)?;
             check_append(append)
@@ -139,7 +141,8 @@ fn check_append(append: &Append) -> Result<(), Invalid> {
     if let Some(stamp) = &append.stamp {
         let fits = (1..=ProducerId::MAX_BYTES).contains(&stamp.producer.as_str().len());
         require(fits, BadProducerId.into())?;
-        require(stamp.epoch.max(stamp.counter) <= MAX_NUMBER, Invalid::ProducerNumber)?;
+        let is_key = stamp.is_key() && stamp.counter == 0;
+        require(is_key || stamp.epoch.max(stamp.counter) <= MAX_NUMBER, Invalid::ProducerNumber)?;
     }
     if let Some(writer_seq) = &append.writer_seq {
         require((1..=MAX_WRITER_SEQ_BYTES).contains(&writer_seq.len()), Invalid::WriterSeq)?;

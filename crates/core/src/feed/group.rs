@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{FeedPosition, GroupStatus, WorkerStatus};
+use super::{FeedPosition, GroupStatus, Parking, ParkingEvent, WorkerStatus};
+use crate::cluster::{ClusterVersion, SupportedVersions};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::{HashRange, Seq, Timestamp};
 
@@ -21,15 +23,45 @@ pub enum GroupRecord {
         end: Seq,
         group: Group,
     },
+    /// Only a cluster of version 3 has this and the next.
+    Parking(ParkingEvent),
+    /// A [`Self::Snapshot`], and the group's [parking](Group::parking), which its own bytes leave out.
+    SnapshotWithParking {
+        end: Seq,
+        group: Group,
+        parking: Parking,
+    },
 }
 
 impl GroupRecord {
+    pub fn snapshot(end: Seq, mut group: Group) -> Self {
+        match std::mem::take(&mut group.parking) {
+            parking if parking == Parking::default() => Self::Snapshot { end, group },
+            parking => Self::SnapshotWithParking { end, group, parking },
+        }
+    }
+
+    /// The record with a snapshot's parking back in its group.
+    pub fn unpacked(self) -> Self {
+        match self {
+            Self::SnapshotWithParking { end, group, parking } => {
+                Self::Snapshot { end, group: Group { parking, ..group } }
+            }
+            record => record,
+        }
+    }
+
     /// Whether a node could have written this. A signature does not show that, since a client that may
     /// see the cluster map can make one.
     pub fn is_valid(&self) -> bool {
         match self {
             Self::Commit(commit) => commit.position.as_ref().is_none_or(FeedPosition::is_valid),
-            Self::Snapshot { group, .. } => {
+            Self::Parking(ParkingEvent::Retry(numbers) | ParkingEvent::Drop(numbers)) => {
+                numbers.len() <= Parking::MAX_CHANGES
+            }
+            Self::Parking(ParkingEvent::Park(..) | ParkingEvent::RoundDone(_)) => true,
+            Self::SnapshotWithParking { parking, .. } if !parking.is_valid() => false,
+            Self::Snapshot { group, .. } | Self::SnapshotWithParking { group, .. } => {
                 group.position.is_valid()
                     && group.position.hashes() == HashRange::ALL
                     && group.workers() <= Group::MAX_WORKERS
@@ -40,11 +72,25 @@ impl GroupRecord {
 
 impl Versioned for GroupRecord {
     /// The versions of a position count from 1, so that neither is taken for the other.
-    const VERSION: u8 = 131;
+    const VERSION: u8 = 132;
+
+    fn cluster_version(&self) -> ClusterVersion {
+        match self {
+            Self::Commit(_) | Self::Snapshot { .. } => SupportedVersions::THIS_RELEASE.oldest,
+            Self::Parking(_) | Self::SnapshotWithParking { .. } => ClusterVersion::V3,
+        }
+    }
+
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        codec::with_added_variants(self, cluster)
+    }
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let 129 = version else { return Err(DecodeError::Version(version)) };
-        codec::decode(bytes).map(EarlierGroupRecord::upgrade)
+        match version {
+            129 => codec::decode(bytes).map(EarlierGroupRecord::upgrade),
+            131 => codec::decode(bytes),
+            _ => Err(DecodeError::Version(version)),
+        }
     }
 }
 
@@ -112,6 +158,8 @@ pub struct Group {
     last_generation: u64,
     /// The latest workers that have left and not come back, oldest first.
     departures: Vec<Departure>,
+    #[serde(skip)]
+    pub parking: Parking,
 }
 
 /// The commit with which a worker left. It is a tombstone, so that no earlier commit makes it a member again.
@@ -170,6 +218,7 @@ impl Group {
             workers: BTreeMap::new(),
             last_generation: first_generation,
             departures: Vec::new(),
+            parking: Parking::default(),
         }
     }
 
@@ -203,13 +252,16 @@ impl Group {
             first_pass: self.position.is_in_first_pass(),
             position: sign(&self.position.clone().shortened()),
             workers: live.map(describe).collect(),
+            parked: self.parking.changes().count(),
         }
     }
 
-    /// Whether the worker's share would change at a commit that is not busy.
+    /// Whether the worker's generation would change at a commit that is not busy.
     pub fn is_rebalance_due(&self, worker: &str) -> bool {
-        let held = self.workers.get(worker).and_then(|member| member.share);
+        let member = self.workers.get(worker);
+        let held = member.and_then(|member| member.share);
         self.next_share(worker, held) != held
+            || member.is_some_and(|it| self.parking.needs_new_generation(it.generation, held))
     }
 
     /// Applies a commit whose record has the timestamp `now`. Time decides only who works on a stream.
@@ -253,10 +305,15 @@ impl Group {
             if may_be_busy { old_share } else { self.next_share(&commit.worker, old_share) };
         // A commit without a generation begins a new membership.
         let continued = old.filter(|_| commit.generation.is_some());
+        let goes_on = |old: &GroupMember| {
+            share == old_share
+                && (may_be_busy || !self.parking.needs_new_generation(old.generation, share))
+        };
         let generation = match &continued {
-            Some(old) if share == old_share => old.generation,
+            Some(old) if goes_on(old) => old.generation,
             _ => {
                 self.last_generation += 1;
+                self.parking.begin_generation(self.last_generation, share);
                 self.last_generation
             }
         };
@@ -271,6 +328,7 @@ impl Group {
             continued.map(|old| old.joined_generation).max(held).unwrap_or(generation);
         let member = GroupMember { joined_generation, generation, counter, share, lease_ends };
         self.workers.insert(commit.worker.clone(), member);
+        self.parking.keep_rounds(|round| self.workers.values().any(|it| it.generation == round));
     }
 
     /// The equal part of all hashes that is due to `worker`, once no other holds any of it. Until then,

@@ -5,6 +5,7 @@
 
 mod group;
 mod history;
+mod parking;
 mod position;
 mod record_key;
 mod signing;
@@ -16,6 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::group::{Group, GroupRecord, WorkerCommit};
 pub use self::history::{HistoryStatus, SeenHistory};
+pub use self::parking::{
+    FailedChange, ParkedChange, Parking, ParkingEvent, ParkingRequest, RetryPosition,
+};
 pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
 pub use self::record_key::record_keys;
 pub use self::signing::{FeedSigner, PositionInHistory};
@@ -272,6 +276,17 @@ pub enum FeedError {
     NotThisGroup,
     #[error("stop a worker first: a group has at most {}", Group::MAX_WORKERS)]
     GroupFull,
+    #[error(
+        "park a change as a feed of the group's prefix has given it, or name at most {} numbers",
+        Parking::MAX_CHANGES
+    )]
+    BadParking,
+    #[error(
+        "retry or drop some parked changes first: a group has at most {}, with {} KiB of names and reasons",
+        Parking::MAX_CHANGES,
+        Parking::MAX_BYTES >> 10
+    )]
+    ParkingFull,
     #[error(transparent)]
     Refused(#[from] Refusal),
 }

@@ -4,11 +4,13 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{FeedPosition, GroupRecord, SeenHistory};
+use super::{FeedPosition, GroupRecord, RetryPosition, SeenHistory};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::{ClusterLife, HashSeed};
 
 const SIGNATURE_BYTES: usize = 8;
+/// Begins a [`RetryPosition`]. No other position has a dot.
+const RETRY_MARK: &str = "retry.";
 
 /// A position as a client keeps it. The cluster's own copies of positions need no history, since a snapshot puts
 /// them back too.
@@ -67,6 +69,17 @@ impl FeedSigner<'_> {
     pub fn read_position(self, text: &str) -> Option<PositionInHistory> {
         let signed = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         self.verify::<PositionInHistory>(&signed).filter(|it| it.position.is_valid_from_client())
+    }
+
+    pub fn write_retry_position(self, position: &RetryPosition) -> String {
+        format!("{RETRY_MARK}{}", BASE64_URL_SAFE_NO_PAD.encode(self.sign(position)))
+    }
+
+    /// A client may know the seed, so the signature does not show that the streams have the prefix.
+    pub fn read_retry_position(self, text: &str) -> Option<RetryPosition> {
+        let signed = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(RETRY_MARK)?).ok()?;
+        let position: RetryPosition = self.verify(&signed)?;
+        position.0.iter().all(|it| it.stream.as_str().starts_with(self.prefix)).then_some(position)
     }
 
     fn sign(self, value: &impl Versioned) -> Vec<u8> {

@@ -29,6 +29,9 @@ pub struct GroupStatus {
     pub position: String,
     /// The workers whose leases have not run out, by name.
     pub workers: Vec<WorkerStatus>,
+    /// How many changes its workers have parked. They do not count towards its lag.
+    #[serde(default)]
+    pub parked: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

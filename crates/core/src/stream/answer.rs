@@ -325,9 +325,14 @@ pub enum Refusal {
     /// Only a request with metadata gets this.
     #[error("remove a key: with this change, the metadata would be over {} bytes", Meta::MAX_BYTES)]
     MetaTooLarge,
-    /// Only a request for metadata, a snapshot or a view gets this.
-    #[error("metadata, snapshots and views work once the cluster's upgrade is finalised")]
+    /// Only a request for something that release 0.3.0 lacks gets this.
+    #[error("this works once the cluster's upgrade is finalised")]
     NotFinalised,
+    /// Only an append with a key gets this.
+    #[error(
+        "another append to this stream has used the key; repeat that one exactly, or use a new key"
+    )]
+    KeyReused,
 }
 
 /// Only its size can fail a merge.

@@ -248,7 +248,7 @@ impl Change {
             Self::Copy(change) => (None, &change.rows[..]),
             _ => (None, &[][..]),
         };
-        let fenced = fences.iter().map(|it| (&it.producer, ProducerState::claimed(it.epoch)));
+        let fenced = fences.iter().map(|it| (&it.producer, it.state()));
         appended.into_iter().chain(fenced)
     }
 

@@ -208,7 +208,7 @@ impl StreamHead {
             Change::Copy(change) => {
                 self.fork_links.get_or_insert_default().note_copy(change.state.clone());
                 for fence in &change.inline {
-                    self.producers.update(&fence.producer, ProducerState::claimed(fence.epoch));
+                    self.producers.update(&fence.producer, fence.state());
                 }
                 self.overflowed |= !change.rows.is_empty();
                 return;

@@ -6,9 +6,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::key::{self, BadKey, KEY_EPOCH};
 use super::{
-    ContentType, Expiry, ExpiryKind, FencePage, ProducerFence, ProducerId, Retention, Settings,
-    Stamp,
+    Annotate, ContentType, Expiry, ExpiryKind, FencePage, ProducerFence, ProducerId, Retention,
+    Settings, Stamp,
 };
 use crate::{Bodies, Offset, Record, Seq, StreamId, StreamTag, Timestamp};
 
@@ -90,6 +91,28 @@ pub struct Append {
     pub close: bool,
     /// If the append is stored, trim all records before it, in the same commit.
     pub trim: bool,
+}
+
+impl Append {
+    /// The append under a key. For at least a day, an append with that key stores nothing more in the stream. It gets the
+    /// first one's numbers if it is the same, whatever its conditions, and [`KeyReused`](super::Refusal::KeyReused) otherwise.
+    pub fn with_key(self, key: &str) -> Result<Self, BadKey> {
+        if self.stamp.is_some() {
+            return Err(BadKey::WithProducer);
+        }
+        let producer = ProducerId::new(key).or(Err(BadKey::Length))?;
+        Ok(Self { stamp: Some(Stamp { producer, epoch: KEY_EPOCH, counter: 0 }), ..self })
+    }
+
+    /// Turns a key as its client has sent it into the stamp that is stored. The node that receives the append does this once.
+    /// The digest covers all that the append would change in a stream that exists, since a repeat changes nothing.
+    pub fn seal_key(&mut self, annotate: Option<&Annotate>) {
+        let Some(stamp) = self.stamp.as_mut().filter(|stamp| stamp.is_key()) else { return };
+        let meta = annotate.and_then(|it| it.meta.as_ref()).map(|meta| meta.as_str());
+        let is_snapshot = annotate.is_some_and(|it| it.snapshot.is_some());
+        let epoch = key::epoch_of(&self.bodies, &(self.close, self.trim, meta, is_snapshot));
+        *stamp = Stamp { producer: key::stored_id(&stamp.producer), epoch, counter: 0 };
+    }
 }
 
 /// The bits of an append's last byte.

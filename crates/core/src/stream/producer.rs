@@ -11,8 +11,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::key::{KeyUse, is_key_epoch};
 use crate::producer_id::ProducerId;
-use crate::{Seq, Span};
+use crate::{Seq, Span, Timestamp};
 
 /// For how many of a producer's latest appends a retry is told the original's sequence numbers.
 const REMEMBERED_APPENDS: u32 = 32;
@@ -26,6 +27,13 @@ pub struct Stamp {
     pub counter: u64,
 }
 
+impl Stamp {
+    /// Whether this stands for a [key](super::Append::with_key).
+    pub fn is_key(&self) -> bool {
+        is_key_epoch(self.epoch)
+    }
+}
+
 /// The result of comparing a stamp with its producer's earlier appends.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum StampCheck {
@@ -34,12 +42,19 @@ pub(super) enum StampCheck {
     OutOfOrder { expected: u64 },
     OutOfOrderInNewEpoch,
     Stale { epoch: u64 },
+    KeyReused,
 }
 
 impl StampCheck {
     /// `known` is the state of the stamp's producer, unless it has never written to the stream.
     pub(super) fn of(stamp: &Stamp, known: Option<&ProducerState>) -> Self {
         match known {
+            Some(known) if stamp.is_key() => match known.key_use() {
+                Some(used) if known.epoch == stamp.epoch => {
+                    Self::Duplicate { records: Some(used.numbers()), highest: 0 }
+                }
+                _ => Self::KeyReused,
+            },
             Some(known) if stamp.epoch < known.epoch => Self::Stale { epoch: known.epoch },
             Some(known) if stamp.epoch == known.epoch && known.latest.is_empty() => {
                 if stamp.counter == 0 { Self::Next } else { Self::OutOfOrder { expected: 0 } }
@@ -81,6 +96,7 @@ impl AppendStreak {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProducerState {
     epoch: u64,
+    /// For a key, which appends only once, this is the time of that append.
     counter: u64,
     /// The latest appends, oldest first, ending with `counter`. A lone writer needs one streak. There are
     /// none between a claim or a restore and the next append.
@@ -91,8 +107,23 @@ impl ProducerState {
     /// The state that a single append leaves.
     pub(super) fn after(stamp: &Stamp, span: &Span) -> Self {
         let records = (span.end() - span.first) as u32;
+        if stamp.is_key() {
+            let used = KeyUse { first: span.first, records, at: span.timestamp };
+            return Self::of_key(stamp.epoch, used);
+        }
         let latest = [AppendStreak { first: span.first, records, appends: 1 }].into();
         Self { epoch: stamp.epoch, counter: stamp.counter, latest }
+    }
+
+    pub(super) fn of_key(epoch: u64, KeyUse { first, records, at }: KeyUse) -> Self {
+        Self { epoch, counter: at.0, latest: [AppendStreak { first, records, appends: 1 }].into() }
+    }
+
+    /// The append that has used the key, if this is the state of one.
+    pub fn key_use(&self) -> Option<KeyUse> {
+        let &AppendStreak { first, records, .. } =
+            self.latest.first().filter(|_| is_key_epoch(self.epoch))?;
+        Some(KeyUse { first, records, at: Timestamp(self.counter) })
     }
 
     /// The state that a claim leaves, or a restore's fence. It refuses all earlier epochs.
@@ -109,7 +140,7 @@ impl ProducerState {
         !self.latest.is_empty()
     }
 
-    pub fn first_unused_epoch(&self) -> u64 {
+    pub(super) fn first_unused_epoch(&self) -> u64 {
         self.epoch.saturating_add(self.has_appended().into())
     }
 

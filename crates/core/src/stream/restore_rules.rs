@@ -51,7 +51,7 @@ fn fence(
     for fence in fences.iter().filter(is_foreign) {
         let mut is_inline =
             inline.get(&fence.producer).is_some() || admitted.contains(&&fence.producer);
-        if !is_inline && admitted.len() < room {
+        if !is_inline && fence.key_use.is_none() && admitted.len() < room {
             admitted.push(&fence.producer);
             is_inline = true;
         }

@@ -14,7 +14,7 @@ use super::producer::StampCheck;
 use super::restore_rules::{after_import, fence_page};
 use super::{
     Ack, Answer, Append, Change, CohortChoice, Context, Create, Creation, Decision, Expiry, Info,
-    OffsetTerm, Op, Read, Refusal, Retention, Settings, Start, StreamHead, Write,
+    OffsetTerm, Op, Read, Refusal, Retention, Settings, Stamp, Start, StreamHead, Write,
 };
 use crate::{LogicalTime, Offset, Salts, Seq, Span, StreamTag, Timestamp};
 
@@ -344,9 +344,17 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         return refuse(refusal);
     }
     let stamp_check = append.stamp.as_ref().map(|stamp| StampCheck::of(stamp, known));
+    let is_key = append.stamp.as_ref().is_some_and(Stamp::is_key);
     let has_other_end = append.if_next.is_some_and(|wanted| wanted != next);
     match stamp_check {
         Some(StampCheck::Stale { epoch }) => return refuse(Refusal::StaleProducer { epoch }),
+        Some(StampCheck::KeyReused) => return refuse(Refusal::KeyReused),
+        // A restore brings the keys before the records.
+        Some(StampCheck::Duplicate { .. })
+            if is_key && head.unfinished_restore(context.era()).is_some() =>
+        {
+            return refuse(Refusal::Unavailable);
+        }
         // This comes before the check for a closed stream, since a retry of a stored append must
         // succeed.
         Some(StampCheck::Duplicate { records, highest }) => {
@@ -409,7 +417,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         Some(retention) => CohortChoice::Begin(retention),
     };
     let head_is_full = head.overflowed || head.producers.count() >= context.inline_producers;
-    let overflow = stamp.is_some() && inline.is_none() && head_is_full;
+    let overflow = stamp.is_some() && inline.is_none() && (head_is_full || is_key);
     let write = Write {
         stamp,
         overflow,

@@ -37,7 +37,7 @@ pub struct AppendFlags {
     #[arg(long)]
     close: bool,
     /// Claim the stream first, and fail once another writer has claimed it
-    #[arg(long, conflicts_with_all = ["if_next", "trim"])]
+    #[arg(long, conflicts_with_all = ["if_next", "trim", "key"])]
     claim: bool,
     /// Store all of the input at once, and only if the stream ends at this `next_offset` or number
     #[arg(long, value_name = "POSITION", value_parser = boundary)]
@@ -45,6 +45,9 @@ pub struct AppendFlags {
     /// Store all of the input at once, and with it drop all earlier records
     #[arg(long)]
     trim: bool,
+    /// Store all of the input at once, unless an append with this key has done so in the last day
+    #[arg(long)]
+    key: Option<String>,
     #[command(flatten)]
     settings: SettingsFlags,
     #[command(flatten)]
@@ -67,7 +70,7 @@ impl StoredPrefix {
 }
 
 pub async fn append(
-    AppendFlags { create, close, claim, if_next, trim, settings, stream: flags }: AppendFlags,
+    AppendFlags { create, close, claim, if_next, trim, key, settings, stream: flags }: AppendFlags,
 ) -> anyhow::Result<()> {
     let name = &flags.name;
     let client = flags.connection.open().await?;
@@ -99,10 +102,13 @@ pub async fn append(
         cut(source, take)
     });
     let whole_input = async { reader.await?.and_then(|()| Ok(interruptible.check()?)) };
-    if trim || if_next.is_some() {
+    if trim || if_next.is_some() || key.is_some() {
         let bodies = Gatherer::new(inbox).all().await?;
         whole_input.await.context(format!("{name}: stored nothing"))?;
-        let append = Append { bodies, close, trim, ..template };
+        let mut append = Append { bodies, close, trim, ..template };
+        if let Some(key) = &key {
+            append = append.with_key(key)?;
+        }
         let ack = match if_next {
             Some(next) => stream.append_if(next, append).await,
             None => stream.append_with(append).await,

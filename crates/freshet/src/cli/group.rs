@@ -1,4 +1,4 @@
-//! `freshet group`: how far behind the workers are that share a feed.
+//! `freshet group`: how far behind the workers are that share a feed, and the changes that they have parked.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use freshet_client::{
-    Client, Error, FeedEvent, FeedRequest, GroupName, Refusal, StreamName, WorkerStatus,
+    Client, Error, FailedChange, FeedEvent, FeedRequest, GroupName, ParkedChange, Refusal,
+    StreamName, WorkerStatus,
 };
 use futures::TryStreamExt;
 use serde_json::json;
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 
 use super::connection::ConnectionFlags;
 use super::failure::{CommandFailure, FailureCode};
-use super::output::{OutputFormat, count, table};
+use super::output::{OutputFormat, count, table, time};
 use crate::timing::COUNT_CHANGED_STREAMS_FOR;
 
 /// The most changed streams that are counted.
@@ -24,6 +25,24 @@ const MAX_CHANGED_STREAMS: usize = 100_000;
 pub enum GroupCommand {
     /// Show a group's lag and its workers
     Status(GroupFlags),
+    /// List the changes that its workers have parked
+    Parked(GroupFlags),
+    /// Give parked changes to its workers again
+    Retry(ParkedFlags),
+    /// Forget parked changes; their records stay in their streams
+    Drop(ParkedFlags),
+}
+
+#[derive(Args)]
+pub struct ParkedFlags {
+    #[command(flatten)]
+    group: GroupFlags,
+    /// The changes' numbers, from `freshet group parked`
+    #[arg(required_unless_present = "all", conflicts_with = "all")]
+    numbers: Vec<u64>,
+    /// All of the group's parked changes
+    #[arg(long)]
+    all: bool,
 }
 
 #[derive(Args)]
@@ -40,15 +59,89 @@ pub struct GroupFlags {
     connection: ConnectionFlags,
 }
 
-pub async fn run(GroupCommand::Status(flags): GroupCommand) -> Result<()> {
-    let client = flags.connection.open().await?;
-    let name = GroupName { group: flags.group, prefix: flags.prefix };
-    let status = client.group_status(&name).await.map_err(|error| match error {
+impl GroupFlags {
+    async fn open(&self) -> Result<(Client, GroupName)> {
+        let name = GroupName { group: self.group.clone(), prefix: self.prefix.clone() };
+        Ok((self.connection.open().await?, name))
+    }
+}
+
+pub async fn run(command: GroupCommand) -> Result<()> {
+    match command {
+        GroupCommand::Status(flags) => show_status(flags).await,
+        GroupCommand::Parked(flags) => list_parked(flags).await,
+        GroupCommand::Retry(selection) => change_parked(selection, true).await,
+        GroupCommand::Drop(selection) => change_parked(selection, false).await,
+    }
+}
+
+fn explain(error: Error) -> CommandFailure {
+    match error {
         Error::Refused(Refusal::NotFound) => {
             FailureCode::NotFound.because("no such group; its first worker creates it")
         }
         error => error.into(),
-    })?;
+    }
+}
+
+async fn list_parked(flags: GroupFlags) -> Result<()> {
+    let (client, name) = flags.open().await?;
+    let parked = client.parked(name).list().await.map_err(explain)?;
+    if flags.format.json {
+        return parked.iter().try_for_each(|it| flags.format.print(json!(it), ""));
+    }
+    let row = |ParkedChange { number, change, parked_ms, retrying }: &ParkedChange| {
+        let records = match *change {
+            FailedChange { deleted: true, .. } => "deletion".to_owned(),
+            FailedChange { first, next, .. } if first == next => "none".to_owned(),
+            FailedChange { first, next, .. } => format!("{first}-{}", next.0 - 1),
+        };
+        let state = if *retrying { "retrying" } else { "parked" };
+        let [stream, reason] = [change.stream.as_str(), &change.reason].map(str::escape_debug);
+        [
+            number.to_string(),
+            stream.to_string(),
+            records,
+            time(*parked_ms),
+            state.into(),
+            reason.to_string(),
+        ]
+    };
+    let mut rows =
+        vec![["NUMBER", "STREAM", "RECORDS", "SINCE", "STATE", "REASON"].map(String::from)];
+    rows.extend(parked.iter().map(row));
+    flags
+        .format
+        .print("", if parked.is_empty() { "No change is parked".into() } else { table(&rows) })
+}
+
+async fn change_parked(
+    ParkedFlags { group, mut numbers, all }: ParkedFlags,
+    retries: bool,
+) -> Result<()> {
+    let (client, name) = group.open().await?;
+    let parked = client.parked(name);
+    let present = Vec::from_iter(parked.list().await.map_err(explain)?.iter().map(|it| it.number));
+    if let Some(number) = numbers.iter().find(|number| !present.contains(number)) {
+        let advice = format!("no change {number} is parked; `freshet group parked` lists them");
+        return Err(FailureCode::NotFound.because(advice).into());
+    }
+    numbers = present.into_iter().filter(|number| all || numbers.contains(number)).collect();
+    let changes = count(numbers.len() as u64, "change");
+    if retries {
+        parked.retry(&numbers).await.map_err(explain)?;
+        group
+            .format
+            .print(json!({"retrying": numbers}), format!("the workers will get {changes} again"))
+    } else {
+        parked.forget(&numbers).await.map_err(explain)?;
+        group.format.print(json!({"dropped": numbers}), format!("dropped {changes}"))
+    }
+}
+
+async fn show_status(flags: GroupFlags) -> Result<()> {
+    let (client, name) = flags.open().await?;
+    let status = client.group_status(&name).await.map_err(explain)?;
     let (changed, is_exact) = count_changed(&client, name.prefix, status.position.clone()).await?;
 
     let mut text = format!(
@@ -58,6 +151,9 @@ pub async fn run(GroupCommand::Status(flags): GroupCommand) -> Result<()> {
         if is_exact { "" } else { "at least " },
         count(changed as u64, "stream"),
     );
+    if status.parked > 0 {
+        text += &format!("Parked: {}\n", count(status.parked as u64, "change"));
+    }
     let row = |WorkerStatus { name, share, lag_ms }: &WorkerStatus| {
         let share = format!("{:.0}%", share * 100.0);
         [name.escape_debug().to_string(), share, lag_ms.map_or("-".to_owned(), lag)]

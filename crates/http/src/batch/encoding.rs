@@ -2,7 +2,7 @@
 
 use freshet_core::batch::{self, Bounded, ConditionalItem, Delivery, Follow, Item};
 use freshet_core::codec::DecodeError;
-use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName};
+use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
 use freshet_core::stream::{Annotations, Answer, Chunk, Outcome, Refusal, Terms};
 use freshet_core::{Record, StreamName};
 use freshet_door::framing::{Head, Name};
@@ -88,7 +88,8 @@ impl BatchEncoding {
         }
     }
 
-    pub fn group_name(self, body: &[u8]) -> Result<GroupName, ApiError> {
+    /// Decodes a request about a group that is no commit.
+    pub fn about_group<T: serde::de::DeserializeOwned>(self, body: &[u8]) -> Result<T, ApiError> {
         match self {
             Self::Json => json_request(body),
             Self::Binary { .. } => freshet_core::codec::decode(body).map_err(ApiError::bad_request),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshet_admission::cost;
 use freshet_core::StreamName;
 use freshet_core::cluster::ClusterVersion;
-use freshet_core::feed::{FeedEvent, FeedQuery, FeedRequest, StreamChange};
+use freshet_core::feed::{FeedEvent, FeedQuery, FeedRequest, FeedStart, StreamChange};
 use freshet_core::stream::Refusal;
 use freshet_node::{Feed, FeedPage, Node, PageRest};
 use futures::StreamExt;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::encoding::BatchEncoding;
 use super::feed_keys::{self, FeedKeys};
-use super::json;
+use super::feed_retries::RetryFrames;
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::handler::RequestContext;
@@ -55,6 +55,20 @@ pub async fn frames(
     context.reserve_tails(2 + node.map().shards().len() / SHARDS_PER_TAIL + for_keys).await?;
     context.acquire_cpu(cost::LISTING).await;
     let query = FeedQuery { prefix: request.prefix, with_records: request.records };
+    if let FeedStart::Position(position) = &request.from
+        && let Some(feed) = node.streams(context.requester()).retry_feed(&query, position)
+    {
+        let retries = RetryFrames {
+            feed,
+            is_live: request.live.unwrap_or(true),
+            encoding,
+            keys: with_keys.then(FeedKeys::default),
+            node: node.clone(),
+            context: context.clone(),
+            position_due: Instant::now(),
+        };
+        return Ok(retries.into_stream().take_until(access.invalidated()).boxed());
+    }
     let response = FeedFrames {
         feed: node.streams(context.requester()).feed(query, request.from).await?,
         is_live: request.live.unwrap_or(true),
@@ -184,10 +198,7 @@ impl FeedFrames {
         let era = self.node.era();
         for change in changes {
             let change = StreamChange { era, ..change };
-            match &self.keys {
-                Some(keys) => json::write_change_with_keys(&change, keys.of(&change), frame),
-                None => self.encoding.feed_frame(&Ok(FeedEvent::Change(change)), frame),
-            }
+            feed_keys::write_change(change, self.keys.as_ref(), self.encoding, frame);
         }
         self.bytes_until_position = self.bytes_until_position.saturating_sub(frame.len() - start);
     }

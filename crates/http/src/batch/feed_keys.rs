@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_core::feed::{StreamChange, record_keys};
+use freshet_core::feed::{FeedEvent, StreamChange, record_keys};
 use freshet_core::stream::Refusal;
 use freshet_core::{Offset, StreamId, StreamTag};
 use freshet_node::Node;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::encoding::BatchEncoding;
+use super::json;
 use crate::handler::RequestContext;
 
 const PARALLEL_LOOKUPS: usize = 64;
@@ -59,5 +61,18 @@ impl FeedKeys {
             originals,
             &change.spans,
         )
+    }
+}
+
+/// Adds a change to a frame of a feed, with its records' keys if the feed has `keys`.
+pub fn write_change(
+    change: StreamChange,
+    keys: Option<&FeedKeys>,
+    encoding: BatchEncoding,
+    frame: &mut Vec<u8>,
+) {
+    match keys {
+        Some(keys) => json::write_change_with_keys(&change, keys.of(&change), frame),
+        None => encoding.feed_frame(&Ok(FeedEvent::Change(change)), frame),
     }
 }

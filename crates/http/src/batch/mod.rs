@@ -4,6 +4,7 @@ mod encoding;
 mod execute;
 mod feed;
 mod feed_keys;
+mod feed_retries;
 pub mod json;
 mod tail;
 mod tailer;
@@ -15,6 +16,7 @@ use freshet_admission::cost;
 use freshet_core::StreamName;
 use freshet_core::batch::{self, Item, Routes};
 use freshet_core::cluster::Moment;
+use freshet_core::feed::{GroupName, ParkingRequest};
 use freshet_core::stream::{Op, Refusal, Terms};
 use freshet_door::framing::{Head, Name};
 use freshet_node::{Node, RefusedStreams, Timeline};
@@ -50,6 +52,8 @@ pub enum BatchCall {
     FeedCommit(BatchEncoding),
     /// `POST /v1/feed/status`: the lag of the workers that share a feed. The answer is always JSON.
     GroupStatus(BatchEncoding),
+    /// `POST /v1/feed/parked`: the changes that those workers have set aside. The answer is always JSON.
+    Parking(BatchEncoding),
     /// `GET /v1/map`: the owners of the shards, for a client that goes straight to them.
     Map,
 }
@@ -64,6 +68,8 @@ impl BatchCall {
             ("/v1/feed", &Method::POST) => Self::parse_feed(head),
             ("/v1/feed/commit", &Method::POST) => BatchEncoding::of(head).map(Self::FeedCommit),
             ("/v1/feed/status", &Method::POST) => BatchEncoding::of(head).map(Self::GroupStatus),
+            ("/v1/feed/parked", &Method::POST) => BatchEncoding::of(head).map(Self::Parking),
+            ("/v1/feed/parked", _) => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
             ("/v1/map", &Method::GET) => Ok(Self::Map),
             ("/v1/batch" | "/v1/tail" | "/v1/feed" | "/v1/feed/commit" | "/v1/feed/status", _) => {
                 Err(ApiError::MethodNotAllowed { allowed: "POST" })
@@ -104,7 +110,9 @@ impl BatchCall {
         used: &mut RefusedStreams,
     ) -> Result<ResponseBuilder, ApiError> {
         let limit = match self {
-            Self::Feed(..) | Self::FeedCommit(_) | Self::GroupStatus(_) => MAX_FEED_REQUEST_BYTES,
+            Self::Feed(..) | Self::FeedCommit(_) | Self::GroupStatus(_) | Self::Parking(_) => {
+                MAX_FEED_REQUEST_BYTES
+            }
             _ => batch::MAX_REQUEST_BYTES,
         };
         let body = upload.receive(limit, context).await?;
@@ -147,7 +155,11 @@ impl BatchCall {
                 let follows = encoding.follows(&body.bytes).unwrap_or_default().into_iter();
                 follows.map(|it| it.name).filter(|it| access.may(Right::Read, it).is_ok()).collect()
             }
-            Self::Feed(..) | Self::FeedCommit(_) | Self::GroupStatus(_) | Self::Map => Vec::new(),
+            Self::Feed(..)
+            | Self::FeedCommit(_)
+            | Self::GroupStatus(_)
+            | Self::Parking(_)
+            | Self::Map => Vec::new(),
         };
         context.acquire_cpu(cost::BATCH_ITEM * names.len() as u32).await;
         RefusedStreams::Many(names)
@@ -197,7 +209,10 @@ impl BatchCall {
                 check_each(&items, |item| {
                     records::check_sizes(&item.op, node.config().max_record_bytes)
                 })?;
-                items.iter_mut().for_each(|item| access.confine_producer(&item.name, &mut item.op));
+                for (index, Item { name, op }) in items.iter_mut().enumerate() {
+                    let annotate = terms.get(index).and_then(|it| it.annotate.as_deref());
+                    access.confine_producer(name, op, annotate);
+                }
                 let has_reads = items.iter().any(|item| matches!(item.op, Op::Read(_)));
                 let count = items.len();
                 let paying = context.pay_for_items(count, has_reads, &mut memory);
@@ -267,7 +282,7 @@ impl BatchCall {
                 response(json::MEDIA_TYPE).body(assignment)
             }
             Self::GroupStatus(encoding) => {
-                let name = encoding.group_name(&body)?;
+                let name: GroupName = encoding.about_group(&body)?;
                 feed::check_prefix(&name.prefix, access)?;
                 access.may(Right::Read, &name.group)?;
                 context.acquire_cpu(cost::LISTING).await;
@@ -276,6 +291,21 @@ impl BatchCall {
                 let status = serde_json::to_vec(&status).expect("it is plain data");
                 context.room_for(status.len())?;
                 response(json::MEDIA_TYPE).body(status)
+            }
+            Self::Parking(encoding) => {
+                let request: ParkingRequest = encoding.about_group(&body)?;
+                feed::check_prefix(&request.prefix, access)?;
+                access.may(Right::Read, &request.group)?;
+                if request.is_change() {
+                    access.may(Right::Write, &request.group)?;
+                }
+                context.acquire_cpu(cost::LISTING).await;
+                access.check_unexpired()?;
+                let parked = node.streams(context.requester()).parking(request).await?;
+                access.check_unexpired()?;
+                let parked = serde_json::to_vec(&parked).expect("it is plain data");
+                context.room_for(parked.len())?;
+                response(json::MEDIA_TYPE).body(parked)
             }
             Self::Map => {
                 access.may_see_map()?;

@@ -15,7 +15,7 @@ pub fn of(head: &Head) -> RequestKind {
         "/v1/batch" => RequestKind::Batch,
         "/v1/tail" => RequestKind::Tail,
         "/v1/feed" => RequestKind::Feed,
-        "/v1/feed/commit" => RequestKind::FeedCommit,
+        "/v1/feed/commit" | "/v1/feed/parked" => RequestKind::FeedCommit,
         "/v1/feed/status" => RequestKind::FeedStatus,
         "/v1/streams" => RequestKind::List,
         "/v1/erase" => RequestKind::Erase,

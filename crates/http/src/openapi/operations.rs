@@ -5,7 +5,9 @@
 
 use freshet_core::batch::Routes;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ForksPage, RestoredFork};
-use freshet_core::feed::{Assignment, CommitRequest, FeedRequest, GroupName, GroupStatus};
+use freshet_core::feed::{
+    Assignment, CommitRequest, FeedRequest, GroupName, GroupStatus, ParkedChange, ParkingRequest,
+};
 use serde_json::{Value, json};
 
 use super::schemas::Schemas;
@@ -49,6 +51,7 @@ const ERRORS: &[(u16, &str, &str)] = &[
     (413, "The body, or a record, is too large.", ""),
     (415, "The body is compressed, or of the wrong type.", ""),
     (421, "The node is of another cluster than `Freshet-Cluster` names.", ""),
+    (422, "Another append to the stream has used the `Idempotency-Key`.", ""),
     (428, "The change shortens, so it must name its stream.", "Freshet-Stream-Id"),
     (
         429,
@@ -79,6 +82,7 @@ pub fn paths(schemas: &mut Schemas) -> Value {
         "/v1/feed": {"post": feed(schemas).0},
         "/v1/feed/commit": {"post": commit_feed(schemas).0},
         "/v1/feed/status": {"post": group_status(schemas).0},
+        "/v1/feed/parked": {"post": parking(schemas).0},
         "/v1/map": {"get": map(schemas).0},
     })
 }
@@ -94,7 +98,7 @@ fn create() -> Operation {
 
 fn append() -> Operation {
     let conditions = "Producer-Id Producer-Epoch Producer-Seq Stream-Seq Freshet-If-Next \
-        Freshet-Last-Deletion";
+        Idempotency-Key Freshet-Last-Deletion";
     let claim = "Freshet-Claim Freshet-If-Epoch";
     let summary =
         "Append a record, or one for each element of a JSON array, or close or claim the stream";
@@ -106,11 +110,11 @@ fn append() -> Operation {
     .takes(json!({"*/*": {}}), false)
     .answers(
         200,
-        "A producer's records, or a claim, are durable.",
+        "The records of a producer or a key, or a claim, are durable.",
         &[RECEIPT, RECORDS, STATE, "Producer-Id"],
     )
-    .answers(204, "Durable. To a producer: it was already.", &[RECEIPT, RECORDS])
-    .fails(&[404, 408, 409, 410, 412, 413, 415, 507])
+    .answers(204, "Durable. With a producer or a key: it was already.", &[RECEIPT, RECORDS])
+    .fails(&[404, 408, 409, 410, 412, 413, 415, 422, 507])
 }
 
 fn read(schemas: &mut Schemas) -> Operation {
@@ -236,6 +240,18 @@ fn group_status(schemas: &mut Schemas) -> Operation {
         .answers(200, "The group's lag and its workers.", &[])
         .with(json!({json::MEDIA_TYPE: schemas.response::<GroupStatus>()}))
         .fails(&[404, 408, 409, 410, 413, 415])
+}
+
+fn parking(schemas: &mut Schemas) -> Operation {
+    Operation::new(
+        "parked",
+        "Park a change that a worker fails at, or list, retry or drop those",
+        &[],
+    )
+    .takes(json!({json::MEDIA_TYPE: schemas.request::<ParkingRequest>()}), true)
+    .answers(200, "The parked changes, oldest first.", &[])
+    .with(json!({json::MEDIA_TYPE: schemas.response::<Vec<ParkedChange>>()}))
+    .fails(&[404, 408, 409, 410, 413, 415, 507])
 }
 
 fn map(schemas: &mut Schemas) -> Operation {

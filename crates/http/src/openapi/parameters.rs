@@ -67,6 +67,7 @@ const REQUEST_HEADERS: &[Definition] = &[
     ("Producer-Id", Text, "With its epoch and number, keeps a retry from being stored twice."),
     ("Producer-Epoch", Number, "Rises when the producer restarts, and fences its earlier self."),
     ("Producer-Seq", Number, "Counts the producer's appends in its epoch, from 0."),
+    ("Idempotency-Key", Text, "For at least a day, a repeat gets the first append's numbers."),
     ("Freshet-As-Of", Text, "From an earlier response: count each `last` as of its beginning."),
     ("Freshet-Cluster", Text, "The cluster that is meant, as its map names it."),
     ("Freshet-Create", Flag, "Create a missing stream. An existing one keeps its settings."),

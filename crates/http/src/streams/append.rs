@@ -44,7 +44,7 @@ impl AppendRequest {
         };
         let has_content_type = content_type.is_some();
         let if_next = fields.if_next()?;
-        let append = Append {
+        let mut append = Append {
             content_type: content_type.unwrap_or_default(),
             bodies: Default::default(),
             stamp: fields.stamp()?,
@@ -55,6 +55,9 @@ impl AppendRequest {
             close: fields.closes(),
             trim: fields.trims()?,
         };
+        if let Some(key) = fields.key()? {
+            append = append.with_key(key).map_err(ApiError::bad_request)?;
+        }
         access.may_append_with(name, &append)?;
         let terms = Terms {
             last_deletion: fields.last_deletion()?,
@@ -64,8 +67,9 @@ impl AppendRequest {
         Ok(Self { append, has_content_type, terms })
     }
 
+    /// The stamp that gives the append its place among its producer's. A key has no such place.
     pub fn stamp(&self) -> Option<&Stamp> {
-        self.append.stamp.as_ref()
+        self.append.stamp.as_ref().filter(|stamp| !stamp.is_key())
     }
 
     /// The call that appends the body's records, and its producer's epoch.
@@ -76,7 +80,7 @@ impl AppendRequest {
     ) -> Result<(Op, Terms, Option<u64>), ApiError> {
         let terms = std::mem::take(&mut self.terms);
         let append = self.with_body(body, record_bytes)?;
-        let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
+        let producer_epoch = append.stamp.as_ref().filter(|it| !it.is_key()).map(|it| it.epoch);
         let op = Op::Append(append);
         check_annotate(&op, terms.annotate.as_deref())?;
         Ok((op, terms, producer_epoch))
@@ -106,11 +110,14 @@ impl AppendRequest {
 
 /// The response to an append that has succeeded.
 pub fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
-    // An idempotent producer gets 200 for new records and 204 for a duplicate. Every other client
+    // An append with a producer or a key gets 200 for new records and 204 for a duplicate. Every other
     // gets 204.
     let stored = !ack.duplicate && ack.records.as_ref().is_some_and(|records| !records.is_empty());
-    let status =
-        if stored && producer_epoch.is_some() { StatusCode::OK } else { StatusCode::NO_CONTENT };
+    let status = if stored && ack.highest_counter.is_some() {
+        StatusCode::OK
+    } else {
+        StatusCode::NO_CONTENT
+    };
     let mut response = ResponseBuilder::new(status)
         .number(Name::FreshetStreamEpoch, ack.epoch.0)
         .flag(Name::StreamClosed, ack.closed_at.is_some());

@@ -20,6 +20,7 @@ pub struct WriteHeaders<'a> {
     producer_id: Option<&'a [u8]>,
     producer_epoch: Option<&'a [u8]>,
     producer_seq: Option<&'a [u8]>,
+    key: Option<&'a [u8]>,
     writer_seq: Option<&'a [u8]>,
     closed: Option<&'a [u8]>,
     pub ttl: Option<&'a [u8]>,
@@ -48,6 +49,7 @@ impl<'a> WriteHeaders<'a> {
                 Name::ProducerId => &mut fields.producer_id,
                 Name::ProducerEpoch => &mut fields.producer_epoch,
                 Name::ProducerSeq => &mut fields.producer_seq,
+                Name::IdempotencyKey => &mut fields.key,
                 Name::StreamSeq => &mut fields.writer_seq,
                 Name::StreamClosed => &mut fields.closed,
                 Name::StreamTtl => &mut fields.ttl,
@@ -154,6 +156,14 @@ impl<'a> WriteHeaders<'a> {
                 "send Producer-Id, Producer-Epoch and Producer-Seq together",
             )),
         }
+    }
+
+    /// The `Idempotency-Key`. Its draft standard has it in quotes, and most clients send it without.
+    pub fn key(&self) -> Result<Option<&'a str>, ApiError> {
+        let Some(key) = self.key else { return Ok(None) };
+        let key = str::from_utf8(key)
+            .map_err(|_| ApiError::bad_request("send Idempotency-Key as UTF-8"))?;
+        Ok(Some(key.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(key)))
     }
 
     /// The `Stream-Seq`.

@@ -78,7 +78,7 @@ fn make_call(table: &mut RequestTable, index: usize, body: &Body<'_>) -> Result<
     meter.iter().for_each(|meter| meter.note_received(body_bytes));
     let (mut op, terms, reply) =
         change.with_body(&body.bytes, table.node.config().max_record_bytes)?;
-    envelope.access.confine_producer(name, &mut op);
+    envelope.access.confine_producer(name, &mut op, terms.annotate.as_deref());
     let bytes = CHANGE_BYTES + name.as_str().len() + op.bytes();
     let memory = table.node.admission().requests.memory().charge(envelope.requester.tenant, bytes);
     *work = RequestWork::Change(ReadyChange {

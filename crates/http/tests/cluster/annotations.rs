@@ -10,25 +10,9 @@ use freshet_rig::erasure::purge;
 use freshet_rig::rebuild::lose_and_rebuild;
 use freshet_rig::restored_streams::{restore, select};
 use freshet_rig::ttl_in_outages::join_as_earlier_release;
-use hyper::body::Incoming;
-use hyper::{Request, Response};
 use serde_json::{Value, json};
 
-use crate::http::{Lines, batch, get, json_of, post, send};
-
-async fn ask(
-    node: &Node,
-    method: &str,
-    stream: &str,
-    headers: &[(&str, &str)],
-    body: &str,
-) -> Response<Incoming> {
-    let request = Request::builder().method(method).uri(format!("/v1/stream/{stream}"));
-    let request = request.header("content-type", "application/json");
-    let request =
-        headers.iter().fold(request, |it, (name, value)| it.header(*name, value.as_bytes()));
-    send(node, request.body(body.to_owned()).unwrap()).await
-}
+use crate::http::{Lines, ask, batch, get, json_of, post};
 
 async fn change(node: &Node, method: &str, stream: &str, patch: Value, body: &str) -> u16 {
     ask(node, method, stream, &[("freshet-meta", &patch.to_string())], body).await.status().into()

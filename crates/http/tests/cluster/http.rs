@@ -23,6 +23,21 @@ pub async fn put(node: &Node, path: &str, body: Value) -> Response<Incoming> {
     send(node, request.body(body.to_string()).unwrap()).await
 }
 
+/// A request with a JSON body to one stream.
+pub async fn ask(
+    node: &Node,
+    method: &str,
+    stream: &str,
+    headers: &[(&str, &str)],
+    body: &str,
+) -> Response<Incoming> {
+    let request = Request::builder().method(method).uri(format!("/v1/stream/{stream}"));
+    let request = request.header("content-type", "application/json");
+    let request =
+        headers.iter().fold(request, |it, (name, value)| it.header(*name, value.as_bytes()));
+    send(node, request.body(body.to_owned()).unwrap()).await
+}
+
 /// The results of a `POST /v1/batch`.
 pub async fn batch(node: &Node, items: Value) -> Value {
     json_of(post(node, "/v1/batch", items).await).await

@@ -8,6 +8,7 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::{Command, Job};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::fork::ForkRefCheck;
+use freshet_core::stream::keys_expired_before;
 use freshet_core::{LogicalTime, StreamName};
 use freshet_host::{Event, ThreadPool};
 use freshet_membership::context::NodeContext;
@@ -162,6 +163,7 @@ impl CompactionJob<'_> {
         let mut spill = context.config.spill_policy();
         let may_wait = self.shard.purge_goal.is_none() && !context.bucket.space().is_low;
         spill.packs.may_wait = may_wait;
+        let (now, skipped) = context.clock.now_and_skipped();
         Compaction {
             run_reader: context.run_reader.clone(),
             lease: self.committer.object_ids.lease(),
@@ -173,6 +175,7 @@ impl CompactionJob<'_> {
                 .then_some(context.config.feed_retention),
             // By default that is five minutes.
             tombstone_grace: context.config.reclaim_within / 288 * u32::from(may_wait),
+            keys_expired_before: keys_expired_before(now, skipped),
             from_oldest: runs.start == 0,
             inputs: self.shard.manifest.runs[runs].to_vec(),
         }

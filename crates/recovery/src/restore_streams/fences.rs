@@ -25,5 +25,5 @@ pub(super) async fn page(
 }
 
 fn fence((producer, state): (&ProducerId, &ProducerState)) -> ProducerFence {
-    ProducerFence { producer: producer.clone(), epoch: state.first_unused_epoch() }
+    ProducerFence::of(producer, state)
 }

@@ -173,7 +173,7 @@ impl CallTable {
             if call.needs_v3() && self.context.map().version() < ClusterVersion::V3 {
                 // Its client may have heard of the version from a node whose map is newer.
                 self.context.map_watcher.refresh_soon();
-                let refusal = if call.uses_annotations() {
+                let refusal = if call.uses_v3_feature() {
                     Refusal::NotFinalised
                 } else {
                     Refusal::Unavailable

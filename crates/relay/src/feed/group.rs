@@ -1,19 +1,21 @@
 //! A worker's commit: appends it to its group's stream, and works out the group's state from that stream.
-//! A request for the group's status does only the second.
+//! A request for the group's status does only the second, and one about its parked changes may do both.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, cost};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::{
-    Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, FeedStart, Group, GroupName,
-    GroupRecord, GroupStatus, PositionInHistory, WorkerCommit,
+    Assignment, CommitRequest, FailedChange, FeedError, FeedQuery, FeedSigner, FeedStart, Group,
+    GroupName, GroupRecord, GroupStatus, ParkedChange, Parking, ParkingEvent, ParkingRequest,
+    PositionInHistory, WorkerCommit,
 };
 use freshet_core::stream::{
     Answer, Append, Chunk, ContentType, Create, Op, Outcome, Refusal, Settings, Shortage, Start,
 };
 use freshet_core::timing::{DEFAULT_WORKER_LEASE_S, MAX_WORKER_LEASE_S};
-use freshet_core::{Bodies, HashRange, Seq, Span, Timestamp};
+use freshet_core::{Bodies, HashRange, Seq, Span, StreamId, Timestamp};
 use freshet_membership::timing::relay::GROUP_LAG_REFRESH_INTERVAL;
 use freshet_peer::admission::{NORMAL, Requester};
 use freshet_peer::wire::CallKind;
@@ -75,19 +77,9 @@ pub async fn commit(
     let name = GroupName { group: request.group.clone(), prefix: request.prefix.clone() };
     let stream = GroupStream::new(client, requester, &name);
     let signer = stream.signer;
-    let record = GroupRecord::Commit(check(client, requester, request, signer).await?);
-    let mut trigger = SnapshotTrigger { stream: &stream, is_armed: true };
-    let number = match stream.append(&record).await {
-        Err(FeedError::Refused(Refusal::NotFound)) => {
-            stream.create(&request.from).await?;
-            stream.append(&record).await?
-        }
-        appended => appended?,
-    };
-    let GroupState { group, records } = stream.read_after_append().await?;
-    stream.note_lag(&group);
-    trigger.is_armed = number.0.is_multiple_of(SNAPSHOT_EVERY)
-        || records.end - records.start >= 2 * SNAPSHOT_EVERY;
+    let group = stream
+        .change(&check(client, requester, request, signer).await?, Some(&request.from))
+        .await?;
     let workers = group.workers();
     let rebalance = group.is_rebalance_due(&request.worker);
     let (generation, position) = match group.assignment(&request.worker) {
@@ -97,12 +89,52 @@ pub async fn commit(
         // The lease has run out already.
         None => return Err(Refusal::Unavailable.into()),
     };
-    Ok(Assignment {
-        generation,
-        position: position.map(|it| signer.write_position(&it)),
-        workers,
-        rebalance,
-    })
+    let position = match group.parking.round(generation) {
+        Some(round) => Some(signer.write_retry_position(&round)),
+        None => position.map(|it| signer.write_position(&it)),
+    };
+    Ok(Assignment { generation, position, workers, rebalance })
+}
+
+/// Parks a change, retries or drops some, or only lists them. It may be repeated.
+pub async fn parking(
+    client: &Arc<FeedClient>,
+    requester: Requester,
+    request: ParkingRequest,
+) -> Result<Vec<ParkedChange>, FeedError> {
+    let is_change = request.is_change();
+    let ParkingRequest { group, prefix, mut park, retry, drop } = request;
+    let name = GroupName { group, prefix };
+    let stream = GroupStream::new(client, requester, &name);
+    if !is_change {
+        return Ok(stream.read().await?.group.parking.changes().cloned().collect());
+    }
+    if client.context.map().version() < ClusterVersion::V3 {
+        client.context.map_watcher.refresh_soon();
+        return Err(Refusal::NotFinalised.into());
+    }
+    if retry.len().max(drop.len()) > Parking::MAX_CHANGES {
+        return Err(FeedError::BadParking);
+    }
+    let mut events = Vec::new();
+    events.extend((!drop.is_empty()).then_some(ParkingEvent::Drop(drop)));
+    events.extend((!retry.is_empty()).then_some(ParkingEvent::Retry(retry)));
+    if let Some(change) = &mut park {
+        let is_of_group = change.stream.as_str().starts_with(&name.prefix);
+        let id = StreamId::parse(&change.id).filter(|_| is_of_group && change.first <= change.next);
+        change.id = id.ok_or(FeedError::BadParking)?.to_string();
+        change.reason.truncate(change.reason.floor_char_boundary(FailedChange::MAX_REASON_BYTES));
+        events.push(ParkingEvent::Park(change.clone(), client.context.hash(&change.stream)));
+    }
+    let records = Vec::from_iter(events.into_iter().map(GroupRecord::Parking));
+    let Group { parking, .. } = stream.change(&records, None).await?;
+    let Some(change) = park else { return Ok(parking.changes().cloned().collect()) };
+    // The worker commits the change next, so only the sight of it among the parked ones is a success.
+    match parking.including(&change) {
+        Some(parked) => Ok(vec![parked.clone()]),
+        None if parking.has_room_for(&change) => Err(Refusal::Unavailable.into()),
+        None => Err(FeedError::ParkingFull),
+    }
 }
 
 pub async fn group_status(
@@ -144,12 +176,13 @@ async fn refresh_lags(client: Arc<FeedClient>) {
     }
 }
 
+/// The records that a commit appends.
 async fn check(
     client: &FeedClient,
     requester: Requester,
     request: &CommitRequest,
     signer: FeedSigner<'_>,
-) -> Result<WorkerCommit, FeedError> {
+) -> Result<Vec<GroupRecord>, FeedError> {
     let lease_s = request.lease.unwrap_or(DEFAULT_WORKER_LEASE_S);
     if !(1..=Group::MAX_NAME_BYTES).contains(&request.worker.len())
         || !(1..=MAX_WORKER_LEASE_S).contains(&lease_s)
@@ -157,11 +190,13 @@ async fn check(
         return Err(FeedError::BadWorker);
     }
     let read = |text| signer.read_position(text).ok_or(FeedError::BadPosition);
-    let position = request.position.as_deref().map(read).transpose()?;
+    let retries_left = request.position.as_deref().and_then(|it| signer.read_retry_position(it));
+    let position = request.position.as_deref().filter(|_| retries_left.is_none());
+    let position = position.map(read).transpose()?;
     if let Some(PositionInHistory { history, .. }) = &position {
         client.check_history(requester, history).await?;
     }
-    Ok(WorkerCommit {
+    let commit = GroupRecord::Commit(WorkerCommit {
         worker: request.worker.clone(),
         generation: request.generation,
         position: position.map(|it| it.position),
@@ -169,7 +204,10 @@ async fn check(
         is_busy: request.busy,
         is_leaving: request.leave,
         counter: request.counter,
-    })
+    });
+    let round = request.generation.filter(|_| retries_left.is_some_and(|left| left.0.is_empty()));
+    let done = round.map(|generation| GroupRecord::Parking(ParkingEvent::RoundDone(generation)));
+    Ok(done.into_iter().chain([commit]).collect())
 }
 
 fn content_type() -> ContentType {
@@ -190,6 +228,27 @@ impl<'a> GroupStream<'a> {
         if !std::mem::replace(&mut lags.is_refreshed, true) {
             host.detach(refresh_lags(self.client.clone()));
         }
+    }
+
+    /// Appends the records, and gives the group's state after them. A missing group is created if it has a `start`.
+    async fn change(
+        &self,
+        records: &[GroupRecord],
+        start: Option<&FeedStart>,
+    ) -> Result<Group, FeedError> {
+        let mut trigger = SnapshotTrigger { stream: self, is_armed: true };
+        let appended = match (self.append(records).await, start) {
+            (Err(FeedError::Refused(Refusal::NotFound)), Some(start)) => {
+                self.create(start).await?;
+                self.append(records).await?
+            }
+            (appended, _) => appended?,
+        };
+        let GroupState { group, records } = self.read_after_append().await?;
+        self.note_lag(&group);
+        trigger.is_armed = appended.start.0.next_multiple_of(SNAPSHOT_EVERY) < appended.end.0
+            || records.end - records.start >= 2 * SNAPSHOT_EVERY;
+        Ok(group)
     }
 
     /// Starts a task for [`Self::snapshot_if_due`], unless this node is running one for the group. If
@@ -213,7 +272,7 @@ impl<'a> GroupStream<'a> {
     async fn snapshot_if_due(&self) -> Result<(), FeedError> {
         let GroupState { group, records: Range { start, end } } = self.read().await?;
         if end - start >= SNAPSHOT_EVERY / 2 {
-            self.append(&GroupRecord::Snapshot { end, group }).await?;
+            self.append(&[GroupRecord::snapshot(end, group)]).await?;
             self.call(Op::Trim { before: end }).await?;
         }
         Ok(())
@@ -223,8 +282,9 @@ impl<'a> GroupStream<'a> {
         self.client.calls.submit(self.requester, self.name.group.clone(), CallKind::Do(op)).await
     }
 
-    fn bodies(&self, record: &GroupRecord) -> Result<Bodies, FeedError> {
-        Bodies::one(&self.signer.write_record(record)).map_err(|_| FeedError::GroupFull)
+    fn bodies(&self, records: &[GroupRecord]) -> Result<Bodies, FeedError> {
+        let signed = Vec::from_iter(records.iter().map(|record| self.signer.write_record(record)));
+        Bodies::new(&signed).map_err(|_| FeedError::GroupFull)
     }
 
     /// Creates the stream with its first snapshot, unless another worker has just done so.
@@ -239,7 +299,7 @@ impl<'a> GroupStream<'a> {
         let group = Group::new(position, self.client.context.host.random() >> 24);
         let create = Create {
             settings: Settings { content_type: content_type(), ..Settings::default() },
-            bodies: self.bodies(&GroupRecord::Snapshot { end: Seq(0), group })?,
+            bodies: self.bodies(&[GroupRecord::snapshot(Seq(0), group)])?,
             closed: false,
         };
         match self.call(Op::Create(create)).await {
@@ -248,9 +308,9 @@ impl<'a> GroupStream<'a> {
         }
     }
 
-    /// Returns the record's number.
-    async fn append(&self, record: &GroupRecord) -> Result<Seq, FeedError> {
-        let bodies = self.bodies(record)?;
+    /// Returns the records' numbers.
+    async fn append(&self, records: &[GroupRecord]) -> Result<Range<Seq>, FeedError> {
+        let bodies = self.bodies(records)?;
         let append = Append { content_type: content_type(), bodies, ..Append::default() };
         let mut outcome = self.call(Op::Append(append.clone())).await;
         // A salvage that loses the stream's creation gives it the default type. Its signed snapshot
@@ -261,7 +321,7 @@ impl<'a> GroupStream<'a> {
             outcome = self.call(Op::Append(Append { content_type, ..append })).await;
         }
         match outcome {
-            Ok(Answer::Appended(ack)) => Ok(ack.records.ok_or(Refusal::Unavailable)?.start),
+            Ok(Answer::Appended(ack)) => Ok(ack.records.ok_or(Refusal::Unavailable)?),
             Ok(_) => unreachable!("an append is answered with its acknowledgement"),
             Err(Refusal::WrongContentType { .. } | Refusal::Closed { .. } | Refusal::Gone) => {
                 Err(FeedError::NotThisGroup)
@@ -282,7 +342,7 @@ impl<'a> GroupStream<'a> {
 
     /// Reads the stream. The commits of a long one are folded into the snapshot a chunk at a time.
     async fn read(&self) -> Result<GroupState, FeedError> {
-        let mut commits = Vec::<(Seq, Timestamp, WorkerCommit)>::new();
+        let mut commits = Vec::<(Seq, Timestamp, GroupRecord)>::new();
         let mut snapshot = None::<(Seq, Group)>;
         let mut from = Start::Oldest;
         let mut start = None;
@@ -313,16 +373,14 @@ impl<'a> GroupStream<'a> {
                 unfolded_bytes += span.bytes();
                 for (body, number) in span.bodies.iter().zip(span.first.0..) {
                     self.take_turn(&mut records).await;
-                    match self.signer.read_record(body) {
-                        Some(GroupRecord::Commit(commit)) => {
-                            commits.push((Seq(number), span.timestamp, commit));
-                        }
+                    match self.signer.read_record(body).map(GroupRecord::unpacked) {
                         Some(GroupRecord::Snapshot { end, group })
                             if snapshot.as_ref().is_none_or(|(latest, _)| *latest < end) =>
                         {
                             snapshot = Some((end, group));
                         }
                         Some(GroupRecord::Snapshot { .. }) => {}
+                        Some(record) => commits.push((Seq(number), span.timestamp, record)),
                         None => foreign_bytes += FRAMING_BYTES + body.len(),
                     }
                 }
@@ -347,24 +405,28 @@ impl<'a> GroupStream<'a> {
         Ok(GroupState { group, records: start..end })
     }
 
-    /// Applies the commits from the number `from` on, and counts them among the `records`.
+    /// Applies the commits and parkings from the number `from` on, and counts them among the `records`.
     async fn fold(
         &self,
         group: &mut Group,
         from: Seq,
-        commits: Vec<(Seq, Timestamp, WorkerCommit)>,
+        commits: Vec<(Seq, Timestamp, GroupRecord)>,
         records: &mut usize,
     ) {
-        for (_, time, commit) in commits.into_iter().filter(|(number, ..)| *number >= from) {
+        for (number, time, record) in commits.into_iter().filter(|(number, ..)| *number >= from) {
             self.take_turn(records).await;
-            group.apply(&commit, time);
+            match record {
+                GroupRecord::Commit(commit) => group.apply(&commit, time),
+                GroupRecord::Parking(event) => group.parking.apply(event, number, time),
+                GroupRecord::Snapshot { .. } | GroupRecord::SnapshotWithParking { .. } => {}
+            }
         }
     }
 
     /// Takes the memory for a chunk's records, once they are decoded.
     fn reserve_for(&self, chunk: &Chunk) -> Result<MemoryPermit, Refusal> {
         let records = (chunk.end() - chunk.start) as usize;
-        let bytes = records * size_of::<(Seq, Timestamp, WorkerCommit)>()
+        let bytes = records * size_of::<(Seq, Timestamp, GroupRecord)>()
             + DECODED_GROWTH * chunk.spans.iter().map(Span::bytes).sum::<usize>();
         let memory = self.client.calls.memory().try_take(self.requester.tenant, bytes, NORMAL);
         memory.ok_or(Refusal::Overloaded(Shortage::Memory))

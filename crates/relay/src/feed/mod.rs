@@ -6,9 +6,11 @@ mod group;
 mod lags;
 mod page;
 mod reader;
+mod retries;
 mod turns;
 
 pub(crate) use self::client::FeedClient;
-pub use self::group::{commit, group_status};
+pub use self::group::{commit, group_status, parking};
 pub use self::page::{FeedPage, PageRest};
 pub use self::reader::Feed;
+pub use self::retries::RetryFeed;

@@ -236,7 +236,7 @@ impl Access {
             self.may(Right::Trim, name)?;
         }
         // Any other right would move the producer into the subject's namespace, where no claim fences it.
-        if append.stamp.as_ref().is_some_and(|stamp| stamp.producer.is_of_claims()) {
+        if append.stamp.as_ref().is_some_and(|it| it.producer.is_of_claims() && !it.is_key()) {
             self.may(Right::Write, name)?;
         }
         append
@@ -273,10 +273,10 @@ impl Access {
         self.may_administer().or_else(|_| self.may(Right::Write, name))
     }
 
-    /// Moves the op's producer into a namespace of the token's subject, unless the token has the whole
+    /// Moves the op's producer or key into a namespace of the token's subject, unless the token has the whole
     /// right to write. Otherwise one writer could fence another, or have its appends dropped as
-    /// duplicates, by using that writer's producer ID.
-    pub fn confine_producer(&self, name: &StreamName, op: &mut Op) {
+    /// duplicates, by using that writer's producer ID. It then [seals](Append::seal_key) a key.
+    pub fn confine_producer(&self, name: &StreamName, op: &mut Op, annotate: Option<&Annotate>) {
         let producer = match op {
             Op::Append(append) | Op::Import(append) | Op::Replace(append) => {
                 append.stamp.as_mut().map(|stamp| &mut stamp.producer)
@@ -290,6 +290,9 @@ impl Access {
             && !verified.permissions.allow(Right::Write, name)
         {
             *producer = confined_producer(&verified.subject, producer);
+        }
+        if let Op::Append(append) = op {
+            append.seal_key(annotate);
         }
     }
 

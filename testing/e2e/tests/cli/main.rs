@@ -8,6 +8,7 @@ mod hold;
 mod inputs;
 mod orders;
 mod pipes;
+mod repeats;
 mod restore;
 mod shell;
 mod signals;

@@ -39,6 +39,22 @@ async fn each_narrow_right_allows_only_its_own_requests_and_writing_allows_all()
 }
 
 #[tokio::test]
+async fn a_key_is_its_subjects_own_unless_the_token_may_write() {
+    let node = Node::start(AUTH).await;
+    node.ask("PUT /v1/stream/s []").bearer_auth(node.vault.token("--write s")).expect(201).await;
+    for (flags, status) in [
+        ("--write s --subject shop", 200),
+        ("--write s --subject billing", 204),
+        ("--append s --subject alice", 200),
+        ("--append s --subject alice", 204),
+        ("--append s --subject mallory", 200),
+    ] {
+        let request = node.ask("POST /v1/stream/s 1").bearer_auth(node.vault.token(flags));
+        request.header("idempotency-key", "k").expect(status).await;
+    }
+}
+
+#[tokio::test]
 async fn a_writer_that_only_appends_can_neither_fence_another_nor_pass_for_it() {
     let node = Node::start(AUTH).await;
     let token = |flags: &str| node.vault.token(&format!("--read s {flags}"));

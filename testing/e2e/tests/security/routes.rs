@@ -39,6 +39,8 @@ const CLIENT_ROUTES: &[Route] = &[
     (r#"POST /v1/feed {"prefix":"a/"}"#, READ, 200),
     (r#"POST /v1/feed/commit {"group":"g/1","prefix":"a/","worker":"w"}"#, GROUP, 200),
     (r#"POST /v1/feed/status {"group":"a/none","prefix":"a/"}"#, READ, 404),
+    (r#"POST /v1/feed/parked {"group":"a/none","prefix":"a/"}"#, READ, 404),
+    (r#"POST /v1/feed/parked {"group":"g/1","prefix":"a/","drop":[1]}"#, GROUP, 200),
     ("GET /v1/streams?prefix=a/", READ, 200),
     ("GET /v1/forks?stream=a/s", READ, 200),
     ("POST /v1/erase?stream=a/t", WRITE, 200),

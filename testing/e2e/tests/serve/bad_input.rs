@@ -74,7 +74,7 @@ async fn no_part_of_a_request_is_dropped_in_silence() {
         let unannounced = Body::wrap_stream(futures::stream::iter([io::Result::Ok(trim)]));
         let cases = [
             (post("if-match", "\"stale\""), 400, "Freshet-If-Next"),
-            (post("idempotency-key", "k"), 400, "producer"),
+            (post("idempotency-key", ""), 400, "key of 1 to 256 bytes"),
             (post("x-http-method-override", "GET"), 400, "method"),
             (post("stream-ttl", "60"), 400, "Freshet-Create"),
             (post("freshet-retention", "60"), 400, "Freshet-Create"),

@@ -14,7 +14,9 @@ use freshet_core::batch::{ConditionalItem, Delivery, Follow};
 use freshet_core::cluster::{
     ClusterMap, ClusterVersion, Command, NodeReport, SupportedVersions, TimeSetting,
 };
-use freshet_core::feed::{CommitRequest, FeedPosition, GroupRecord, PositionInHistory};
+use freshet_core::feed::{
+    CommitRequest, FeedPosition, GroupRecord, PositionInHistory, RetryPosition,
+};
 use freshet_core::stream::{Annotate, Annotations, Entry, OutageRow, Outcome, StreamHead};
 use freshet_meta::{BucketClaim, Pairing};
 use freshet_node::ClusterIdentity;
@@ -55,6 +57,7 @@ fn formats() -> Vec<Format> {
         Format::versioned::<PositionInHistory>("PositionInHistory"),
         Format::versioned::<ProgressReport>("ProgressReport"),
         Format::versioned::<PruneNote>("PruneNote"),
+        Format::versioned::<RetryPosition>("RetryPosition"),
         Format::versioned::<RunLabel>("RunLabel"),
         Format::versioned::<OutageRow>("OutageRow"),
         Format::versioned::<SourceIdentity>("SourceIdentity"),

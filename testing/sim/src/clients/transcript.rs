@@ -289,6 +289,7 @@ impl Transcript {
                 | Refusal::OtherStream
                 | Refusal::Unpinned { .. }
                 | Refusal::MetaTooLarge
+                | Refusal::KeyReused
                 | Refusal::NotFinalised
                 | Refusal::NoRetention),
             ) => panic!("no call gives a reason for {refusal:?}"),

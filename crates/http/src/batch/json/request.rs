@@ -84,7 +84,7 @@ pub struct JsonWrite<'a> {
     retention: Option<u64>,
     /// The number of newest records that the retention spares.
     keep_last: Option<u64>,
-    /// Create the stream if it does not exist. This, `trim`, `snapshot`, `producer`, `stream_seq` and `if_next` are for
+    /// Create the stream if it does not exist. This, `trim`, `snapshot`, `producer`, `key`, `stream_seq` and `if_next` are for
     /// appends only.
     #[serde(default)]
     create: bool,
@@ -97,6 +97,8 @@ pub struct JsonWrite<'a> {
     /// Keys to set in the stream's metadata. Null removes a key.
     meta: Option<Meta>,
     producer: Option<JsonProducer>,
+    /// In place of a producer. For at least a day, the same append with this key gets the first one's numbers.
+    key: Option<String>,
     /// Must sort after the last `stream_seq` that the stream accepted.
     stream_seq: Option<String>,
     /// Append only if the stream ends at this offset or number.
@@ -244,9 +246,10 @@ impl JsonItem<'_> {
 impl JsonWrite<'_> {
     fn create(&self) -> Result<Create, ApiError> {
         let conditional = self.stream_seq.is_some() || self.if_next.is_some();
-        if self.create || self.trim || self.producer.is_some() || conditional {
+        if self.create || self.trim || self.producer.is_some() || self.key.is_some() || conditional
+        {
             return Err(ApiError::bad_request(
-                "only an append takes create, trim, producer, stream_seq or if_next",
+                "only an append takes create, trim, producer, key, stream_seq or if_next",
             ));
         }
         let settings = Settings {
@@ -265,7 +268,7 @@ impl JsonWrite<'_> {
                 "an append takes ttl, expires_at or retention only with create",
             ));
         }
-        Ok(Append {
+        let append = Append {
             bodies: self.bodies(&content_type)?,
             content_type,
             stamp: self.producer.as_ref().map(JsonProducer::stamp).transpose()?,
@@ -275,7 +278,11 @@ impl JsonWrite<'_> {
             retention: self.retention()?,
             close: self.close,
             trim: self.trim,
-        })
+        };
+        match &self.key {
+            Some(key) => append.with_key(key).map_err(ApiError::bad_request),
+            None => Ok(append),
+        }
     }
 
     fn content_type(&self) -> Result<ContentType, ApiError> {

@@ -295,6 +295,7 @@ pub(super) fn error(refusal: &Refusal) -> Value {
         Refusal::NoRetention => json!({"code": "no_retention"}),
         Refusal::MetaTooLarge => json!({"code": "meta_too_large"}),
         Refusal::NotFinalised => json!({"code": "not_finalised"}),
+        Refusal::KeyReused => json!({"code": "key_reused"}),
         Refusal::Exists => json!({"code": "exists"}),
         Refusal::Closed { next } => json!({"code": "closed", "next": next}),
         Refusal::WrongContentType { expected } => {

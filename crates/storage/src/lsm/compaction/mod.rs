@@ -16,7 +16,7 @@ mod tiers;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::{HashRange, HashSeed};
+use freshet_core::{HashRange, HashSeed, Timestamp};
 
 pub use self::due::{DuePage, DueScan};
 pub use self::packs::PackPolicy;
@@ -42,6 +42,8 @@ pub struct Compaction {
     /// How long a tombstone is kept otherwise. Once it is dropped, every free name of the shard counts as deleted at
     /// its time, which refuses the creations that were looked up before that.
     pub tombstone_grace: Duration,
+    /// The keys that were used before this time are left out.
+    pub keys_expired_before: Timestamp,
 }
 
 #[derive(Default)]

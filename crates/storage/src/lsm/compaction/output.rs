@@ -244,13 +244,16 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    /// Adds a producer of the last stream. Its producers may fill any number of tables.
+    /// Adds a producer of the last stream, unless it is a key that has expired. Its producers may fill any number of tables.
     async fn add_producer(
         &mut self,
         stream: StreamRef<'_>,
         id: &ProducerId,
         producer: &ProducerState,
     ) -> Result<(), ReadError> {
+        if producer.key_use().is_some_and(|it| it.is_before(self.compaction.keys_expired_before)) {
+            return Ok(());
+        }
         self.writer.add_producer(stream, id, producer);
         if self.writer.is_full() {
             Box::pin(self.end_table()).await?;
