@@ -13,6 +13,7 @@
 //! of its own and the same `auth`. [`freshet_subscriptions`] wakes workers when streams have new records.
 
 mod admin;
+mod audit;
 mod batch;
 mod cluster_id;
 mod compression;

@@ -15,6 +15,7 @@ use tower_service::Service;
 
 use super::console;
 use super::state::AdminState;
+use crate::audit::AuditLine;
 use crate::auth::{
     Access, AuthResult, Authenticator, ConnectionAuthCache, forbidden_origin, ip_address,
     same_origin,
@@ -121,6 +122,7 @@ impl AdminHandler {
             false => access.check_current().await?,
         }
         let is_read = head.method().is_safe();
+        let mut audit = (!is_read).then(|| AuditLine::begin(describe_order(&head), &access));
         let mut head = head.to_parts().map_err(ApiError::bad_request)?;
         head.extensions.insert(access.clone());
         let answering = self.routes.clone().call(Request::from_parts(head, body));
@@ -130,6 +132,7 @@ impl AdminHandler {
             error = access.invalidated(), if is_read => return Err(error),
             response = answering => response,
         };
+        audit.iter_mut().for_each(|line| line.status = Some(response.status()));
         if is_read && !is_needed_in_outages {
             access.check_current().await?;
         }
@@ -188,4 +191,12 @@ impl AdminHandler {
         });
         head.contains(Name::Origin) && !is_own && self.origins.listed(head).is_none()
     }
+}
+
+/// The method and the path, and of the query only the subject whose settings are changed.
+fn describe_order(head: &Head) -> String {
+    let subject =
+        head.query().and_then(|query| query.split('&').find(|it| it.starts_with("subject=")));
+    let query = subject.map(|subject| format!("?{subject}")).unwrap_or_default();
+    format!("{} {}{query}", head.method(), head.path())
 }

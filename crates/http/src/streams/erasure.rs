@@ -4,7 +4,8 @@
 use freshet_admission::cost;
 use freshet_core::batch::Bounded;
 use freshet_core::erasure::{
-    ErasureRoot, ErasureScope, ForksPage, PlannedErasure, PrefixError, Relative, RestoredFork,
+    ErasedPage, ErasureRoot, ErasureScope, ForksPage, PlannedErasure, PrefixError, Relative,
+    RestoredFork,
 };
 use freshet_core::listing::MAX_LIMIT;
 use freshet_core::stream::fork::ForkRef;
@@ -15,6 +16,7 @@ use http::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::audit::AuditLine;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
 use crate::handler::{RequestContext, Upload};
@@ -127,6 +129,11 @@ impl ErasureRequest {
         access.check_current().await?;
         let streams = node.streams(context.requester());
         let may_delete = |fork: &StreamName| access.may(Right::Delete, fork).is_ok();
+        let audit = |scope: Option<&str>| {
+            let mut line = AuditLine::begin("erase", access);
+            line.scope_hash = scope.map(|scope| node.seed().hash_bytes(scope.as_bytes()));
+            line
+        };
         match self {
             Self::ShowForks { name, after } => {
                 let relatives = streams.relatives(&name, after).await?;
@@ -148,11 +155,17 @@ impl ErasureRequest {
                 respond_with(&page, context)
             }
             Self::EraseStream(name) => {
-                respond_with(&streams.erase(name, &may_delete).await?, context)
+                let line = audit(Some(name.as_str()));
+                respond_to_erasure(
+                    streams.erase(name, &may_delete).await.map_err(Into::into),
+                    line,
+                    context,
+                )
             }
             Self::ErasePrefix { prefix, after } => {
+                let line = audit(Some(&prefix));
                 let erased = streams.erase_prefix(&prefix, after, &may_delete).await;
-                respond_with(&erased.map_err(prefix_error)?, context)
+                respond_to_erasure(erased.map_err(prefix_error), line, context)
             }
             Self::PlanErasureOfName(name) => {
                 respond_with(&streams.plan_erasure_of_name(name).await?, context)
@@ -162,8 +175,16 @@ impl ErasureRequest {
                 respond_with(&plan.map_err(prefix_error)?, context)
             }
             Self::EraseRoots { planned } => {
-                let erased = streams.erase_roots(roots, planned.as_ref(), &may_delete).await?;
-                respond_with(&erased, context)
+                // A later page has no plan, so its first stream stands for it.
+                let line = audit(match planned.as_ref().map(|it| &it.scope) {
+                    Some(ErasureScope::Name(name)) => Some(name.as_str()),
+                    Some(ErasureScope::Prefix(prefix) | ErasureScope::Range { prefix, .. }) => {
+                        Some(prefix)
+                    }
+                    None => roots.first().map(|root| root.name.as_str()),
+                });
+                let erased = streams.erase_roots(roots, planned.as_ref(), &may_delete).await;
+                respond_to_erasure(erased.map_err(Into::into), line, context)
             }
             Self::LinkForks => {
                 streams.link_restored_forks(forks).await?;
@@ -171,6 +192,17 @@ impl ErasureRequest {
             }
         }
     }
+}
+
+/// An erasure that fails may have deleted some streams, so it has its line too, without a status.
+fn respond_to_erasure(
+    erased: Result<ErasedPage, ApiError>,
+    mut line: AuditLine,
+    context: &RequestContext,
+) -> Result<ResponseBuilder, ApiError> {
+    let erased = erased?;
+    (line.deleted, line.status) = (Some(erased.deleted), Some(StatusCode::OK));
+    respond_with(&erased, context)
 }
 
 fn prefix_error(error: PrefixError) -> ApiError {

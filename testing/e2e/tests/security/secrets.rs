@@ -39,6 +39,28 @@ async fn tokens_and_keys_are_in_no_log_and_no_answer() {
 }
 
 #[tokio::test]
+async fn each_erasure_and_order_logs_its_subject_and_no_name() {
+    let node = Node::spawn(AUTH, "info").ready().await;
+    let token = node.vault.token(&format!("{ALL_RIGHTS} --subject ann"));
+    node.ask("PUT /v1/stream/patients/1 1").bearer_auth(&token).expect(201).await;
+    node.admin("POST /v1/stream/patients/1").bearer_auth(&token).expect(404).await;
+    node.ask("POST /v1/erase?prefix=patients/").bearer_auth(&token).expect(200).await;
+    node.ask("POST /v1/erase?stream=patients/2").bearer_auth(&token).expect(200).await;
+    node.admin("POST /tenant/revoke?subject=bob").bearer_auth(&token).expect(204).await;
+    node.admin("POST /purge").bearer_auth(&token).expect(200).await;
+    eventually(async || node.vault.read("log").contains("POST /purge")).await;
+
+    let log = node.vault.read("log");
+    let lines = Vec::from_iter(log.lines().filter(|line| line.contains("freshet_audit")));
+    let expected = ["deleted=1", "deleted=0", "POST /tenant/revoke?subject=bob", "POST /purge"];
+    assert_eq!(lines.len(), expected.len(), "{log}");
+    for (line, expected) in lines.iter().zip(expected) {
+        assert!(line.contains(expected) && line.contains(r#"subject="ann""#), "{line}");
+    }
+    assert!(lines[0].contains("scope_hash=") && !log.contains("patients"), "{log}");
+}
+
+#[tokio::test]
 async fn a_password_is_in_no_log_and_no_error() {
     let url = format!("postgres://ann:{PASSWORD}@127.0.0.1:1/db");
     for (flags, said) in [
