@@ -109,7 +109,8 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 
 - [The door](the-door.md): clients are served in turns, by one task for each request thread. Handshakes and storms of retries go newest first.
 - [Work in turns](work-in-turns.md): appends, creates and live reads are plain values, and only their rare steps are futures. Each long-poll still asks the owner.
-- [One queue](one-queue.md): a sorted line for each producer, a window for each owner, and refusals only for memory. Holding connections back collapsed.
+- [One queue](one-queue.md): a sorted line for each producer, and a window for each owner. Holding connections back collapsed.
+- [The backlog](the-backlog.md): what finds the queue full waits undecoded, in its order of arrival, and is not refused.
 - [Whose HTTP/2?](whose-http2.md): our own framing, which saves 17 to 29% of the nodes' CPU against the `h2` crate, with TLS and small clients.
 - [What a client can make a node hold](http-door.md): unsent frames are counted, and a connection that leaves one unread is closed.
 - [Tokens](tokens.md): tokens are signed with public-key cryptography, verified once, and cached.

@@ -36,6 +36,11 @@ pub trait Application: Send + 'static {
 
     fn notice(&mut self, _door: &mut Door, _request: RequestId, _notice: Notice) {}
 
+    /// Whether more of the tenant's requests may leave its [backlog](Door::wait_for_room).
+    fn has_room(&mut self, _tenant: Tenant) -> bool {
+        true
+    }
+
     /// The turn's reads are done, and its writes come next. This is the time to submit what has gathered, and to
     /// collect answers. The waker of `context` is the same in every turn, and brings on another turn.
     fn end_turn(&mut self, _door: &mut Door, _context: &mut Context<'_>) {}

@@ -48,10 +48,13 @@ pub(crate) struct DoorConnection {
     pub behind_since: Option<Instant>,
     /// Whether its further requests are [refused unread](crate::storm).
     pub is_refused: bool,
+    /// `None` unless some of its requests wait in a backlog, or have just left it.
+    pub backlog: Option<Box<BacklogShare>>,
     pub is_touched: bool,
     pub has_spoken: bool,
     pub has_written: bool,
     pub has_had_request: bool,
+    pub has_ended_request: bool,
     pub was_inside_head: bool,
     /// The requests of this turn, and whether there have ever been more than [`FLOOD_REQUESTS`].
     pub turn_requests: u32,
@@ -72,6 +75,17 @@ pub(crate) struct DoorConnection {
     /// When the connection was opened, or last ended a request with a valid token.
     pub last_served: Instant,
     pub kept: Vec<Task<()>>,
+}
+
+/// A connection's part in a [backlog](crate::backlog).
+pub(crate) struct BacklogShare {
+    pub tenant: Tenant,
+    pub places: u32,
+    /// Those of its places that are for reads of its socket.
+    pub reads: u32,
+    /// The times in the [`Arrival`] of the requests that have left the backlog last.
+    pub received_at: Instant,
+    pub behind_since: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,9 +120,13 @@ impl DoorConnection {
         (self.has_had_request, self.was_inside_head, self.last_used) = (true, false, now);
         self.turn_requests += 1;
         self.has_flooded |= self.turn_requests.max(self.requests.len() as u32) > FLOOD_REQUESTS;
+        let (received_at, behind_since) = match &self.backlog {
+            Some(share) => (share.received_at, share.behind_since),
+            None => (self.queued_at.unwrap_or(now), self.behind_since.unwrap_or(now)),
+        };
         Arrival {
-            received_at: self.queued_at.unwrap_or(now),
-            behind_since: self.behind_since.unwrap_or(now),
+            received_at,
+            behind_since,
             is_multiplexed: head.version() == Version::HTTP_2,
             is_alone: self.requests.len() == 1,
             has_accept_backlog: now < self.backlog_until,
@@ -119,7 +137,7 @@ impl DoorConnection {
     pub fn remove_request(&mut self, stream: framing::WireId, is_live: bool, now: Instant) {
         self.requests.remove(&stream);
         self.live_responses -= u32::from(is_live);
-        self.last_used = now;
+        (self.has_ended_request, self.last_used) = (true, now);
         if !self.is_anonymous() {
             self.last_served = now;
         }
@@ -142,6 +160,11 @@ impl DoorConnection {
     /// Whether its next read costs a signature.
     pub fn awaits_signature(&self) -> bool {
         !self.has_written && self.phase == ConnectionPhase::Open && self.framing.is_handshaking()
+    }
+
+    /// Whether its socket is read only when one of its places leaves the backlog.
+    pub fn is_left_unread(&self) -> bool {
+        self.backlog.as_ref().is_some_and(|it| it.reads > 0) && self.framing.aside_bytes().is_some()
     }
 
     pub fn may_read_socket(&self) -> bool {
@@ -196,12 +219,15 @@ impl DoorConnection {
         let idle_since = if self.is_anonymous() && self.has_flooded {
             // It counts as stalled from the start, or honest connections would be evicted to make room for its first second.
             Some(Instant::default())
-        } else if self.is_anonymous() || self.requests.is_empty() && self.queued_at.is_none() {
+        } else if self.is_anonymous()
+            || self.requests.is_empty() && self.queued_at.is_none() && self.backlog.is_none()
+        {
             Some(self.last_served)
         } else {
             self.full_since
         };
-        let attended_since = self.full_since.or((self.pauses == 0).then_some(self.paused_at));
+        let is_attended = self.pauses == 0 && self.backlog.is_none();
+        let attended_since = self.full_since.or(is_attended.then_some(self.paused_at));
         let activity =
             ConnectionActivity { has_spoken: self.has_spoken, idle_since, attended_since };
         let bytes = (base_bytes + held_bytes.max(1)).next_multiple_of(CHARGE_STEP_BYTES);

@@ -12,10 +12,12 @@
 //! | `turn` | One turn |
 //! | `door` | All that can happen to a `connection` and a `request` |
 //! | `ready` | The order in which connections are read |
+//! | `backlog` | Where requests wait, undecoded, while the application has no memory for them |
 //! | `storm` | What becomes of that order when clients retry faster than they can be read |
 //! | `mailbox`, `handle` | How other tasks reach a door, and how the pools of [admission control](freshet_admission) evict its clients |
 
 mod application;
+mod backlog;
 mod connection;
 mod door;
 pub mod framing;

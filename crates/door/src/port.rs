@@ -23,6 +23,7 @@ use tokio::task::{consume_budget, unconstrained};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::backlog::{BacklogFronts, Backlogs};
 use crate::mailbox::{ConnectionStatus, Mailbox, NEW_CONNECTION_BYTES, Newcomer, Order};
 use crate::socket::{MemorySocket, Socket, watch_with_runtime};
 use crate::timing::{
@@ -53,10 +54,12 @@ impl Doors {
     ) -> Self {
         let host = &admission.host;
         let (mut doors, mut tasks, mut first_tenant) = (Vec::new(), Vec::new(), None);
+        let fronts = Arc::<BacklogFronts>::default();
         for application in applications {
             first_tenant = Some(application.first_tenant());
             let mailbox = Mailbox::new(admission.clone());
-            let turns = Turns::new(application, mailbox.clone(), tls.clone());
+            let backlogs = Backlogs::new(fronts.clone(), doors.len());
+            let turns = Turns::new(application, mailbox.clone(), tls.clone(), backlogs);
             // A door yields by itself. The runtime's budget would make some handlers wait while later ones go on.
             tasks.push(host.spawn(ThreadPool::Requests, unconstrained(pace::run(turns))));
             doors.push(mailbox);

@@ -23,6 +23,8 @@ pub const EARLY_TAIL: Priority = Priority::fraction(63, 64);
 /// Any further tail. These are refused before connections are, so that a node that is full of
 /// readers still takes appends.
 pub const TAIL: Priority = Priority::fraction(7, 8).long_lived();
+/// Requests that wait undecoded, in the pool for connections. They take no memory that a tail could have.
+pub const SET_ASIDE: Priority = Priority::fraction(5, 8);
 /// Taking on another request, or the body of one.
 pub const MORE_REQUESTS: Priority = Priority::fraction(7, 8);
 /// A request that waits for that memory, in the pool for uploads.

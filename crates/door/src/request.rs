@@ -44,6 +44,11 @@ impl DoorRequest {
     pub fn is_open(&self) -> bool {
         matches!(self.stage, Stage::Application | Stage::Handler(_))
     }
+
+    /// Whether the next move is the node's.
+    pub fn awaits_response(&self) -> bool {
+        self.is_open() && self.unsent.is_none()
+    }
 }
 
 pub(crate) struct Handler {

@@ -25,6 +25,15 @@ pub const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
 /// signature for a client that leaves is wasted.
 pub const HANDSHAKES_BACKLOGGED_AFTER: Duration = Duration::from_millis(250);
 
+// Backlogs.
+
+/// How often a door with a backlog looks for room. Other threads free it, and wake nobody for that.
+pub const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(5);
+
+/// By how much the requests that leave one door's backlog may be younger than those that wait at another door. An
+/// append that overtakes its predecessor by so little waits for that at its owner.
+pub const BACKLOG_SKEW: Duration = Duration::from_millis(100);
+
 // Storms of retries.
 
 /// The time over which a tenant's cancellations are compared with its requests.

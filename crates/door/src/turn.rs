@@ -8,6 +8,7 @@ use freshet_admission::{Tenant, cost};
 use freshet_host::Instant;
 use rustls::ServerConfig;
 
+use crate::backlog::{BacklogPlace, Backlogs, PlaceKind};
 use crate::door::{PendingNews, Reading, Tally};
 use crate::framing::{ClientEvent, Workspace};
 use crate::mailbox::Mailbox;
@@ -45,10 +46,15 @@ pub(crate) struct Turns<A: Application> {
 }
 
 impl<A: Application> Turns<A> {
-    pub fn new(application: A, mailbox: Arc<Mailbox>, tls: Option<Arc<ServerConfig>>) -> Self {
+    pub fn new(
+        application: A,
+        mailbox: Arc<Mailbox>,
+        tls: Option<Arc<ServerConfig>>,
+        backlogs: Backlogs,
+    ) -> Self {
         Self {
             waker: mailbox.clone().into(),
-            door: Door::new(mailbox, tls, application.first_tenant()),
+            door: Door::new(mailbox, tls, application.first_tenant(), backlogs),
             application,
             clients: Vec::new(),
             buffer: vec![0; READ_BYTES].into(),
@@ -68,6 +74,7 @@ impl<A: Application> Turns<A> {
         self.deliver();
         self.read_from(TURN_COST, |door| door.ready.pop());
         self.read_storms(is_behind);
+        self.work_off_backlogs();
         self.shake_hands();
 
         self.door.read_clock();
@@ -108,6 +115,42 @@ impl<A: Application> Turns<A> {
         }
     }
 
+    fn work_off_backlogs(&mut self) {
+        let mut spent = 0;
+        for _ in 0..self.door.backlogs.len() {
+            let Some(tenant) = self.door.next_backlog() else { continue };
+            while let Some(place) = self.door.next_place(tenant, self.application.has_room(tenant))
+            {
+                spent += self.resume(tenant, place);
+                if spent >= TURN_COST {
+                    return self.door.hurry();
+                }
+            }
+        }
+    }
+
+    /// Decodes the requests whose place has left the backlog. Returns the cost of that.
+    fn resume(&mut self, tenant: Tenant, place: BacklogPlace) -> u32 {
+        let (index, tally) = (place.connection.index, &mut Tally::default());
+        if !self.door.leave_backlog(place) {
+            return 0;
+        }
+        self.door.read_cost = REQUEST_COST;
+        self.deliver();
+        if matches!(place.kind, PlaceKind::Read)
+            && let Some(count) = self.door.read_socket(index, &mut self.buffer, true)
+        {
+            self.decode(index, tenant, count, tally);
+            self.door.line_up_pieces(index, true);
+        }
+        if self.door.has_events(index) {
+            self.decode(index, tenant, 0, tally);
+        }
+        // They were counted when they were set aside.
+        self.door.framing(index).take_cancellations();
+        self.door.read_cost
+    }
+
     /// A signature can take milliseconds. So handshakes get at most half of the time while other reads wait, and the
     /// sockets are polled between them, which shows whose clients have left.
     fn shake_hands(&mut self) {
@@ -128,7 +171,7 @@ impl<A: Application> Turns<A> {
 
     /// Reads a connection once, and handles what it has sent. Returns the cost of that.
     fn read(&mut self, Reading { id, tenant }: Reading) -> u32 {
-        let count = self.door.read_socket(id.index, &mut self.buffer);
+        let count = self.door.read_socket(id.index, &mut self.buffer, false);
         let mut tally = Tally::default();
         self.door.read_cost = READ_COST;
         if let Some(count) = count {

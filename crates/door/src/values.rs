@@ -55,6 +55,8 @@ pub enum Notice {
     Room,
     /// The time of [`crate::Door::set_deadline`] has come.
     Deadline,
+    /// The request has [waited for room](crate::Door::wait_for_room), and may go on.
+    Resumed,
     /// The node is shutting down, so a reader should stop waiting. Each open request is told once. A later request
     /// must ask [`crate::Door::is_shutting_down`].
     ShuttingDown,

@@ -399,6 +399,10 @@ impl Application for ClientDoor {
         self.work.notice(door, request, notice);
     }
 
+    fn has_room(&mut self, tenant: Tenant) -> bool {
+        self.work.has_room(tenant)
+    }
+
     fn end_turn(&mut self, door: &mut Door, context: &mut Context<'_>) {
         self.work.end_turn(door, context);
     }

@@ -109,9 +109,6 @@ pub const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 /// request is promised an answer.
 pub const OWNER_WINDOW_WAIT: Duration = Patience::Waits.longest_wait();
 
-/// An owner that has made no room in its window for so long counts as stalled. Its requests then get less memory.
-pub const OWNER_STALLED_AFTER: Duration = Duration::from_secs(1);
-
 /// The most of a request's wait for CPU that counts towards its call's deadline.
 pub const CPU_WAIT_BEFORE_DEADLINE: Duration = Duration::from_secs(1);
 

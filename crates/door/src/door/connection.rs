@@ -92,10 +92,12 @@ impl Door {
             queued_at: None,
             behind_since: None,
             is_refused: false,
+            backlog: None,
             is_touched: false,
             has_spoken: false,
             has_written: false,
             has_had_request: false,
+            has_ended_request: false,
             was_inside_head: false,
             turn_requests: 0,
             has_flooded: false,
@@ -119,7 +121,7 @@ impl Door {
         self.touch(index);
     }
 
-    fn connection(&mut self, id: ConnectionId) -> Option<&mut DoorConnection> {
+    pub(super) fn connection(&mut self, id: ConnectionId) -> Option<&mut DoorConnection> {
         let connection = self.connections.get_mut(id.index as usize)?;
         (connection.generation == id.generation).then_some(connection)
     }
@@ -166,18 +168,18 @@ impl Door {
     fn queue_for_reading(&mut self, index: u32) {
         let connection = &mut self.connections[index as usize];
         // Nobody is left to answer, and its last bytes would be dear, or cannot be read yet.
+        let may_read = connection.may_read_socket() && !connection.is_left_unread();
         if connection.has_hung_up
-            && (connection.awaits_signature()
-                || !connection.may_read_socket() && !connection.has_events())
+            && (connection.awaits_signature() || !may_read && !connection.has_events())
         {
             connection.phase = ConnectionPhase::Broken;
         }
-        let has_input =
-            connection.is_readable && connection.may_read_socket() || connection.has_events();
+        let has_input = connection.is_readable && may_read || connection.has_events();
         if connection.queued_at.is_some() {
             return;
         }
-        connection.behind_since = has_input.then(|| connection.behind_since.unwrap_or(self.now));
+        let is_behind = has_input || connection.is_readable && connection.is_left_unread();
+        connection.behind_since = is_behind.then(|| connection.behind_since.unwrap_or(self.now));
         if !has_input {
             return;
         }
@@ -231,6 +233,11 @@ impl Door {
         {
             return connection.is_refused;
         }
+        self.refuse_unless_quiet(index, count)
+    }
+
+    pub(super) fn refuse_unless_quiet(&mut self, index: u32, count: usize) -> bool {
+        let (connection, now) = (&mut *self.connections[index as usize], self.now);
         if count + connection.framing.undecoded_bytes() <= QUIET_BYTES
             && (count > 0 || !connection.is_readable)
         {
@@ -245,15 +252,25 @@ impl Door {
         true
     }
 
-    /// Reads the socket once, and returns how many bytes are to be decoded. `None` if nothing is.
-    pub(crate) fn read_socket(&mut self, index: u32, buffer: &mut [u8]) -> Option<usize> {
+    /// Reads the socket once, and returns how many bytes are to be decoded. `None` if nothing is. A socket that is left
+    /// unread is read only if it `has_its_turn` in the backlog.
+    pub(crate) fn read_socket(
+        &mut self,
+        index: u32,
+        buffer: &mut [u8],
+        has_its_turn: bool,
+    ) -> Option<usize> {
+        if !has_its_turn {
+            self.leave_unread_if_full(index);
+        }
         self.touch(index);
         let connection = &mut *self.connections[index as usize];
         // The bytes that it holds come first, so that it never holds more than one read.
         if connection.has_events() {
             return Some(0);
         }
-        if !connection.is_readable || !connection.may_read_socket() {
+        let must_wait = connection.is_left_unread() && !has_its_turn;
+        if !connection.is_readable || !connection.may_read_socket() || must_wait {
             return None;
         }
         match connection.socket.read(buffer) {
@@ -284,6 +301,10 @@ impl Door {
         None
     }
 
+    pub(crate) fn has_events(&self, index: u32) -> bool {
+        self.connections[index as usize].has_events()
+    }
+
     pub(crate) fn framing(&mut self, index: u32) -> &mut framing::Framer {
         &mut self.connections[index as usize].framing
     }
@@ -301,6 +322,7 @@ impl Door {
 
     /// Ends the connection's read. If it has more, it lines up again.
     pub(crate) fn end_reading(&mut self, index: u32, tally: Tally) {
+        self.line_up_pieces(index, false);
         let connection = &mut self.connections[index as usize];
         let cancellations =
             connection.framing.take_cancellations().saturating_sub(tally.cancelled_reads);
@@ -366,7 +388,12 @@ impl Door {
         }
         let (connection, now) = (&mut *self.connections[index as usize], self.now);
         let is_kept = connection.status.has_keepers() && !self.is_shutting_down;
-        let is_live = connection.live_responses > 0 || is_kept;
+        let mut requests = connection.requests.values().map(|&it| &self.requests[it as usize]);
+        // A wait for a processor has no limit, and is not the client's fault.
+        let waits_for_node = connection.full_since.is_none()
+            && matches!(connection.phase, ConnectionPhase::Open | ConnectionPhase::Closing)
+            && (connection.backlog.is_some() || requests.any(|it| it.awaits_response()));
+        let is_live = connection.live_responses > 0 || is_kept || waits_for_node;
         let is_between_requests = connection.has_had_request
             && !connection.is_anonymous()
             && connection.requests.is_empty()
@@ -453,6 +480,7 @@ impl Door {
             self.lose_requests(index);
         }
         self.measure_progress(index);
+        self.settle_backlog(index);
         self.queue_for_reading(index);
         let connection = &mut self.connections[index as usize];
         connection.publish();

@@ -3,6 +3,7 @@
 //! No method here calls the application. What that must hear waits among the news, which the
 //! [turn](crate::turn) hands over. Nor does any method remove a connection, except at the turn's end.
 
+mod backlog;
 mod connection;
 mod handler;
 mod response;
@@ -19,6 +20,7 @@ use slab::Slab;
 
 pub(crate) use self::connection::{Reading, Tally};
 pub use self::upload::PREPAID_BYTES;
+use crate::backlog::Backlogs;
 use crate::connection::DoorConnection;
 use crate::framing::{self, Date, Head, ResetReason};
 use crate::mailbox::{Mailbox, Order};
@@ -27,7 +29,7 @@ use crate::request::{DoorRequest, Stage, UploadState};
 use crate::socket::Poller;
 use crate::storm::Storms;
 use crate::timers::{Timer, Timers};
-use crate::timing::{NOTE_KEPT_AWAY_EVERY, RENEW_DATE_EVERY};
+use crate::timing::{LOOK_FOR_ROOM_EVERY, NOTE_KEPT_AWAY_EVERY, RENEW_DATE_EVERY};
 use crate::values::ConnectionId;
 use crate::{Arrival, Body, BodyError, Notice, RequestHandle, RequestId};
 
@@ -47,6 +49,7 @@ pub struct Door {
     timers: Timers,
     pub(crate) ready: ReadyConnections,
     pub(crate) storms: Storms,
+    pub(crate) backlogs: Backlogs,
     /// The connections whose handshakes wait for a signature, oldest first, each with the time since when.
     handshakes: VecDeque<(ConnectionId, Instant)>,
     /// The connections to be settled at the end of this turn.
@@ -148,6 +151,7 @@ impl Door {
         mailbox: Arc<Mailbox>,
         tls: Option<Arc<ServerConfig>>,
         first_tenant: Tenant,
+        backlogs: Backlogs,
     ) -> Self {
         let now = mailbox.admission.host.now();
         Self {
@@ -163,6 +167,7 @@ impl Door {
             timers: Timers::default(),
             ready: ReadyConnections::default(),
             storms: Storms::default(),
+            backlogs,
             handshakes: VecDeque::new(),
             touched: Vec::new(),
             news: VecDeque::new(),
@@ -202,7 +207,8 @@ impl Door {
     }
 
     pub(crate) fn earliest_timer(&self) -> Option<Instant> {
-        self.timers.earliest()
+        let next_look = (self.backlogs.len() > 0).then(|| self.now + LOOK_FOR_ROOM_EVERY);
+        self.timers.earliest().into_iter().chain(next_look).min()
     }
 
     pub(crate) fn poller(&self) -> Option<&Poller> {

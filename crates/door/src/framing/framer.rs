@@ -11,7 +11,7 @@ use super::events::{ClientEvent, InputCursor, Limits, ResetReason, Step, WireId}
 use super::head::Head;
 use super::hpack;
 use super::http1::{self, Http1};
-use super::http2::{self, Http2};
+use super::http2::{self, AsideNews, Http2, SetAside};
 use super::output::{BodyPiece, OutputQueue};
 use super::response::{Date, ResponseHead};
 use super::tls::Tls;
@@ -43,7 +43,8 @@ pub struct Framer {
     kept_from: usize,
     /// Whether the kept bytes are too few to decode.
     is_starved: bool,
-    /// Why TLS has failed, until that has been reported.
+    aside: Option<Box<SetAside>>,
+    /// Why TLS has failed, or bytes could not be set aside, until that has been reported.
     failure: Option<&'static str>,
     output: OutputQueue,
 }
@@ -69,6 +70,7 @@ impl Framer {
             kept: Vec::new(),
             kept_from: 0,
             is_starved: false,
+            aside: None,
             failure: None,
             output: OutputQueue::default(),
         }
@@ -107,6 +109,13 @@ impl Framer {
         }
         let (mut kept, mut position) =
             (std::mem::take(&mut self.kept), std::mem::take(&mut self.kept_from));
+        if let Some(aside) = &mut self.aside {
+            kept.drain(..std::mem::take(&mut position));
+            aside.take_released(&mut kept);
+            if self.aside.take_if(|it| it.is_ending).is_none() {
+                self.sort(std::mem::take(&mut plain), &mut kept);
+            }
+        }
         if kept.is_empty() {
             return Input { bytes: Cow::Borrowed(plain), position, head, hpack };
         }
@@ -119,6 +128,7 @@ impl Framer {
 
     /// Decodes up to the next event. When it returns `None`, it has kept what is left of `input`.
     pub fn next_event<'a>(&mut self, input: &'a mut Input<'_>) -> Option<ClientEvent<'a>> {
+        self.sort_if_new(input);
         let mut cursor = InputCursor { bytes: &input.bytes, position: input.position };
         let step = self.next_step(&mut cursor, input.head, input.hpack);
         input.position = cursor.position;
@@ -146,12 +156,41 @@ impl Framer {
 
     /// Keeps the rest of `input` for later. [`Self::has_events`] is then true.
     pub fn put_back(&mut self, mut input: Input<'_>) {
+        self.sort_if_new(&mut input);
         self.keep(&mut input, false);
+    }
+
+    /// Leaves HTTP/2's further requests undecoded until they are [released](Self::release_piece). Call it just after a
+    /// [`ClientEvent::Request`]. HTTP/1.1 needs nothing, since it decodes no request before the last has its response.
+    pub fn set_aside(&mut self) {
+        if let (Protocol::Http2(http2), None) = (&self.protocol, &self.aside) {
+            self.aside = Some(Box::new(SetAside::new(http2)));
+        }
+    }
+
+    /// The memory of what has been set aside. `None` unless further requests are set aside too.
+    pub fn aside_bytes(&self) -> Option<usize> {
+        self.aside.as_ref().filter(|it| !it.is_ending).map(|it| it.held_bytes())
+    }
+
+    pub fn take_aside_news(&mut self) -> AsideNews {
+        self.aside.as_mut().map(|it| std::mem::take(&mut it.news)).unwrap_or_default()
+    }
+
+    /// Has the oldest piece that is set aside decoded next. [`Self::has_events`] is then true.
+    pub fn release_piece(&mut self) {
+        self.aside.iter_mut().for_each(|it| it.release_piece());
+    }
+
+    /// Releases all pieces, and decodes whatever comes from now on.
+    pub fn stop_setting_aside(&mut self) {
+        self.aside.iter_mut().for_each(|it| it.is_ending = true);
     }
 
     /// Whether there may be events without new bytes. Responding, credit and writing can cause some.
     pub fn has_events(&self) -> bool {
-        let has_input = !self.kept.is_empty() && !self.is_starved;
+        let has_input = !self.kept.is_empty() && !self.is_starved
+            || self.aside.as_ref().is_some_and(|it| it.has_released());
         self.failure.is_some()
             || match &self.protocol {
                 Protocol::Http1(http1) => {
@@ -165,7 +204,7 @@ impl Framer {
     }
 
     pub fn undecoded_bytes(&self) -> usize {
-        self.kept().len()
+        self.kept().len() + self.aside.as_ref().map_or(0, |it| it.held_bytes())
     }
 
     /// Whether a part of a request's head has come. The caller limits how long that may last.
@@ -259,6 +298,7 @@ impl Framer {
 
     /// Takes no further request, and finishes when the open ones have been answered. HTTP/2 skips the others undecoded.
     pub fn close(&mut self) {
+        self.stop_setting_aside();
         match &mut self.protocol {
             Protocol::Http1(http1) => http1.close(),
             Protocol::Http2(http2) => http2.close(&mut self.output),
@@ -336,11 +376,28 @@ impl Framer {
         let http2 =
             if let Protocol::Http2(http2) = &self.protocol { http2.held_bytes() } else { 0 };
         let tls = self.tls.as_ref().map_or(0, |tls| tls.held_bytes());
-        size_of::<Self>() + self.kept.capacity() + self.output.spare_bytes() + http2 + tls
+        let input = self.kept.capacity() + self.aside.as_ref().map_or(0, |it| it.held_bytes());
+        size_of::<Self>() + input + self.output.spare_bytes() + http2 + tls
     }
 
     fn kept(&self) -> &[u8] {
         &self.kept[self.kept_from..]
+    }
+
+    fn sort(&mut self, bytes: &[u8], due: &mut Vec<u8>) {
+        if let (Some(aside), Protocol::Http2(http2)) = (&mut self.aside, &self.protocol) {
+            self.failure = self.failure.or(aside.sort(bytes, http2, due).err());
+        }
+    }
+
+    /// Sets the rest of the input aside, if that has been asked for since the last event.
+    #[inline]
+    fn sort_if_new(&mut self, input: &mut Input) {
+        if self.aside.as_mut().is_some_and(|it| std::mem::take(&mut it.is_new)) {
+            let mut due = Vec::new();
+            self.sort(&input.bytes[input.position..], &mut due);
+            (input.bytes, input.position) = (Cow::Owned(due), 0);
+        }
     }
 
     /// Moves what is left of `input` into the connection.

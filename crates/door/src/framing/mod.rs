@@ -30,5 +30,6 @@ mod tls;
 pub use events::{ClientEvent, Limits, ResetReason, WireId};
 pub use framer::{Framer, Input, Workspace};
 pub use head::{Head, MAX_HEADERS};
+pub use http2::AsideNews;
 pub use name::Name;
 pub use response::{Date, ResponseHead};

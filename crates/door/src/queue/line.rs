@@ -63,8 +63,8 @@ impl<T> Line<T> {
     }
 
     pub fn standing_of(&self, counter: u64) -> LineStanding {
-        if self.vacancy.is_some_and(|(lowest, _)| lowest < counter) {
-            LineStanding::BehindVacancy
+        if let Some((lowest, _)) = self.vacancy.filter(|&(lowest, _)| lowest < counter) {
+            LineStanding::BehindVacancy { by: counter - lowest }
         } else if self.requests.back().is_some_and(|last| last.counter > counter) {
             LineStanding::Awaited
         } else {
@@ -143,8 +143,10 @@ impl<T> Line<T> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LineStanding {
-    /// It could not begin before the retry of an earlier request has come.
-    BehindVacancy,
+    /// It could not begin before the retry of an earlier request has come, whose counter is lower `by` so much.
+    BehindVacancy {
+        by: u64,
+    },
     /// Later requests of its producer hold their memory until it has come.
     Awaited,
     Last,

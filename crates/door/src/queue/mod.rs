@@ -47,7 +47,10 @@ const MAX_VACANT_LINES: usize = 1 << 18;
 pub struct QueueLimits {
     /// How many requests of one tenant may have begun at one owner, and not have ended.
     pub window: usize,
-    /// The age from which a request begins despite a full window, so that it gets the relay's refusal in time.
+    /// The highest cost of a request that counts as [small](Queue::cost_of_small).
+    pub small_cost: u32,
+    /// After waiting so long for an owner that serves nothing, a request begins despite the full window, so that it gets
+    /// the relay's refusal in time.
     pub overdue_after: Duration,
     /// For how long after its turn has come a line waits for the retry that fills its vacancy.
     pub keeps_place_for: Duration,
@@ -82,15 +85,19 @@ pub struct QueuePlace {
 /// A place in a window. It must be given to [`Queue::end`].
 #[derive(Debug)]
 #[must_use]
-pub struct WindowPlace(u32);
+pub struct WindowPlace {
+    lane: u32,
+    cost: u32,
+}
 
 /// A request whose turn has come.
 #[derive(Debug)]
 pub struct Begun<T> {
     pub ticket: T,
     pub cost: u32,
-    /// Whether the lane's window has been full while the request waited. If not, it has waited for CPU alone.
-    pub has_waited_for_owner: bool,
+    /// Since when it has waited for an owner that has served nothing. `None` if the window has had room all the while.
+    /// The rest of its wait was for CPU, here or at the owner.
+    pub stalled_since: Option<Instant>,
     pub window: WindowPlace,
 }
 
@@ -113,7 +120,7 @@ pub struct Queue<T> {
     /// Buffers of lines that have ended, so that a request which begins at once allocates nothing.
     spare: Vec<VecDeque<Waiting<T>>>,
     waiting: usize,
-    waiting_cost: u64,
+    cost_of_small: u64,
     vacant_lines: usize,
     next_serial: u64,
 }
@@ -134,14 +141,15 @@ struct OwnerLane {
     next_kind: usize,
     /// Also counts the lines that are passed or have returned.
     line_count: usize,
+    waiting: usize,
     in_window: usize,
     /// The number of turns for which the newest lines are favoured.
     hasty_turns: u32,
     turns: u32,
-    /// When a request last found room in the window.
-    had_room_at: Instant,
     /// When a request last found the window full.
     full_at: Option<Instant>,
+    /// When the owner last served a request.
+    served_at: Instant,
     state: LaneState,
 }
 
@@ -153,6 +161,12 @@ enum LaneState {
     Due,
     /// Its next request waits for room in the window, or until it is overdue at this time.
     Full(Instant),
+}
+
+impl QueueLimits {
+    fn if_small(self, cost: u32) -> u64 {
+        if cost <= self.small_cost { cost.into() } else { 0 }
+    }
 }
 
 impl OwnerLane {
@@ -185,7 +199,7 @@ impl<T> Queue<T> {
             returned: VecDeque::new(),
             spare: Vec::new(),
             waiting: 0,
-            waiting_cost: 0,
+            cost_of_small: 0,
             vacant_lines: 0,
             next_serial: 0,
         }
@@ -196,9 +210,15 @@ impl<T> Queue<T> {
         self.waiting
     }
 
-    /// The sum of their costs.
-    pub fn cost(&self) -> u64 {
-        self.waiting_cost
+    /// The number of the tenant's requests that wait for CPU, and not for room in a window.
+    pub fn len_of_due(&self, tenant: Tenant) -> usize {
+        let lanes = self.tenants.get(&tenant).into_iter().flat_map(|turns| &turns.lanes);
+        lanes.map(|&id| self.lanes[id as usize].waiting).sum()
+    }
+
+    /// The sum of the costs of the small requests that wait, or have begun and not ended.
+    pub fn cost_of_small(&self) -> u64 {
+        self.cost_of_small
     }
 
     pub fn is_empty(&self) -> bool {
@@ -216,9 +236,10 @@ impl<T> Queue<T> {
             line.passed_until = None;
             self.returned.push_back((now + self.limits.gathers_for, id));
         }
+        self.lanes[line.lane as usize].waiting += 1;
         self.next_serial += 1;
         self.waiting += 1;
-        self.waiting_cost += u64::from(entry.cost);
+        self.cost_of_small += self.limits.if_small(entry.cost);
         QueuePlace { line: id, counter, serial }
     }
 
@@ -227,8 +248,9 @@ impl<T> Queue<T> {
         let line = self.lines.get_mut(place.line as usize)?;
         let Waiting { ticket, cost, .. } = line.remove(place.counter, place.serial)?;
         self.waiting -= 1;
-        self.waiting_cost -= u64::from(cost);
+        self.cost_of_small -= self.limits.if_small(cost);
         let lane = &mut self.lanes[line.lane as usize];
+        lane.waiting -= 1;
         lane.hasty_turns = (lane.hasty_turns + HASTY_TURNS_PER_CANCELLATION).min(MAX_HASTY_TURNS);
         self.vacant_lines += usize::from(line.is_empty());
         if self.vacant_lines <= MAX_VACANT_LINES {
@@ -256,12 +278,6 @@ impl<T> Queue<T> {
     pub fn has_predecessor_of(&self, entry: &QueueEntry) -> bool {
         let line = self.line_ids.get(&entry.line).map(|&id| &self.lines[id as usize]);
         line.zip(entry.counter).is_some_and(|(line, counter)| line.has_any_before(counter))
-    }
-
-    /// Since when the request's owner has had a full window, and has made no room in it.
-    pub fn stalled_since(&self, entry: &QueueEntry) -> Option<Instant> {
-        let lane = &self.lanes[*self.lane_ids.get(&(entry.tenant, entry.owner))? as usize];
-        (lane.in_window >= self.limits.window).then_some(lane.had_room_at)
     }
 
     /// Takes the next request that may begin. Call [`Self::advance`] first.
@@ -292,8 +308,14 @@ impl<T> Queue<T> {
         }
     }
 
+    /// Notes that the owner has dealt with a request, so that those behind a full window only wait for their turn.
+    pub fn note_served(&mut self, window: &WindowPlace, now: Instant) {
+        self.lanes[window.lane as usize].served_at = now;
+    }
+
     /// Notes that a request which had begun is over.
-    pub fn end(&mut self, WindowPlace(id): WindowPlace) {
+    pub fn end(&mut self, WindowPlace { lane: id, cost }: WindowPlace) {
+        self.cost_of_small -= self.limits.if_small(cost);
         let lane = &mut self.lanes[id as usize];
         lane.in_window -= 1;
         match lane.state {
@@ -356,11 +378,12 @@ impl<T> Queue<T> {
                 lines: Default::default(),
                 next_kind: 0,
                 line_count: 0,
+                waiting: 0,
                 in_window: 0,
                 hasty_turns: 0,
                 turns: 0,
-                had_room_at: Instant::default(),
                 full_at: None,
+                served_at: Instant::default(),
                 state: LaneState::Idle,
             }) as u32
         });
@@ -409,13 +432,11 @@ impl<T> Queue<T> {
                 (&mut self.lanes[lane_id as usize], &mut self.lines[line_id as usize]);
             if lane.in_window >= self.limits.window {
                 lane.full_at = Some(now);
-                let own = arrived + self.limits.overdue_after;
+                let own = arrived.max(lane.served_at) + self.limits.overdue_after;
                 if now < own {
                     overdue_at = Some(own.min(overdue_at.unwrap_or(own)));
                     continue;
                 }
-            } else {
-                lane.had_room_at = now;
             }
             let (Waiting { ticket, cost, .. }, is_turn_over) = line.take_next();
             if is_turn_over || line.is_empty() {
@@ -423,14 +444,15 @@ impl<T> Queue<T> {
             }
             self.vacant_lines += usize::from(line.is_empty());
             self.waiting -= 1;
-            self.waiting_cost -= u64::from(cost);
+            lane.waiting -= 1;
             (lane.next_kind, lane.in_window) = (1 - kind, lane.in_window + 1);
-            let has_waited_for_owner = lane.full_at.is_some_and(|at| at >= arrived);
+            let stalled_since =
+                (lane.full_at >= Some(arrived)).then(|| arrived.max(lane.served_at));
             return Some(Begun {
                 ticket,
                 cost,
-                has_waited_for_owner,
-                window: WindowPlace(lane_id),
+                stalled_since,
+                window: WindowPlace { lane: lane_id, cost },
             });
         }
         self.lanes[lane_id as usize].state = overdue_at.map_or(LaneState::Idle, LaneState::Full);

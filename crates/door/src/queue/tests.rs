@@ -6,6 +6,7 @@ use super::*;
 
 const LIMITS: QueueLimits = QueueLimits {
     window: 4,
+    small_cost: 100,
     overdue_after: Duration::from_secs(8),
     keeps_place_for: Duration::from_secs(5),
     gathers_for: Duration::from_millis(20),
@@ -59,7 +60,7 @@ fn a_retry_takes_the_place_of_its_cancelled_request_and_is_waited_for() {
     assert_eq!(queue.cancel(first), Some("first"));
     assert_eq!(take(&mut queue, 2, at(3000)), ["other"; 2]);
     assert_eq!(queue.standing(&entry(1, 0)), LineStanding::Awaited);
-    assert_eq!(queue.standing(&entry(1, 2)), LineStanding::BehindVacancy);
+    assert_eq!(queue.standing(&entry(1, 2)), LineStanding::BehindVacancy { by: 2 });
     queue.push(entry(1, 0), "retry", at(3500));
     assert_eq!(take(&mut queue, 3, at(3520)), ["retry", "successor", "other"]);
 }
@@ -99,6 +100,19 @@ fn a_full_window_holds_up_no_other_owner_or_tenant_and_no_request_for_ever() {
     assert_eq!(take(&mut queue, 9, at(1)), ["owner", "tenant"]);
     assert_eq!(queue.next_deadline(), Some(at(8000)));
     assert_eq!(take(&mut queue, 9, at(8000)), ["paused"; 2]);
+}
+
+#[test]
+fn a_request_behind_a_full_window_is_overdue_only_if_its_owner_serves_nothing() {
+    let mut queue = Queue::new(QueueLimits { window: 1, ..LIMITS });
+    (0..3).for_each(|line| _ = queue.push(entry(line, 0), line, at(0)));
+    let first = queue.pop(at(0)).unwrap().window;
+    queue.note_served(&first, at(7000));
+    queue.end(first);
+    assert_eq!(take(&mut queue, 2, at(7000)), [1]);
+    assert!(take(&mut queue, 1, at(14_999)).is_empty());
+    queue.advance(at(15_000));
+    assert_eq!(queue.pop(at(15_000)).unwrap().stalled_since, Some(at(7000)));
 }
 
 #[test]
@@ -221,10 +235,11 @@ impl Checked {
             Step::Cancel(_) | Step::End(_) => {}
         }
         assert_eq!(self.queue.len(), self.waiting.len());
-        assert_eq!(
-            self.queue.cost(),
-            self.waiting.values().map(|it| u64::from(it.0.cost)).sum::<u64>()
-        );
+        let in_lanes = self.queue.lanes.iter().map(|(_, lane)| lane.waiting);
+        assert_eq!(in_lanes.sum::<usize>(), self.waiting.len());
+        let open = self.waiting.values().map(|it| it.0).chain(self.running.iter().map(|it| it.0));
+        let small = open.map(|it| it.cost).filter(|&cost| cost <= LIMITS.small_cost);
+        assert_eq!(self.queue.cost_of_small(), small.map(u64::from).sum::<u64>());
         let vacant = self.queue.lines.iter().filter(|(_, line)| line.is_empty());
         assert_eq!(self.queue.vacant_lines, vacant.count());
     }

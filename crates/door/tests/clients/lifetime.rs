@@ -1,9 +1,13 @@
 //! How long a connection lasts, and what it is charged.
 
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+
 use freshet_admission::{ClientMemory, Tenant};
 use freshet_core::cluster::relief::CLIENT_GROUPS;
 use futures::future::join_all;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, WriteHalf};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::rig::*;
@@ -31,6 +35,50 @@ async fn a_connection_between_requests_outlasts_the_hour_for_which_a_balancer_ke
     client.write_all(&NEXT.as_bytes()[5..]).await.unwrap();
     assert_eq!(status(&mut client).await, "204");
     timeout(3700 * SECOND, served).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_stays_for_as_long_as_its_handler_takes() {
+    let rig = Rig::new(PLENTY);
+    let (mut http1, _) = rig.send("GET /silent HTTP/1.1\r\n\r\n").await;
+    let http2 = rig.http2(65_535).await.get("/silent").await.unwrap();
+    assert_eq!(status(&mut http1).await, "200");
+    assert_eq!(http2.await.unwrap().status(), 200);
+}
+
+/// Never reports that it has room again. A kernel does so only once a third of a large buffer is free.
+struct TaciturnWriter(WriteHalf<DuplexStream>);
+
+impl AsyncWrite for TaciturnWriter {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(&mut Context::from_waker(Waker::noop()), bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_stays_though_its_socket_does_not_report_the_room_that_it_makes() {
+    let rig = Rig::new(PLENTY);
+    let (mut client, server) = tokio::io::duplex(2 * BUDGET_BYTES);
+    let (reader, writer) = tokio::io::split(server);
+    drop(rig.port.connect(tokio::io::join(reader, TaciturnWriter(writer))).await);
+    client.write_all(b"GET /large HTTP/1.1\r\n\r\n").await.unwrap();
+    assert_eq!(status(&mut client).await, "200");
+    for _ in 0..10 * BUDGET_BYTES / 2000 {
+        client.read_exact(&mut [0; 2000]).await.unwrap();
+        sleep(SECOND).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

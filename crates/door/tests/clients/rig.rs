@@ -43,12 +43,16 @@ pub struct Seen {
     pub turns: usize,
     pub wakers: Vec<Waker>,
     pub was_kept_away: bool,
+    /// How many more requests to `/queued` it takes, and the numbers in the bodies that it has got.
+    pub room: usize,
+    pub numbers: Vec<usize>,
     behind_for: Option<RequestId>,
 }
 
 /// | Path | Answer |
 /// |---|---|
 /// | `/upload` | 200 once it has the body, without a handler |
+/// | `/queued` | The same, once there is room |
 /// | `/wait` | 204 after ten seconds, or at shutdown, without a handler |
 /// | `/behind` | None. The application has work left for as long as the request is open. |
 /// | `/pushed` | Pieces without end, without a handler |
@@ -83,6 +87,13 @@ impl Application for TestApplication {
         door.admit(request, Tenant::DEFAULT);
         match head.path() {
             "/upload" => door.receive_body(request, LIMIT_BYTES),
+            "/queued" => {
+                let must_wait =
+                    !self.has_room(Tenant::DEFAULT) || door.has_backlog(Tenant::DEFAULT);
+                if !(must_wait && door.wait_for_room(request, true)) {
+                    door.receive_body(request, LIMIT_BYTES);
+                }
+            }
             "/wait" => door.set_deadline(request, door.now() + 10 * SECOND),
             "/behind" => self.0.lock().behind_for = Some(request),
             "/pushed" => {
@@ -94,8 +105,15 @@ impl Application for TestApplication {
     }
 
     fn body(&mut self, door: &mut Door, request: RequestId, body: Result<Body<'_>, BodyError>) {
-        self.0.lock().bodies += 1;
+        let mut seen = self.0.lock();
+        (seen.bodies, seen.room) = (seen.bodies + 1, seen.room.saturating_sub(1));
+        let text = body.iter().flat_map(|it| str::from_utf8(&it.bytes));
+        seen.numbers.extend(text.flat_map(str::parse::<usize>));
         door.respond(request, &ResponseHead::new(status_for(&body)), &[]);
+    }
+
+    fn has_room(&mut self, _: Tenant) -> bool {
+        self.0.lock().room > 0
     }
 
     fn end_turn(&mut self, door: &mut Door, context: &mut Context<'_>) {
@@ -120,6 +138,7 @@ impl Application for TestApplication {
             Notice::Deadline | Notice::ShuttingDown => {
                 door.respond(request, &ResponseHead::new(StatusCode::NO_CONTENT), &[])
             }
+            Notice::Resumed => door.receive_body(request, LIMIT_BYTES),
             Notice::Gone => assert!(!door.is_open(request)),
         }
     }
@@ -129,6 +148,7 @@ impl Application for TestApplication {
 /// |---|---|
 /// | `/late` | The request's body, which it asks for after a second |
 /// | `/large` | Ten times the budget, once the pool has room |
+/// | `/silent` | 200 after five minutes |
 /// | `/two` | Two pieces, ten seconds apart |
 /// | `/flood` | Pieces of the budget's size without end |
 /// | `/held` | None, and fills the pool for responses for two seconds, even if it is evicted |
@@ -150,6 +170,7 @@ async fn handle(path: String, request: RequestHandle) -> HandlerResponse {
             request.admission().responses.take(Tenant::DEFAULT, 1, priority).await.unwrap();
             body = ResponseBody::Full(vec![0; 10 * BUDGET_BYTES].into());
         }
+        "/silent" => sleep(300 * SECOND).await,
         "/two" => {
             let last = stream::once(sleep(10 * SECOND).map(|()| "last"));
             body = ResponseBody::Streaming(

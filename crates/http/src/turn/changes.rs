@@ -1,11 +1,12 @@
 //! Appends and creates, from their heads to their responses.
 
-use freshet_admission::Priority;
+use freshet_admission::{Patience, Priority};
 use freshet_core::Bodies;
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_door::{Body, BodyError, Door, RequestId};
 use freshet_node::{AnsweredCall, UnsentCall};
 
+use super::port_queue::ADMITTED_BODY_BYTES;
 use super::request::{NewRequest, OpenRequest, ReadyChange, RequestWork};
 use super::table::RequestTable;
 use crate::error::ApiError;
@@ -17,16 +18,38 @@ const CHANGE_BYTES: usize = size_of::<OpenRequest>() + 256;
 /// How far a tenant may fill the pool for requests with those that wait for its own limits.
 const WAITING_FOR_LIMIT: Priority = Priority::fraction(1, 2);
 
-/// Takes on a change whose head has been parsed.
+/// Takes on a change whose head has been parsed. If the queue has no room, it waits in the door's backlog.
 pub(super) fn open_change(
     table: &mut RequestTable,
     door: &mut Door,
     request: NewRequest,
     change: ChangeRequest,
 ) {
-    let (id, tenant) = (request.id, request.envelope.requester.tenant);
-    let limited = request.meter.as_ref().filter(|meter| !meter.pay_if_unlimited()).cloned();
+    let (id, requester) = (request.id, request.envelope.requester);
     table.insert(request, RequestWork::Unread(change));
+    if !table.queue.has_room(requester.tenant, false) || door.has_backlog(requester.tenant) {
+        let is_large = door.arrival(id).declared_bytes > Some(ADMITTED_BODY_BYTES as u64);
+        let has_predecessor = table.request(id.index()).counter > Some(0);
+        if requester.patience == Patience::GivesUp || !door.can_wait(id) {
+            table.request(id.index()).lacks_memory = !table.queue.has_memory(requester.tenant);
+        } else if !is_large && door.wait_for_room(id, has_predecessor) {
+            return;
+        }
+    }
+    ask_for_body(table, door, id);
+}
+
+/// Goes on with a change that has waited in the backlog. That wait does not count towards its call's deadline.
+pub(super) fn resume_change(table: &mut RequestTable, door: &mut Door, id: RequestId) {
+    table.request(id.index()).envelope.requester.arrived = Some(door.now());
+    ask_for_body(table, door, id);
+}
+
+/// Asks for the body once the subject's limits allow the request.
+fn ask_for_body(table: &mut RequestTable, door: &mut Door, id: RequestId) {
+    let request = table.request(id.index());
+    let tenant = request.envelope.requester.tenant;
+    let limited = request.meter.as_ref().filter(|meter| !meter.pay_if_unlimited()).cloned();
     let Some(meter) = limited else { return door.receive_body(id, Bodies::MAX_APPEND_BYTES) };
     let memory = door.admission().requests.try_take(tenant, 2 * CHANGE_BYTES, WAITING_FOR_LIMIT);
     let paying = async move {

@@ -25,6 +25,7 @@ mod table;
 use std::sync::Arc;
 use std::task::Context;
 
+use freshet_admission::Tenant;
 use freshet_door::{Body, BodyError, Door, Notice, RequestId};
 use freshet_node::{AnswerInbox, AnsweredCall, Node, Timeline};
 
@@ -58,6 +59,10 @@ impl TurnWork {
         changes::open_change(&mut self.table, door, request, change);
     }
 
+    pub fn has_room(&mut self, tenant: Tenant) -> bool {
+        self.table.queue.has_room(tenant, true)
+    }
+
     pub fn open_reader(&mut self, door: &mut Door, request: NewRequest, read: LiveRead) {
         readers::open_reader(&mut self.table, door, request, read);
     }
@@ -76,6 +81,7 @@ impl TurnWork {
                 }
                 table.remove(index);
             }
+            (Notice::Resumed, _) => changes::resume_change(table, door, id),
             (Notice::Room, RequestWork::Read(_)) => events::send_events(table, door, index),
             (Notice::Deadline | Notice::ShuttingDown, RequestWork::Read(_)) => {
                 readers::wake_reader(table, door, index)
@@ -111,7 +117,7 @@ impl TurnWork {
             else {
                 unreachable!("a request has one call at a time, and that has one answer");
             };
-            table.queue.end(window);
+            table.queue.end_with(window, &answered.outcome);
             match table.request(index).work {
                 RequestWork::Read(_) => readers::take_first_read(table, door, index, answered),
                 _ => changes::take_answer(table, door, index, answered),

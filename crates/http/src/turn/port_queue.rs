@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Waker};
 
-use freshet_admission::{Admission, Priority, cost};
+use freshet_admission::{Admission, Priority, Tenant, cost};
+use freshet_core::stream::{Outcome, Refusal};
 use freshet_door::queue::{
     Begun, LineStanding, Queue, QueueEntry, QueueLimits, QueuePlace, WindowPlace,
 };
@@ -22,30 +23,46 @@ use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
 
 use super::retry_after::RetryAfter;
-use crate::timing::{GATHER_RETRIES_FOR, KEEP_PLACE_FOR, OWNER_STALLED_AFTER, OWNER_WINDOW_WAIT};
+use crate::timing::{GATHER_RETRIES_FOR, KEEP_PLACE_FOR, OWNER_WINDOW_WAIT};
 
 /// The [cost] of the requests that a door begins in one turn. The thread's other tasks then
 /// do the rest of their work, so requests begin only as fast as the node finishes them.
 pub const COST_PER_TURN: u32 = 6400;
+/// A larger body has waited at the door for its memory, and is not refused for that again.
+pub(super) const ADMITTED_BODY_BYTES: usize = 64 << 10;
 /// The window at one owner, for each request thread. It is what a thread can begin in two slow writes to the store.
 const WINDOW_PER_THREAD: usize = 16 << 10;
+/// With more requests than this for each thread waiting for CPU, a tenant's further changes wait in the door's backlog. It
+/// is about a second's work. Any less, and a failover would make the readers on those changes' connections wait too.
+const BACKLOG_BEGINS_AT: usize = 64 << 10;
+/// From then on they leave it only to keep so many waiting. A request that has waited for long is in no cache any more,
+/// and the queue's gaps scatter all later allocations.
+const BACKLOG_REFILLS_TO: usize = 2 << 10;
+/// In one of so many turns they leave it however many wait, since those may be readers or a gateway's changes, which never
+/// join it. The backlog then still has almost half of the node.
+const REFILL_ANYWAY_EVERY: u32 = 6;
 /// A connection with fewer requests in the queue counts as quiet.
 const QUIET_BELOW: u32 = 64;
 
+/// npm's producer has at most so many appends open, and drops its records at a 429.
+const STOCK_WINDOW: u64 = 5;
+
 /// How far a tenant may fill the pool for requests with any of them.
 const AMPLE: Priority = Priority::fraction(11, 16);
-/// The same for those that wait only for CPU, and not for a retry or their owner. It leaves room for the tenant's
-/// readers and other requests.
+/// Beyond this, its further changes wait in the door's backlog. It leaves room for its readers and other requests.
 const WAITING: Priority = Priority::fraction(13, 16);
-/// The same for a request that others wait for, and for any while the queue is short.
+/// The same while the queue is short.
+const BESIDE_OTHERS: Priority = Priority::fraction(29, 32);
+/// Beyond this, even a change that has found room, or that others wait for, is refused.
 const URGENT: Priority = Priority::fraction(15, 16);
-/// The queue is short while its cost is below that of storing this part of the pool. If the pool is full all the same,
-/// batch calls or large bodies hold it, and those wait for their memory without being refused.
+/// The queue is short while its small requests cost less than storing this part of the pool. If the pool is full all the
+/// same, batch calls or large bodies hold it, and would keep the backlog waiting for ever.
 const SHORT_QUEUE_DIVISOR: usize = 3;
 
 pub struct PortQueue {
     admission: Arc<Admission>,
     cost_per_turn: u32,
+    threads: usize,
     /// Its key is secret, so no client can put its requests into another's line.
     hasher: SipHasher13,
     state: Mutex<QueueState>,
@@ -77,9 +94,11 @@ pub(super) struct QueueArrival {
 #[derive(Clone, Copy)]
 pub(super) enum Need {
     Nothing,
-    /// Room in the pool for requests.
+    /// The room in the pool for requests that it has found.
     Memory,
-    /// The request has its memory. While that is scarce, it may not hold it behind a vacancy.
+    /// Others that wait for it. It has found no memory, and cannot wait for that.
+    Successors,
+    /// The request has its memory. While that is scarce, it may not hold it far behind a vacancy.
     NoVacancy,
     /// An earlier request of its producer in the queue. The owner has refused it, and `expected` another counter.
     Predecessor {
@@ -100,10 +119,17 @@ pub(super) struct QueueMember {
     arrivals: Vec<QueueArrival>,
     cancelled: Vec<QueuePlace>,
     refused: Vec<QueueEntry>,
-    ended: Vec<WindowPlace>,
+    /// Each with whether its owner has served it.
+    ended: Vec<(WindowPlace, bool)>,
     /// An empty buffer for the requests that begin in the next turn.
     pub spare: Vec<Begun<(usize, Ticket)>>,
     alarm: Option<(Instant, BoxFuture<'static, ()>)>,
+    /// The queue's state as of the last exchange.
+    is_queue_short: bool,
+    queue_len: usize,
+    turns: u32,
+    /// The tenant that has been asked about last in this turn, and its [`Queue::len_of_due`].
+    last_asked: Option<(Tenant, usize)>,
 }
 
 /// What a door has got from the queue.
@@ -119,6 +145,7 @@ impl PortQueue {
     pub fn new(node: &Node, cost_per_turn: u32) -> Arc<Self> {
         let queue = Queue::new(QueueLimits {
             window: WINDOW_PER_THREAD * node.config().threads,
+            small_cost: cost::REQUEST + cost::of_storing(ADMITTED_BODY_BYTES),
             overdue_after: OWNER_WINDOW_WAIT,
             keeps_place_for: KEEP_PLACE_FOR,
             gathers_for: GATHER_RETRIES_FOR,
@@ -127,6 +154,7 @@ impl PortQueue {
         Arc::new(Self {
             admission: node.admission().clone(),
             cost_per_turn,
+            threads: node.config().threads,
             hasher: SipHasher13::new_with_keys(node.host().random(), node.host().random()),
             state,
         })
@@ -145,6 +173,10 @@ impl PortQueue {
             ended,
             spare: Vec::new(),
             alarm: None,
+            is_queue_short: true,
+            queue_len: 0,
+            turns: 0,
+            last_asked: None,
         }
     }
 }
@@ -154,6 +186,27 @@ impl QueueMember {
         let mut hasher = self.port.hasher;
         key.hash(&mut hasher);
         hasher.finish()
+    }
+
+    /// Whether the queue wants another change of the tenant, which may be one `from_backlog`.
+    pub fn has_room(&mut self, tenant: Tenant, from_backlog: bool) -> bool {
+        let most = if from_backlog { BACKLOG_REFILLS_TO } else { BACKLOG_BEGINS_AT };
+        let most = most * self.port.threads;
+        self.has_memory(tenant)
+            && (self.queue_len < most
+                || from_backlog && self.turns.is_multiple_of(REFILL_ANYWAY_EVERY)
+                || self.len_of_due(tenant) < most)
+    }
+
+    fn len_of_due(&mut self, tenant: Tenant) -> usize {
+        self.last_asked.take_if(|(last, _)| *last != tenant);
+        let ask = || (tenant, self.port.state.lock().queue.len_of_due(tenant));
+        self.last_asked.get_or_insert_with(ask).1
+    }
+
+    pub fn has_memory(&self, tenant: Tenant) -> bool {
+        let priority = if self.is_queue_short { BESIDE_OTHERS } else { WAITING };
+        self.port.admission.requests.admits(tenant, priority)
     }
 
     pub fn arrive(&mut self, arrival: QueueArrival) {
@@ -184,7 +237,12 @@ impl QueueMember {
     }
 
     pub fn end(&mut self, window: WindowPlace) {
-        self.ended.push(window);
+        self.ended.push((window, false));
+    }
+
+    pub fn end_with(&mut self, window: WindowPlace, outcome: &Outcome) {
+        use Refusal::{Overloaded, Unavailable, Unknown};
+        self.ended.push((window, !matches!(outcome, Err(Overloaded(_) | Unavailable | Unknown))));
     }
 
     /// Whether the queue has yet to be told of something.
@@ -202,24 +260,24 @@ impl QueueMember {
         let short_queue = u64::from(cost::of_storing(pool_bytes / SHORT_QUEUE_DIVISOR));
         let mut state = self.port.state.lock();
         let QueueState { queue, doors, retry_after } = &mut *state;
-        self.ended.drain(..).for_each(|window| queue.end(window));
+        for (window, is_served) in self.ended.drain(..) {
+            if is_served {
+                queue.note_served(&window, now);
+            }
+            queue.end(window);
+        }
         self.cancelled.drain(..).for_each(|place| _ = queue.cancel(place));
         self.refused.drain(..).for_each(|entry| queue.note_refusal(entry));
         for QueueArrival { ticket, entry, need } in self.arrivals.drain(..) {
             let admits = |priority| self.port.admission.requests.admits(entry.tenant, priority);
             let is_refused = match need {
                 Need::Nothing | Need::Predecessor { .. } => false,
-                Need::Memory | Need::NoVacancy if admits(AMPLE) => false,
-                Need::NoVacancy => queue.standing(&entry) == LineStanding::BehindVacancy,
-                Need::Memory => match queue.standing(&entry) {
-                    LineStanding::BehindVacancy => true,
-                    LineStanding::Last if queue.cost() >= short_queue => {
-                        !admits(WAITING)
-                            || queue
-                                .stalled_since(&entry)
-                                .is_some_and(|since| now - since >= OWNER_STALLED_AFTER)
-                    }
-                    LineStanding::Last | LineStanding::Awaited => !admits(URGENT),
+                _ if admits(AMPLE) => false,
+                _ => match (need, queue.standing(&entry)) {
+                    (_, LineStanding::BehindVacancy { by: STOCK_WINDOW.. }) => true,
+                    (Need::NoVacancy, _) => false,
+                    (Need::Memory, _) | (_, LineStanding::Awaited) => !admits(URGENT),
+                    (_, LineStanding::Last | LineStanding::BehindVacancy { .. }) => true,
                 },
             };
             let place = match need {
@@ -259,6 +317,9 @@ impl QueueMember {
         own.cost = 0;
         let begun = std::mem::replace(&mut own.begun, std::mem::take(&mut self.spare));
         let deadline = queue.next_deadline();
+        self.turns = self.turns.wrapping_add(1);
+        (self.queue_len, self.last_asked) = (queue.len(), None);
+        self.is_queue_short = queue.cost_of_small() < short_queue;
         self.port.admission.scheduler.note_door_queue(queue.has_due(), now);
         drop(state);
         others.into_iter().for_each(Waker::wake);

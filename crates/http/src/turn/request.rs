@@ -11,13 +11,10 @@ use freshet_host::Instant;
 use freshet_node::{AnsweredCall, SubmittedCalls, Tail, Timeline};
 use futures::future::AbortHandle;
 
-use super::port_queue::{Need, QueuedCount, Ticket};
+use super::port_queue::{ADMITTED_BODY_BYTES, Need, QueuedCount, Ticket};
 use crate::envelope::Envelope;
 use crate::handler::{RequestContext, RequestMeter};
 use crate::streams::{ChangeReply, ChangeRequest, EventWriter, LiveRead};
-
-/// A larger body has waited at the door for its memory, and is not refused for that again.
-const ADMITTED_BODY_BYTES: usize = 64 << 10;
 
 /// A request whose head has been parsed and checked.
 pub struct NewRequest<'a> {
@@ -40,6 +37,8 @@ pub(super) struct OpenRequest {
     pub counter: Option<u64>,
     /// Counts the requests that its connection has in the queue.
     pub queued: QueuedCount,
+    /// Whether it is a change that has found no memory, and cannot wait in a backlog.
+    pub lacks_memory: bool,
     pub wait: Wait,
     pub work: RequestWork,
 }
@@ -136,11 +135,12 @@ impl ReadyChange {
         cost::REQUEST + cost::of_storing(self.body_bytes)
     }
 
-    pub fn need(&self) -> Need {
+    pub fn need(&self, lacks_memory: bool) -> Need {
         match self.gap.as_ref().map(|answered| &answered.outcome) {
             Some(&Err(Refusal::ProducerGap { expected, .. })) => Need::Predecessor { expected },
-            _ if self.body_bytes <= ADMITTED_BODY_BYTES => Need::Memory,
-            _ => Need::NoVacancy,
+            _ if self.body_bytes > ADMITTED_BODY_BYTES => Need::NoVacancy,
+            _ if lacks_memory => Need::Successors,
+            _ => Need::Memory,
         }
     }
 }

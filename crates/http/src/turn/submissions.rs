@@ -56,7 +56,7 @@ pub(super) fn begin_requests(
     let mut submissions = Vec::new();
     let (mut pauses, most) = (PauseCheck::default(), begun.len());
 
-    for Begun { ticket: (_, ticket), has_waited_for_owner, window, .. } in begun.drain(..) {
+    for Begun { ticket: (_, ticket), stalled_since, window, .. } in begun.drain(..) {
         let Some(index) = table.find(ticket) else {
             table.queue.end(window);
             continue;
@@ -70,7 +70,7 @@ pub(super) fn begin_requests(
         };
         match call {
             Ok(call) => {
-                let requester = requester_of(table, index, has_waited_for_owner, door.now());
+                let requester = requester_of(table, index, stalled_since, door.now());
                 let submission = submission_for(&mut submissions, requester, most);
                 submission.calls.push((ticket.into(), call));
                 submission.windows.push((index, window));
@@ -92,18 +92,19 @@ pub(super) fn begin_requests(
 }
 
 /// A call has ten seconds from its request's arrival. A long wait for CPU does not count, since a refusal would
-/// only put the retry at the end of the queue. A wait for the owner does.
+/// only put the retry at the end of the queue. A wait for an owner that serves nothing does.
 fn requester_of(
     table: &mut RequestTable,
     index: usize,
-    has_waited_for_owner: bool,
+    stalled_since: Option<Instant>,
     now: Instant,
 ) -> Requester {
     let envelope = &table.request(index).envelope;
     let uncounted = Instant(now.0.saturating_sub(CPU_WAIT_BEFORE_DEADLINE));
     let queued_at = envelope.requester.arrived.unwrap_or(now);
+    let counted_from = queued_at.max(stalled_since.map_or(uncounted, |since| since.min(uncounted)));
     Requester {
-        arrived: Some(if has_waited_for_owner { queued_at } else { queued_at.max(uncounted) }),
+        arrived: Some(counted_from),
         // A client that tails expects to wait, and an `EventSource` never retries a refusal.
         patience: if envelope.is_read { Patience::Waits } else { envelope.requester.patience },
         ..envelope.requester

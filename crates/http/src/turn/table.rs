@@ -81,6 +81,7 @@ impl RequestTable {
             line,
             counter,
             queued,
+            lacks_memory: false,
             wait: Wait::Door,
             work,
         };
@@ -167,7 +168,7 @@ impl RequestTable {
     pub fn enqueue(&mut self, index: usize) {
         let request = self.requests[index].as_ref().expect("only open requests are worked on");
         let (cost, need) = match &request.work {
-            RequestWork::Change(change) => (change.cost(), change.need()),
+            RequestWork::Change(change) => (change.cost(), change.need(request.lacks_memory)),
             _ => (freshet_admission::cost::REQUEST, Need::Nothing),
         };
         let (ticket, entry) = (request.ticket(), self.entry_of(request, cost));

@@ -5,6 +5,7 @@ mod claims_and_settings;
 mod copies;
 mod costly_calls;
 mod events;
+mod full_queue;
 mod held_requests;
 mod http;
 mod http_reads;

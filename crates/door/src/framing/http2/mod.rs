@@ -11,12 +11,14 @@
 //! | Other unread output | It stops reading at [`MAX_OUTPUT_BYTES`]. |
 //! | Frames that do no work, and cancelled requests | [`MAX_TOLERANCE`] more than its work has earned |
 
+mod aside;
 mod frame;
 mod request;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
+pub use aside::{AsideNews, SetAside};
 use foldhash::HashMap;
 pub use frame::PREFACE;
 use frame::{ErrorCode, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES, MAX_WINDOW, flag, setting};
