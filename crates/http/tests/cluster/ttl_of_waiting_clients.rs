@@ -98,17 +98,32 @@ async fn a_ttl_outlasts_a_shortage_of_cpu() {
     assert!(keeps_streams_through(&fault, true).await >= SECOND);
 }
 
-/// The node's queue has no memory for 80 s. Another client ignores its refusals, so the wait grows to its longest.
 #[tokio::test(start_paused = true)]
 async fn a_ttl_outlasts_the_pause_that_an_overloaded_node_asks_for() {
+    let longest_wait = keeps_streams_beside_a_full_queue(true).await;
+    assert!(
+        longest_wait > SECOND * 4 && longest_wait <= SECOND * 10,
+        "the longest pause was {longest_wait:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ttl_outlasts_a_wait_in_the_doors_backlog() {
+    assert_eq!(keeps_streams_beside_a_full_queue(false).await, Duration::ZERO);
+}
+
+/// The node's queue has no memory for 80 s, and the TTLs are 2 s. Only a client that `gives_up` is refused. Another such
+/// client then ignores its refusals, so the wait grows to its longest, which this returns.
+async fn keeps_streams_beside_a_full_queue(gives_up: bool) -> Duration {
     let Cluster { rig, nodes: [owner, relay], .. } = &Cluster::start().await;
     let (host, ttl, names) = (&rig.host, SECOND * 2, Vec::from_iter((0..4).map(name)));
     let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
     let try_append = async |name: &StreamName| {
         let (client, server) = tokio::io::duplex(4096);
         drop(port.connect(server).await);
-        let request =
-            Request::post(format!("/v1/stream/{name}")).header("content-type", "application/json");
+        let request = Request::post(format!("/v1/stream/{name}"))
+            .header("content-type", "application/json")
+            .header("prefer", if gives_up { "wait=5" } else { "wait=100" });
         let response = send_over(client, request.body("1".into()).unwrap()).await;
         let wait = response
             .headers()
@@ -139,22 +154,20 @@ async fn a_ttl_outlasts_the_pause_that_an_overloaded_node_asks_for() {
         let pool = &relay.admission().requests;
         let _hoard = pool.charge(Tenant::DEFAULT, pool.memory().limit());
         for _ in 0..800 {
-            try_append(&name(4)).await;
+            if gives_up {
+                try_append(&name(4)).await;
+            }
             host.sleep(SECOND / 10).await;
         }
         is_over.set(true);
     };
     future::join(join_all(names.iter().map(client)), overload).await;
-    let longest_wait = longest_wait.get();
-    assert!(
-        longest_wait > ttl * 2 && longest_wait <= SECOND * 10,
-        "the longest pause was {longest_wait:?}"
-    );
 
     host.sleep(GRACE).await;
     for name in &names {
         assert!(!exists(owner, name).await, "{name} has outlasted its last client");
     }
+    longest_wait.get()
 }
 
 #[tokio::test(start_paused = true)]
