@@ -98,6 +98,12 @@ mod tests {
                 assert!(is_listed(&"headers"), "{name}");
             }
         }
+        let sent_and_returned = "freshet-keep-last freshet-last-deletion freshet-meta \
+            freshet-retention freshet-stream-id producer-epoch producer-id producer-seq \
+            stream-closed stream-expires-at stream-ttl";
+        for name in sent_and_returned.split(' ') {
+            assert!(paths.contains(&format!("headers/{name}\"")), "{name}");
+        }
         for (source, marker, place) in [
             (include_str!("../router.rs"), "\"/v1/", "\""),
             (include_str!("../batch/mod.rs"), "(\"/v1/", "\""),
