@@ -203,4 +203,14 @@ A maintainer who wrote none of these changes read each, and found it as strict a
 | `ee2e75f2` | Two tests of a removed form of `storeAnswer` went, and one of its refusal came. |
 | `261ce5b8` | The releases' tests finalise before a restore by prefix. |
 
-Of the move of the transport's tests to the door, only the names of the 28 tests that went were checked: they are of deleted mechanisms.
+An independent tester later read these, old beside new. They were not run without their fixes.
+
+| Change | Verdict |
+|---|---|
+| `1d4bef8e`: the tests of the number of writers | Accepted. Bursts, wavering and removal keep their figures. Lagging writers are now tested by four cases, and by the new rule. The test of noise allows 9 or 10 writers where it demanded 9, but its noise is now also in the CPU. The test of nearly full writers stops at the demand, and no longer goes on to the count. |
+| `1d4bef8e`: the writers that the indexes need | Accepted. A writer fills half of its room, and not 60%, so 4.5 became 5.4. The range is as wide as before. |
+| `44fa0dec`, `b85e185d`: H19's 12 s | Accepted. The claim still pins the second. A real node answered after 12.006 s. |
+| `cff85804`: every header is in the OpenAPI document | **Not as strict.** Ten headers that are both sent and returned, such as `Stream-Closed`, were no longer demanded among the responses'. They are again. |
+| `9779608d`: a shard that 0.2.0 has served | Accepted. That release can no longer run beside this one, and what it left can only make a TTL late. |
+| `689869be`: two tests of the scheduler | Accepted. Their disciplines went, and the door's queue has a test for each, with tighter bounds. Nothing tests that the work which stays in the scheduler goes oldest first. |
+| `13d94f25`, `8007558a`: the transport's tests move to the door | Accepted. Those that kept their names have the same or tighter limits. Two changed with the documented behaviour: a stalled live reader has no timeout, and a request without memory gets 429. A body that looks like a request is now sent after its response, and no longer during a live one. A real node answers a live read that has a body with 400. |
