@@ -55,6 +55,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [Listing and retention](listing.md): a listing reads the runs and the durable log, and there is no index of names.
 - [Subscriptions](subscriptions.md): each is one record that is replaced by compare-and-swap, and a task that follows the feed.
 - [A change feed](change-feed.md): a feed reads the runs and the WAL in memory, and its position is one epoch and one time.
+- [Live views](live-views.md): a node has one feed of hints for all of its views, and each change is followed by a read that begins after it.
 - [Feeding a warehouse](feeding-a-warehouse.md): a worker commits changes in any order, a group's lag is the age of its position, and an export commits to a bucket by replacing a manifest.
 - [Listing by stems](listing-by-stems.md): filters hold names' prefixes, so a listing reads only the runs that have its names (bug 261).
 - [Filters and caches](filters-and-caches.md): a filter's width follows its run's size, and indexes, heads and blocks share one budget (bug 263).

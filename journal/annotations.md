@@ -1,6 +1,6 @@
 # Metadata, snapshots and views
 
-**Status:** built in the node and its HTTP API. Feeds that carry metadata, and exports of it, are not.
+**Status:** built. [Live views](live-views.md) has the rest: views that stay up to date, and metadata in feeds and exports.
 
 ## The problem
 

@@ -10,11 +10,11 @@ use freshet_core::view::View;
 use futures::stream::BoxStream;
 
 use crate::cluster::ClusterHandle;
-use crate::listing::ViewPage;
+use crate::listing::{ViewPage, ViewedStream};
 use crate::producer::SharedDispatchers;
 use crate::{
     Config, Error, FeedWorker, Producer, ProducerConfig, Stream, batch, erasure, feed, listing,
-    tail, worker,
+    tail, watch, worker,
 };
 
 /// A connection to a cluster. Cheap to clone, and needs a tokio runtime.
@@ -82,7 +82,7 @@ impl Client {
     /// Follows every stream under a prefix, as `docs/feed.md` describes. When a node fails, the feed goes
     /// on from its last position, so it may repeat changes but misses none. It ends after an error.
     pub fn feed(&self, request: FeedRequest) -> BoxStream<'static, Result<FeedEvent, Error>> {
-        feed::start(&self.cluster, request, false)
+        feed::start(&self.cluster, feed::PATH, request, false)
     }
 
     /// Like [`Self::feed`], for a caller that deals with [`FeedEvent::DeletionsForgotten`]. It gets that
@@ -91,7 +91,15 @@ impl Client {
         &self,
         request: FeedRequest,
     ) -> BoxStream<'static, Result<FeedEvent, Error>> {
-        feed::start(&self.cluster, request, true)
+        feed::start(&self.cluster, feed::PATH, request, true)
+    }
+
+    /// Like [`Self::feed_with_warnings`], and also gives a [`FeedEvent::Meta`] when a stream's metadata has changed.
+    pub fn feed_with_meta(
+        &self,
+        request: FeedRequest,
+    ) -> BoxStream<'static, Result<FeedEvent, Error>> {
+        feed::start(&self.cluster, feed::PATH_WITH_META, request, true)
     }
 
     /// A worker of a group that shares a feed. It joins at the first call of [`FeedWorker::receive`].
@@ -129,6 +137,17 @@ impl Client {
         view: View,
     ) -> Result<ViewPage, Error> {
         listing::fetch(&self.cluster, prefix, after, limit, view).await
+    }
+
+    /// The `limit` streams under `prefix` that have changed last, newest first: at once, and again whenever they
+    /// differ. The prefix must end in `/` or `:`. It goes on through another node when one fails, and ends after an error.
+    pub fn watch(
+        &self,
+        prefix: &str,
+        limit: usize,
+        view: View,
+    ) -> BoxStream<'static, Result<Vec<ViewedStream>, Error>> {
+        watch::start(&self.cluster, prefix, limit, view)
     }
 
     /// [Erases](Stream::erase) one page of the streams whose names begin with `prefix`, which must not

@@ -14,13 +14,18 @@ use crate::frames::FrameReader;
 use crate::node_client::NodeClient;
 use crate::retry::CallBackoff;
 
+pub const PATH: &str = "/v1/feed";
+pub const PATH_WITH_META: &str = "/v1/feed?meta=true";
+
 pub fn start(
     cluster: &ClusterHandle,
+    path: &'static str,
     request: FeedRequest,
     with_warnings: bool,
 ) -> BoxStream<'static, Result<FeedEvent, Error>> {
     let reader = FeedReader {
         cluster: cluster.clone(),
+        path,
         request,
         response: None,
         node: None,
@@ -41,8 +46,16 @@ pub fn start(
     events.boxed()
 }
 
+/// Chooses a node for a live response, other than the `last`, which has failed.
+pub fn next_node(cluster: &ClusterHandle, last: &mut Option<Arc<NodeClient>>) -> Arc<NodeClient> {
+    let has_failed = |node: &_| last.as_ref().is_some_and(|it| Arc::ptr_eq(it, node));
+    let node = cluster.router.view().any(|it| it.is_answering() && !has_failed(it));
+    last.insert(node).clone()
+}
+
 struct FeedReader {
     cluster: ClusterHandle,
+    path: &'static str,
     /// Its start is the last position that has come.
     request: FeedRequest,
     response: Option<FrameReader>,
@@ -74,13 +87,8 @@ impl FeedReader {
         let response = match &mut self.response {
             Some(response) => response,
             None => {
-                let has_failed =
-                    |node: &_| self.node.as_ref().is_some_and(|it| Arc::ptr_eq(it, node));
-                let node =
-                    self.cluster.router.view().any(|it| it.is_answering() && !has_failed(it));
-                self.node = Some(node.clone());
-                self.response
-                    .insert(FrameReader::open(node, "/v1/feed", None, &self.request).await?)
+                let node = next_node(&self.cluster, &mut self.node);
+                self.response.insert(FrameReader::open(node, self.path, None, &self.request).await?)
             }
         };
         let mut event = response.next::<Result<FeedEvent, Refusal>>().await??;

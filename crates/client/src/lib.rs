@@ -54,13 +54,14 @@ mod stillness;
 mod stream;
 mod tail;
 mod timing;
+mod watch;
 mod worker;
 
 pub use freshet_core::batch::{ConditionalItem, Invalid, Item};
 pub use freshet_core::erasure::{ErasedPage, ForksPage, Relative};
 pub use freshet_core::feed::{
     CommitRequest, FailedChange, FeedEvent, FeedRequest, FeedStart, GroupName, GroupStatus,
-    ParkedChange, StreamChange, WorkerStatus,
+    MetaChange, ParkedChange, StreamChange, WorkerStatus,
 };
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{

@@ -45,6 +45,12 @@ pub struct ViewedStream {
     pub last: Option<Vec<u8>>,
 }
 
+impl AsRef<ListedStream> for ViewedStream {
+    fn as_ref(&self) -> &ListedStream {
+        &self.listed
+    }
+}
+
 fn only_record<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<u8>>, D::Error> {
     #[derive(Deserialize)]
     struct Records {

@@ -157,6 +157,7 @@ impl FeedWorker {
                 FeedEvent::Position { .. } if batch.is_empty() => {}
                 FeedEvent::Position { .. } => break,
                 FeedEvent::DeletionsForgotten => return Err(Error::DeletionsForgotten),
+                FeedEvent::Meta(_) => {}
             }
         }
         Ok(batch)
@@ -307,7 +308,7 @@ impl FeedWorker {
             limit: NonZeroU32::new(CHANGES_PER_POSITION),
         };
         self.events = match position.map(follow) {
-            Some(request) => feed::start(&self.cluster, request, self.with_warnings),
+            Some(request) => feed::start(&self.cluster, feed::PATH, request, self.with_warnings),
             None => stream::pending().boxed(),
         };
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::listing::ListedStream;
+use crate::listing::{ListedStream, MAX_LIMIT, Stem};
 use crate::stream::Meta;
 use crate::{Span, StreamId, StreamName, Timestamp};
 
@@ -28,9 +28,88 @@ pub struct View {
 
 impl View {
     pub fn shows(&self, prefix: &str, stream: &ListedStream) -> bool {
-        let is_nested = || stream.name.as_str()[prefix.len()..].contains('/');
-        stream.changed_ms >= self.since && !(self.is_shallow && is_nested())
+        stream.changed_ms >= self.since && self.covers(prefix, &stream.name)
     }
+
+    fn covers(&self, prefix: &str, name: &StreamName) -> bool {
+        let rest = name.as_str().strip_prefix(prefix);
+        rest.is_some_and(|rest| !(self.is_shallow && rest.contains('/')))
+    }
+}
+
+/// What a live view shows: the streams under a prefix that have changed last.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ViewQuery {
+    prefix: Box<str>,
+    view: View,
+    limit: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadViewQuery {
+    #[error("give a live view a prefix that ends in / or :, and is no longer than a name")]
+    Prefix,
+    #[error("give a live view a limit of 1 to {MAX_LIMIT}")]
+    Limit,
+}
+
+impl ViewQuery {
+    pub fn new(prefix: &str, view: View, limit: usize) -> Result<Self, BadViewQuery> {
+        if !prefix.ends_with(['/', ':']) || prefix.len() > StreamName::MAX_BYTES {
+            return Err(BadViewQuery::Prefix);
+        }
+        if !(1..=MAX_LIMIT).contains(&limit) {
+            return Err(BadViewQuery::Limit);
+        }
+        Ok(Self { prefix: prefix.into(), view: View { is_ordered: true, ..view }, limit })
+    }
+
+    pub fn prefix(&self) -> &str {
+        &self.prefix
+    }
+
+    pub fn view(&self) -> View {
+        self.view
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
+    /// The deepest stem that all of its names have.
+    pub fn stem(&self) -> Stem<'_> {
+        Stem::all_of(&self.prefix).last().expect("the prefix ends in a separator")
+    }
+
+    /// Whether the view may show a stream of this name.
+    pub fn covers(&self, name: &StreamName) -> bool {
+        self.view.covers(&self.prefix, name)
+    }
+}
+
+/// What brings a copy of a live view up to date.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ViewUpdate<Stream = StreamInView> {
+    /// Whether these streams are all of the view. Otherwise each replaces the stream of its name, or joins the view.
+    pub is_whole: bool,
+    pub streams: Vec<Stream>,
+}
+
+impl<Stream: AsRef<ListedStream>> ViewUpdate<Stream> {
+    /// Leaves in `copy` its `limit` newest streams, newest first.
+    pub fn apply(self, copy: &mut Vec<Stream>, limit: usize) {
+        let is_replaced = |old: &Stream| {
+            self.is_whole || self.streams.iter().any(|it| it.as_ref().name == old.as_ref().name)
+        };
+        copy.retain(|old| !is_replaced(old));
+        copy.extend(self.streams);
+        copy.sort_by(|a, b| rank(a.as_ref()).cmp(&rank(b.as_ref())));
+        copy.truncate(limit);
+    }
+}
+
+fn rank(stream: &ListedStream) -> (Reverse<Timestamp>, &StreamName) {
+    (Reverse(stream.changed_ms), &stream.name)
 }
 
 /// What an owner says of a stream in a view, beyond what is listed.
@@ -47,6 +126,12 @@ pub struct StreamInView {
     pub meta: Option<Meta>,
     /// The record before [`ListedStream::next`], if the view includes it and it can be shown.
     pub last: Option<Span>,
+}
+
+impl AsRef<ListedStream> for StreamInView {
+    fn as_ref(&self) -> &ListedStream {
+        &self.listed
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,7 +157,7 @@ pub fn keep_newest(
     limit: usize,
     may_be_gone: impl Fn(&StreamName) -> bool,
 ) {
-    streams.sort_by(|a, b| (Reverse(a.changed_ms), &a.name).cmp(&(Reverse(b.changed_ms), &b.name)));
+    streams.sort_by(|a, b| rank(a).cmp(&rank(b)));
     let mut room = limit;
     streams.retain(|stream| {
         let is_kept = room > 0;

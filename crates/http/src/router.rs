@@ -150,7 +150,9 @@ impl ParsedRequest {
         use streams::ErasureRequest::{EraseRoots, LinkForks};
         let inputs = match self {
             Self::Stream(_) => RouteInputs::of_stream(head),
-            Self::Batch(batch::BatchCall::Tail(..)) => RouteInputs::TAIL,
+            Self::Batch(batch::BatchCall::Tail(..) | batch::BatchCall::LiveViews(_)) => {
+                RouteInputs::TAIL
+            }
             Self::List(_) => RouteInputs::LIST,
             Self::Erasure(EraseRoots { .. } | LinkForks) => RouteInputs::BODY,
             Self::Erasure(_) => RouteInputs::ERASURE,

@@ -24,6 +24,7 @@ kinds! {
     Live = "live",
     Batch = "batch",
     Tail = "tail",
+    LiveViews = "watch",
     Feed = "feed",
     FeedCommit = "feed_commit",
     FeedStatus = "feed_status",
@@ -47,6 +48,6 @@ impl RequestKind {
 
     /// Whether such a request lasts for as long as its streams are quiet, so that its length says nothing.
     pub fn is_live(self) -> bool {
-        matches!(self, Self::Live | Self::Tail | Self::Feed)
+        matches!(self, Self::Live | Self::Tail | Self::LiveViews | Self::Feed)
     }
 }

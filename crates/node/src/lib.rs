@@ -27,7 +27,7 @@ pub use freshet_recovery::{
 pub use freshet_relay::streams::Streams;
 pub use freshet_relay::timeline::Timeline;
 pub use freshet_relay::{
-    AnswerInbox, AnsweredCall, BatchedCall, CallFuture, Feed, FeedPage, OrderedCalls,
+    AnswerInbox, AnsweredCall, BatchedCall, CallFuture, Feed, FeedPage, LiveView, OrderedCalls,
     OutcomesFuture, PageRest, RetryFeed, SubmittedCalls, Tail, TailSet, UnsentCall,
 };
 pub use node::{Environment, Gauges, Node};

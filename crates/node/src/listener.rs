@@ -22,7 +22,8 @@ use freshet_peer::handshake::{self, Dialer, GreetedConnection, Purpose};
 use freshet_peer::receiver::{LinkEnd, LinkReceiver};
 use freshet_peer::send_buffer::SendBuffer;
 use freshet_peer::silence::SilenceTimer;
-use freshet_peer::wire::{Call, OwnerTime, PeerRequest, PeerResponse};
+use freshet_peer::watched_stems::WatchedStems;
+use freshet_peer::wire::{Call, FeedPoll, OwnerTime, PeerRequest, PeerResponse};
 use freshet_peer::{Caller, probe, wal_witness, witness};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -223,6 +224,7 @@ async fn serve_until_closed(
 ) -> io::Result<()> {
     let host = &owner.context.host;
     let caller = Caller::Remote(link.send_buffer.clone());
+    let stems = WatchedStems::default();
     let (reader, writer) = tokio::io::split(connection);
     let on_packets = |packets: Vec<Vec<PeerRequest>>, threads| {
         let _taking = link.taking_calls.lock();
@@ -255,7 +257,11 @@ async fn serve_until_closed(
                 PeerRequest::View(request, view) => {
                     owner.lister.submit(request, Some(view), &caller)
                 }
-                PeerRequest::Feed(poll) => owner.feeds.submit(poll, &caller),
+                PeerRequest::Feed(poll) => owner.feeds.submit(poll, &stems, &caller),
+                PeerRequest::FeedOfKind(poll, kind) => {
+                    owner.feeds.submit(FeedPoll { kind, ..poll }, &stems, &caller)
+                }
+                PeerRequest::Stems(update) => stems.apply(&update),
                 PeerRequest::CutOff(from) => note_kept_away(owner, from, Duration::ZERO),
                 PeerRequest::KeptAway(from, left) => note_kept_away(owner, from, left),
                 PeerRequest::Reaches(node) => {

@@ -35,6 +35,7 @@ use freshet_host::Host;
 use freshet_host::ThreadPool::{Background, Compute, Helpers, Requests};
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::owner::BEHIND_AFTER_LAG;
+use freshet_peer::watched_stems::WatchedStems;
 use freshet_peer::wire::{Call, FeedPoll, ListRequest, OwnerTime};
 use freshet_peer::{Caller, LocalOwner};
 use futures::FutureExt;
@@ -250,8 +251,8 @@ impl LocalOwner for Owner {
         self.lister.submit(request, view, caller);
     }
 
-    fn submit_feed_poll(&self, poll: FeedPoll, caller: &Caller) {
-        self.feeds.submit(poll, caller);
+    fn submit_feed_poll(&self, poll: FeedPoll, stems: &WatchedStems, caller: &Caller) {
+        self.feeds.submit(poll, stems, caller);
     }
 
     fn note_clients_kept_away(&self, left: Duration) {

@@ -2,7 +2,7 @@
 //! so a poll can be abandoned, or sent again to any owner.
 
 use freshet_admission::Tenant;
-use freshet_core::feed::{CatchUpScan, FeedProgress, FeedQuery, StreamChange};
+use freshet_core::feed::{CatchUpScan, FeedKind, FeedProgress, FeedQuery, StreamChange};
 use freshet_core::{BatchNo, HashRange, NameHash, StreamEpoch};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ pub struct FeedPoll {
     pub bytes: usize,
     /// How many of the feed's polls the owner has refused since its last answer.
     pub refusals: u32,
+    /// It is sent beside the rest, in a [`FeedOfKind`](crate::wire::PeerRequest::FeedOfKind).
+    #[serde(skip)]
+    pub kind: FeedKind,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

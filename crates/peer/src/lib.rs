@@ -23,6 +23,7 @@ pub mod send_buffer;
 pub mod silence;
 pub mod waits;
 pub mod wal_witness;
+pub mod watched_stems;
 pub mod wire;
 pub mod witness;
 

@@ -8,6 +8,7 @@ use freshet_host::Host;
 
 use super::Caller;
 use super::deadline::OwnerTime;
+use super::watched_stems::WatchedStems;
 use super::wire::{Call, FeedPoll, ListRequest};
 
 /// All that a relay knows of the owner in its own process. Each call stands for a message to a remote owner.
@@ -26,7 +27,7 @@ pub trait LocalOwner: Send + Sync {
 
     fn submit_list(&self, request: ListRequest, view: Option<View>, caller: &Caller);
 
-    fn submit_feed_poll(&self, poll: FeedPoll, caller: &Caller);
+    fn submit_feed_poll(&self, poll: FeedPoll, stems: &WatchedStems, caller: &Caller);
 
     /// Takes a [report](super::wire::PeerRequest::KeptAway) that clients will be back when `left` has passed.
     fn note_clients_kept_away(&self, left: Duration);

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, Moment};
+use freshet_core::feed::FeedKind;
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
-    Annotations, Answer, Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use,
+    Annotations, Answer, Meta, Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use,
 };
 use freshet_core::view::{StreamDetails, View};
 use freshet_core::{
@@ -21,6 +22,7 @@ pub use super::deadline::OwnerTime;
 pub use super::feed_cursor::{FeedPoll, FeedResponse};
 use crate::admission::TrafficClass;
 pub use crate::waits::CallWaits;
+use crate::watched_stems::StemUpdate;
 
 /// A message from a relay to an owner. The relay keeps its calls, so it sends a reference as `C`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +49,10 @@ pub enum PeerRequest<C = Call> {
     Reaches(NodeEpoch),
     /// A [`Self::List`] for a view. Only a cluster of version 3 has any.
     View(ListRequest, View),
+    /// A [`Self::Feed`] of any kind but the default. Only a cluster of version 3 has any.
+    FeedOfKind(FeedPoll, FeedKind),
+    /// Changes the stems under which this link's feeds of hints report. Only a cluster of version 3 has any.
+    Stems(StemUpdate),
 }
 
 impl PeerRequest {
@@ -313,6 +319,8 @@ pub enum PeerResponse {
     View(u64, ListResponse, ViewDetails),
     /// A [`SaltedAnswer`](Self::SaltedAnswer) to an inspection, and the annotations that it has found.
     AnnotatedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts, Box<Annotations>),
+    /// A [`SaltedFeed`](Self::SaltedFeed), and the metadata of each of its changes.
+    FeedWithMeta(u64, FeedResponse, Vec<Salts>, BatchNo, Vec<Option<Meta>>),
 }
 
 impl PeerResponse {
@@ -329,16 +337,17 @@ impl PeerResponse {
     }
 
     pub fn feed(serial: u64, result: Result<FeedResponse, Refusal>) -> Self {
-        match result {
-            Ok(response)
-                if response.durable > BatchNo(0)
-                    || response.changes.iter().any(|change| !change.salts.is_empty()) =>
-            {
-                let salts = response.changes.iter().map(|change| change.salts.clone()).collect();
-                let durable = response.durable;
-                Self::SaltedFeed(serial, response, salts, durable)
-            }
-            result => Self::Feed(serial, result),
+        let Ok(response) = result else { return Self::Feed(serial, result) };
+        let FeedResponse { ref changes, durable, .. } = response;
+        let salts = || changes.iter().map(|change| change.salts.clone()).collect();
+        if changes.iter().any(|change| change.meta.is_some()) {
+            let (salts, metas) = (salts(), changes.iter().map(|it| it.meta.clone()).collect());
+            Self::FeedWithMeta(serial, response, salts, durable, metas)
+        } else if durable > BatchNo(0) || changes.iter().any(|change| !change.salts.is_empty()) {
+            let salts = salts();
+            Self::SaltedFeed(serial, response, salts, durable)
+        } else {
+            Self::Feed(serial, Ok(response))
         }
     }
 
@@ -366,6 +375,10 @@ impl PeerResponse {
                 response.durable = durable;
                 response.changes.iter_mut().zip(salts).for_each(|(it, salts)| it.salts = salts);
                 Self::Feed(serial, Ok(response))
+            }
+            Self::FeedWithMeta(serial, mut response, salts, durable, metas) => {
+                response.changes.iter_mut().zip(metas).for_each(|(it, meta)| it.meta = meta);
+                Self::SaltedFeed(serial, response, salts, durable).unpacked()
             }
             Self::View(serial, response, details) => {
                 Self::List(serial, Ok(ListResponse { view: Some(details), ..response }))

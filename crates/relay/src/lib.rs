@@ -6,6 +6,7 @@
 //! - [`calls`] sends calls over the links in order, and holds them through a handoff or an overload;
 //! - [`tails`] shares one subscription among all of this node's readers of a stream;
 //! - [`forks`], [`list`] and [`feed`] serve the requests that involve more than one owner;
+//! - [`live`] keeps views up to date, with one feed for all of them;
 //! - [`renewals`] renews the TTLs of the streams whose requests this node has refused;
 //! - [`maintenance`] is the loop that keeps all of these in step with the cluster map.
 //!
@@ -20,6 +21,7 @@ mod calls;
 mod feed;
 mod forks;
 mod list;
+mod live;
 mod maintenance;
 mod peers;
 mod renewals;
@@ -53,6 +55,8 @@ pub use self::feed::{RetryFeed, commit, group_status, parking};
 pub use self::forks::{Erasure, FanOut, link_restored_fork, originals, relatives};
 use self::forks::{ForkCreator, ForkRefChecker, InheritedReader, PrefixFencer};
 use self::list::ListClient;
+pub use self::live::LiveView;
+use self::live::ViewHints;
 use self::maintenance::Maintenance;
 pub use self::peers::PeerTable;
 use self::peers::{IsolationDetector, LinkObserver, PeerLink, PeerPool};
@@ -67,8 +71,9 @@ pub struct Relay {
     pub isolation: Arc<IsolationDetector>,
     pub calls: Arc<CallTable>,
     pub subscriptions: Arc<Subscriptions>,
-    pub lists: ListClient,
+    pub lists: Arc<ListClient>,
     pub feeds: Arc<FeedClient>,
+    view_hints: Arc<ViewHints>,
     pub forks: ForkCreator,
     pub fencer: Arc<PrefixFencer>,
     inherited_reader: Arc<InheritedReader>,
@@ -81,6 +86,7 @@ pub struct RelayTasks {
     _deferred_calls: Task<Infallible>,
     _maintenance: Task<Infallible>,
     _renewals: Task<Infallible>,
+    _view_hints: Task<Infallible>,
 }
 
 impl Relay {
@@ -90,10 +96,12 @@ impl Relay {
             let peers = pool.table.clone();
             let isolation = Arc::new(IsolationDetector::new(context.clone(), peers.clone()));
             let calls = Arc::new(CallTable::new(context.clone(), pool.clone()));
+            let feeds = FeedClient::new(calls.clone());
             Self {
                 subscriptions: Subscriptions::new(calls.clone(), isolation.clone()),
-                lists: ListClient::new(calls.clone()),
-                feeds: FeedClient::new(calls.clone()),
+                lists: ListClient::new(calls.clone()).into(),
+                view_hints: ViewHints::new(context.clone(), feeds.clone()),
+                feeds,
                 forks: ForkCreator::new(calls.clone()),
                 fencer: PrefixFencer::new(calls.clone()),
                 inherited_reader: Arc::new(InheritedReader::new(calls.clone())),
@@ -121,6 +129,7 @@ impl Relay {
                 .spawn(ThreadPool::Requests, renewals::renew_forever(self.calls.clone())),
             _deferred_calls: host.spawn(ThreadPool::Requests, deferred_calls.send_forever()),
             _fork_ref_checker: host.spawn(ThreadPool::Requests, fork_ref_checker.run_forever()),
+            _view_hints: host.spawn(ThreadPool::Requests, self.view_hints.clone().run_forever()),
             _fencer: host.spawn(ThreadPool::Requests, self.fencer.clone().run_forever()),
         }
     }
@@ -197,6 +206,7 @@ impl LinkObserver for Relay {
             | PeerResponse::AnnotatedAnswer(..)
             | PeerResponse::View(..)
             | PeerResponse::SaltedFeed(..)
+            | PeerResponse::FeedWithMeta(..)
             | PeerResponse::Update(..)
             | PeerResponse::Wal { .. }
             | PeerResponse::Map(_)

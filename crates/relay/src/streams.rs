@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::erasure::{
     ErasedPage, ErasurePlan, ErasureRoot, PlannedErasure, PrefixError, RestoredFork,
 };
@@ -14,7 +15,7 @@ use freshet_core::feed::{
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
-use freshet_core::view::{PageOfView, View, ViewError};
+use freshet_core::view::{PageOfView, View, ViewError, ViewQuery};
 use freshet_core::{Offset, StreamId, StreamName, StreamTag};
 use freshet_membership::refusals::RefusedStreams;
 use freshet_peer::admission::Requester;
@@ -23,7 +24,7 @@ use futures::future::try_join_all;
 
 use crate::calls::{AnswerInbox, SubmittedCalls, UnsentCall};
 use crate::view::page_of_view;
-use crate::{CallFuture, Erasure, FanOut, Feed, OrderedCalls, Relay, RetryFeed, Tail};
+use crate::{CallFuture, Erasure, FanOut, Feed, LiveView, OrderedCalls, Relay, RetryFeed, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
 #[derive(Clone, Copy)]
@@ -137,6 +138,15 @@ impl<'a> Streams<'a> {
         let mut page = page_of_view(&self.relay.lists, self.requester, names, limit, view).await?;
         page.streams.retain(|it| !(hides_log && it.listed.name.as_str() == erasure_log::NAME));
         Ok(page)
+    }
+
+    /// A view that is kept up to date.
+    pub fn live_view(self, query: ViewQuery) -> Result<LiveView, Refusal> {
+        let Relay { context, view_hints, lists, .. } = self.relay;
+        if context.map().version() < ClusterVersion::V3 {
+            return Err(Refusal::NotFinalised);
+        }
+        Ok(LiveView::new(view_hints.clone(), lists.clone(), self.requester.tenant, query))
     }
 
     /// Like [`Self::list`], but without the shards that are stopped or quarantined, for which that fails.

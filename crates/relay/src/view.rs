@@ -6,7 +6,8 @@ use freshet_core::cluster::ClusterVersion;
 use freshet_core::listing::{ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::{Answer, Op, Paging, Read, Refusal, Start};
 use freshet_core::view::{
-    MAX_LAST_BYTES, MAX_ORDERED, PageOfView, StreamInView, View, ViewError, keep_newest,
+    MAX_LAST_BYTES, MAX_ORDERED, PageOfView, StreamDetails, StreamInView, View, ViewError,
+    keep_newest,
 };
 use freshet_core::{Seq, Span, StreamId};
 use freshet_peer::admission::Requester;
@@ -47,17 +48,28 @@ pub async fn page_of_view(
         }
         let complete = async |listed: ListedStream| {
             let details = gathered.details.get(&listed.name).ok_or(Refusal::Unavailable)?;
-            let meta = view.with_meta.then(|| details.meta.clone().unwrap_or_default());
-            let last = match view.with_last && listed.first < listed.next {
-                true => read_last(lists, requester, &listed, details.id).await?,
-                false => None,
-            };
-            Ok::<_, Refusal>(StreamInView { listed, meta, last })
+            in_view(lists, requester, view, listed, details).await
         };
         let streams = try_join_all(streams.into_iter().map(complete)).await?;
         Ok::<_, Refusal>(Ok(PageOfView { streams, next_after: gathered.page.next_after.take() }))
     };
     lists.until_deadline(requester, page).await?
+}
+
+/// The stream with what the `view` includes of it.
+pub(crate) async fn in_view(
+    lists: &ListClient,
+    requester: Requester,
+    view: View,
+    listed: ListedStream,
+    details: &StreamDetails,
+) -> Result<StreamInView, Refusal> {
+    let meta = view.with_meta.then(|| details.meta.clone().unwrap_or_default());
+    let last = match view.with_last && listed.first < listed.next {
+        true => read_last(lists, requester, &listed, details.id).await?,
+        false => None,
+    };
+    Ok(StreamInView { listed, meta, last })
 }
 
 /// The last record of the stream with this `id`, as it was `listed`, unless that is too large or has gone since.

@@ -154,6 +154,9 @@ pub const TAIL_START_PATIENCE: Duration = Duration::from_secs(1);
 /// many parts, and a frame for each part would cost more than the updates in it.
 pub const TAIL_FRAME_PAUSE: Duration = Duration::from_millis(1);
 
+/// A watch sends its keep-alives up to this much early, at the same times as all others.
+pub const KEEP_ALIVE_TICK: Duration = Duration::from_millis(100);
+
 /// How often a change feed sends its position, which is also its keep-alive.
 pub const FEED_POSITION_INTERVAL: Duration = Duration::from_millis(500);
 

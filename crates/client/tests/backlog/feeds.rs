@@ -16,6 +16,7 @@ use crate::node::Node;
 
 fn change(number: u64) -> FeedEvent {
     FeedEvent::Change(StreamChange {
+        meta: None,
         salts: Default::default(),
         era: Default::default(),
         name: StreamName::new(&number.to_string()).unwrap(),

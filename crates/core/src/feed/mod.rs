@@ -24,14 +24,41 @@ pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Seg
 pub use self::record_key::record_keys;
 pub use self::signing::{FeedSigner, PositionInHistory};
 pub use self::status::{GroupName, GroupStatus, WorkerStatus};
-use crate::stream::{Change, Entry, Refusal};
-use crate::{Era, Offset, Record, Salted, Salts, Seq, Span, StreamId, StreamName, StreamTag};
+use crate::stream::{Change, Entry, Meta, Refusal};
+use crate::{
+    Era, Offset, Record, Salted, Salts, Seq, Span, StreamId, StreamName, StreamTag, Timestamp,
+};
 
 /// Which streams a feed follows, and what it shows of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedQuery {
     pub prefix: String,
     pub with_records: bool,
+}
+
+/// Which changes a feed reports. All kinds but the first need a cluster of version 3.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedKind {
+    /// Writes and deletions.
+    #[default]
+    Writes,
+    /// Those, and [changes of metadata](StreamChange::meta).
+    WritesAndMeta,
+    /// All that can change a listing, under the stems that the relay watches. Only the changes' names have a meaning.
+    Hints,
+}
+
+impl FeedKind {
+    /// The time of the change, if a feed of this kind reports it.
+    pub fn time_of(self, change: &Change) -> Option<Timestamp> {
+        match (self, change) {
+            (Self::Hints, Change::Annotate { at, .. } | Change::Trim { at, .. }) => Some(*at),
+            (Self::WritesAndMeta, Change::Annotate { annotations, at }) => {
+                annotations.meta.as_ref().map(|_| *at)
+            }
+            _ => change.reported_at(),
+        }
+    }
 }
 
 /// Where a feed begins. As text it is `start`, `now` or the position.
@@ -86,6 +113,17 @@ pub struct StreamChange {
     /// Those of the offsets that the changes have created.
     #[serde(skip)]
     pub salts: Salts,
+    /// If set, only the metadata has changed, and only `name` and `id` have a meaning. A client gets a [`MetaChange`] instead.
+    #[serde(skip)]
+    pub meta: Option<Meta>,
+}
+
+/// All of a stream's metadata, after one or more changes to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetaChange {
+    pub name: StreamName,
+    pub id: StreamId,
+    pub meta: Meta,
 }
 
 impl StreamChange {
@@ -104,8 +142,20 @@ impl StreamChange {
     /// The most that its timestamp and punctuation add to a record in JSON.
     pub const RECORD_BYTES: usize = 24;
 
-    /// What a WAL entry shows in a feed. The entry must be [reported](Change::reported_at).
-    pub fn of_entry(entry: &Entry, with_records: bool) -> Self {
+    /// A change of which only the stream is told, and any metadata.
+    pub fn naming(name: StreamName, id: StreamId, meta: Option<Meta>) -> Self {
+        let (next, closed, deleted, is_json, spans, era, salts) = Default::default();
+        Self { name, id, next, closed, deleted, is_json, spans, era, salts, meta }
+    }
+
+    /// What a WAL entry shows in a feed. The entry must be [reported](FeedKind::time_of).
+    pub fn of_entry(entry: &Entry, kind: FeedKind, with_records: bool) -> Self {
+        let naming = |meta| Self::naming(entry.name.clone(), entry.stream, meta);
+        match &entry.change {
+            _ if kind == FeedKind::Hints => return naming(None),
+            Change::Annotate { annotations, .. } => return naming(annotations.meta.clone()),
+            _ => {}
+        }
         let write = if let Change::Write(write) = &entry.change { Some(write) } else { None };
         Self {
             name: entry.name.clone(),
@@ -117,6 +167,7 @@ impl StreamChange {
             deleted: write.is_none(),
             is_json: write.is_some_and(|write| write.is_json),
             spans: Vec::from_iter(entry.change.records().filter(|_| with_records).cloned()),
+            meta: None,
         }
     }
 
@@ -136,7 +187,8 @@ impl StreamChange {
     /// What the change counts against the size of a page.
     pub fn bytes(&self) -> usize {
         let records: usize = self.spans.iter().map(Self::span_bytes).sum();
-        Self::FIXED_BYTES + self.name.as_str().len() + records
+        let meta = self.meta.as_ref().map_or(0, |meta| meta.as_str().len());
+        Self::FIXED_BYTES + self.name.as_str().len() + records + meta
     }
 
     pub fn span_bytes(span: &Span) -> usize {
@@ -176,6 +228,19 @@ pub enum FeedEvent {
     },
     /// The feed began at a position so old that some deletions since are no longer known.
     DeletionsForgotten,
+    /// Only a feed that has asked for metadata has any.
+    Meta(MetaChange),
+}
+
+impl From<StreamChange> for FeedEvent {
+    fn from(change: StreamChange) -> Self {
+        match change {
+            StreamChange { name, id, meta: Some(meta), .. } => {
+                Self::Meta(MetaChange { name, id, meta })
+            }
+            change => Self::Change(change),
+        }
+    }
 }
 
 impl Salted for FeedEvent {

@@ -234,6 +234,11 @@ impl Change {
         }
     }
 
+    /// The change's time, if any feed must not miss it: it is [reported](Self::reported_at), or an annotation.
+    pub fn followed_at(&self) -> Option<Timestamp> {
+        if let Self::Annotate { at, .. } = self { Some(*at) } else { self.reported_at() }
+    }
+
     /// Whether a TTL or a retention must count from this change's acknowledgement.
     pub fn starts_deadlines(&self) -> bool {
         matches!(self, Self::Write(_) | Self::Configure(_))

@@ -135,7 +135,7 @@ impl FeedFlags {
             FeedEvent::Position { position, up_to_date } if self.format.json => {
                 writeln!(out, "{}", json!({"position": position, "up_to_date": up_to_date}))?;
             }
-            FeedEvent::Position { .. } => {}
+            FeedEvent::Position { .. } | FeedEvent::Meta(_) => {}
             // `--records` prints no deletions anyway.
             FeedEvent::DeletionsForgotten if self.allow_forgotten_deletions || self.records => {
                 eprintln!("freshet: {}", FeedEvent::FORGOTTEN_ADVICE);

@@ -46,9 +46,12 @@ impl BatchEncoding {
         } else if essence.eq_ignore_ascii_case(json::MEDIA_TYPE) {
             Ok(Self::Json)
         } else {
-            let advice = "send Content-Type: application/json";
-            Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice))
+            Err(Self::not_json())
         }
+    }
+
+    pub fn not_json() -> ApiError {
+        ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send Content-Type: application/json")
     }
 
     pub fn media_type(self, if_json: &'static str) -> &'static str {

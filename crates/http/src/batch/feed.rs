@@ -32,11 +32,18 @@ const BYTES_PER_POSITION_BYTE: usize = 4;
 /// two positions for each so many that it has sent. So a reader that is restarted often still advances.
 const CHANGES_PER_LONGER_STRIDE: usize = 4;
 
+/// What a request's query adds to a feed.
+#[derive(Clone, Copy)]
+pub struct FeedExtras {
+    pub with_keys: bool,
+    pub with_meta: bool,
+}
+
 /// Opens the feed, and returns the response's body.
 pub async fn frames(
     request: FeedRequest,
     encoding: BatchEncoding,
-    with_keys: bool,
+    FeedExtras { with_keys, with_meta }: FeedExtras,
     access: &Access,
     node: &Node,
     context: &Arc<RequestContext>,
@@ -48,8 +55,9 @@ pub async fn frames(
     if with_keys && !matches!(encoding, BatchEncoding::Json) {
         return Err(ApiError::bad_request("ask for keys in JSON"));
     }
-    if with_keys && node.map().version() < ClusterVersion::V3 {
-        return Err(ApiError::conflict("a feed has keys once the cluster's upgrade is finalised"));
+    if (with_keys || with_meta) && node.map().version() < ClusterVersion::V3 {
+        let advice = "a feed has keys and metadata once the cluster's upgrade is finalised";
+        return Err(ApiError::conflict(advice));
     }
     let for_keys = if with_keys { feed_keys::EXTRA_TAILS } else { 0 };
     context.reserve_tails(2 + node.map().shards().len() / SHARDS_PER_TAIL + for_keys).await?;
@@ -69,8 +77,9 @@ pub async fn frames(
         };
         return Ok(retries.into_stream().take_until(access.invalidated()).boxed());
     }
+    let feed = node.streams(context.requester()).feed(query, request.from).await?;
     let response = FeedFrames {
-        feed: node.streams(context.requester()).feed(query, request.from).await?,
+        feed: if with_meta { feed.with_meta() } else { feed },
         is_live: request.live.unwrap_or(true),
         encoding,
         node: node.clone(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_core::feed::{FeedEvent, StreamChange, record_keys};
+use freshet_core::feed::{StreamChange, record_keys};
 use freshet_core::stream::Refusal;
 use freshet_core::{Offset, StreamId, StreamTag};
 use freshet_node::Node;
@@ -71,8 +71,8 @@ pub fn write_change(
     encoding: BatchEncoding,
     frame: &mut Vec<u8>,
 ) {
-    match keys {
+    match keys.filter(|_| change.meta.is_none()) {
         Some(keys) => json::write_change_with_keys(&change, keys.of(&change), frame),
-        None => encoding.feed_frame(&Ok(FeedEvent::Change(change)), frame),
+        None => encoding.feed_frame(&Ok(change.into()), frame),
     }
 }

@@ -8,16 +8,18 @@ mod feed_retries;
 pub mod json;
 mod tail;
 mod tailer;
+mod watch;
 
 use std::iter::repeat;
 use std::sync::Arc;
 
 use freshet_admission::cost;
 use freshet_core::StreamName;
-use freshet_core::batch::{self, Item, Routes};
+use freshet_core::batch::{self, Follow, Item, Routes};
 use freshet_core::cluster::Moment;
 use freshet_core::feed::{GroupName, ParkingRequest};
 use freshet_core::stream::{Op, Refusal, Terms};
+use freshet_core::view::ViewQuery;
 use freshet_door::framing::{Head, Name};
 use freshet_node::{Node, RefusedStreams, Timeline};
 use futures::StreamExt;
@@ -26,6 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::encoding::{BatchEncoding, RESULT_BYTES};
 use self::execute::{collect, submit, withhold_records};
+use self::feed::FeedExtras;
 use self::tail::TailBeginning;
 use crate::auth::{Access, Right};
 use crate::cluster_id;
@@ -46,8 +49,10 @@ pub enum BatchCall {
     Batch(BatchEncoding, ContentCoding),
     /// `POST /v1/tail`: a live read of many streams, with its `Freshet-As-Of`.
     Tail(BatchEncoding, Option<Moment>),
-    /// `POST /v1/feed`: the changes to every stream under a prefix, and whether records come with their keys.
-    Feed(BatchEncoding, bool),
+    /// `POST /v1/watch`: live views, and tails beside them. It is always in JSON.
+    LiveViews(Option<Moment>),
+    /// `POST /v1/feed`: the changes to every stream under a prefix.
+    Feed(BatchEncoding, FeedExtras),
     /// `POST /v1/feed/commit`: the commit of a worker that shares a feed. The answer is always JSON.
     FeedCommit(BatchEncoding),
     /// `POST /v1/feed/status`: the lag of the workers that share a feed. The answer is always JSON.
@@ -65,39 +70,50 @@ impl BatchCall {
             ("/v1/batch", &Method::POST) => BatchEncoding::of(head)
                 .map(|encoding| Self::Batch(encoding, ContentCoding::accepted(head))),
             ("/v1/tail", &Method::POST) => Self::parse_tail(head),
+            ("/v1/watch", &Method::POST) => Self::parse_watch(head),
             ("/v1/feed", &Method::POST) => Self::parse_feed(head),
             ("/v1/feed/commit", &Method::POST) => BatchEncoding::of(head).map(Self::FeedCommit),
             ("/v1/feed/status", &Method::POST) => BatchEncoding::of(head).map(Self::GroupStatus),
             ("/v1/feed/parked", &Method::POST) => BatchEncoding::of(head).map(Self::Parking),
             ("/v1/feed/parked", _) => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
             ("/v1/map", &Method::GET) => Ok(Self::Map),
-            ("/v1/batch" | "/v1/tail" | "/v1/feed" | "/v1/feed/commit" | "/v1/feed/status", _) => {
-                Err(ApiError::MethodNotAllowed { allowed: "POST" })
-            }
+            (
+                "/v1/batch" | "/v1/tail" | "/v1/watch" | "/v1/feed" | "/v1/feed/commit"
+                | "/v1/feed/status",
+                _,
+            ) => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
             ("/v1/map", _) => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
             _ => return None,
         })
     }
 
     fn parse_feed(head: &Head) -> Result<Self, ApiError> {
-        let mut parameters = head.query().unwrap_or_default().split('&');
-        let with_keys = match parameters.find_map(|it| it.strip_prefix("keys=")) {
-            None | Some("false") => false,
-            Some("true") => true,
-            Some(_) => return Err(ApiError::bad_request("give keys as true or false")),
+        let is_set = |name: &str| {
+            let mut parameters = head.query().unwrap_or_default().split('&');
+            match parameters.find_map(|it| it.strip_prefix(name)?.strip_prefix('=')) {
+                None | Some("false") => Ok(false),
+                Some("true") => Ok(true),
+                Some(_) => Err(ApiError::bad_request(format_args!("give {name} as true or false"))),
+            }
         };
-        Ok(Self::Feed(BatchEncoding::of(head)?, with_keys))
+        let extras = FeedExtras { with_keys: is_set("keys")?, with_meta: is_set("meta")? };
+        Ok(Self::Feed(BatchEncoding::of(head)?, extras))
     }
 
     fn parse_tail(head: &Head) -> Result<Self, ApiError> {
-        let as_of = head.get(Name::FreshetAsOf);
-        let as_of = as_of.map(|it| notation::moment("Freshet-As-Of", it));
-        Ok(Self::Tail(BatchEncoding::of(head)?, as_of.transpose()?))
+        Ok(Self::Tail(BatchEncoding::of(head)?, as_of(head)?))
+    }
+
+    fn parse_watch(head: &Head) -> Result<Self, ApiError> {
+        match BatchEncoding::of(head)? {
+            BatchEncoding::Json => Ok(Self::LiveViews(as_of(head)?)),
+            BatchEncoding::Binary { .. } => Err(BatchEncoding::not_json()),
+        }
     }
 
     /// Whether the call can renew TTLs.
     pub fn uses_streams(&self) -> bool {
-        matches!(self, Self::Batch(..) | Self::Tail(..))
+        matches!(self, Self::Batch(..) | Self::Tail(..) | Self::LiveViews(_))
     }
 
     /// If the call is refused once its body has been read, `used` gets its streams.
@@ -151,8 +167,8 @@ impl BatchCall {
                 items.retain(|item| access.may_perform(&item.name, &item.op).is_ok());
                 Vec::from_iter(used_by(&items))
             }
-            Self::Tail(encoding, _) => {
-                let follows = encoding.follows(&body.bytes).unwrap_or_default().into_iter();
+            Self::Tail(..) | Self::LiveViews(_) => {
+                let follows = self.live_parts(&body.bytes).unwrap_or_default().1.into_iter();
                 follows.map(|it| it.name).filter(|it| access.may(Right::Read, it).is_ok()).collect()
             }
             Self::Feed(..)
@@ -163,6 +179,14 @@ impl BatchCall {
         };
         context.acquire_cpu(cost::BATCH_ITEM * names.len() as u32).await;
         RefusedStreams::Many(names)
+    }
+
+    /// The views and the tails of a live call.
+    fn live_parts(&self, body: &[u8]) -> Result<(Vec<ViewQuery>, Vec<Follow>), ApiError> {
+        match self {
+            Self::Tail(encoding, _) => Ok((Vec::new(), encoding.follows(body)?)),
+            _ => json::watched(body),
+        }
     }
 
     /// Decodes the body, checks every item, and carries out the call. `memory` accounts for the
@@ -239,18 +263,33 @@ impl BatchCall {
                 let response = response(encoding.media_type(json::MEDIA_TYPE)).refused_for(refusal);
                 coding.fill(response, results, node.host()).await
             }
-            Self::Tail(encoding, as_of) => {
-                let follows = encoding.follows(&body)?;
+            Self::Tail(_, as_of) | Self::LiveViews(as_of) => {
+                let encoding = if let Self::Tail(it, _) = self { it } else { BatchEncoding::Json };
+                let (views, follows) = self.live_parts(&body)?;
+                check_each(&views, |it| match it.view().with_last {
+                    true => access.may_read_records_under(it.prefix()),
+                    false => access.may_list(it.prefix()),
+                })?;
                 check_each(&follows, |follow| access.may(Right::Read, &follow.name))?;
-                let paying = context.pay_for_items(follows.len(), false, &mut memory);
+                let count = views.len() + follows.len();
+                let paying = context.pay_for_items(count, false, &mut memory);
                 let mut note =
                     || *refused = Some(follows.iter().map(|it| it.name.clone()).collect());
                 access.while_valid(paying).await.inspect_err(|_| note())?;
-                context.reserve_tails(follows.len()).await.inspect_err(|_| note())?;
-                context.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
+                context.reserve_tails(count).await.inspect_err(|_| note())?;
+                context.acquire_cpu(cost::BATCH_ITEM * count as u32).await;
                 let now = TailBeginning::Now(node.moment());
                 let beginning = as_of.map_or(now, TailBeginning::Earlier);
-                let frames = tail::frames(follows, beginning, encoding, node, context);
+                let has_views = !views.is_empty();
+                let tails = |it| tail::frames(it, has_views, beginning, encoding, node, context);
+                let frames = if has_views {
+                    let open = |view| node.streams(context.requester()).live_view(view);
+                    let views = views.into_iter().map(open).collect::<Result<_, _>>()?;
+                    let tails = (!follows.is_empty()).then(|| tails(follows));
+                    watch::frames(views, tails, node, context)
+                } else {
+                    tails(follows)
+                };
                 let frames = frames.take_until(access.invalidated()).boxed();
                 let mut response = response(encoding.media_type(json::LINES_MEDIA_TYPE));
                 // The tail's end may close its connection, and only the head can announce that.
@@ -261,9 +300,9 @@ impl BatchCall {
                     .text(Name::FreshetAsOf, notation::write_moment(beginning.moment()))
                     .content(ResponseBody::Streaming(frames))
             }
-            Self::Feed(encoding, with_keys) => {
+            Self::Feed(encoding, extras) => {
                 let frames =
-                    feed::frames(encoding.feed(&body)?, encoding, with_keys, access, node, context);
+                    feed::frames(encoding.feed(&body)?, encoding, extras, access, node, context);
                 response(encoding.media_type(json::LINES_MEDIA_TYPE))
                     .text(Name::FreshetEra, node.era().0.to_string())
                     .content(ResponseBody::Streaming(frames.await?))
@@ -315,6 +354,10 @@ impl BatchCall {
             }
         })
     }
+}
+
+fn as_of(head: &Head) -> Result<Option<Moment>, ApiError> {
+    head.get(Name::FreshetAsOf).map(|it| notation::moment("Freshet-As-Of", it)).transpose()
 }
 
 /// The streams whose TTLs these items renew.

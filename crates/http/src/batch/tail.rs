@@ -45,9 +45,10 @@ impl TailBeginning {
     }
 }
 
-/// The response's body.
+/// The response's body. If it `shares_response` with live views, it goes on when every stream has ended.
 pub fn frames(
     follows: Vec<Follow>,
+    shares_response: bool,
     beginning: TailBeginning,
     encoding: BatchEncoding,
     node: &Node,
@@ -68,8 +69,17 @@ pub fn frames(
     let tailers = others.into_iter().map(tailer).collect();
     let (caught_up, began) = (node.tail_set(names.len()), beginning.moment());
     let gathers_until = Instant::now();
-    let response =
-        TailResponse { names, starts, tailers, caught_up, gathers_until, began, encoding, group };
+    let response = TailResponse {
+        names,
+        starts,
+        tailers,
+        caught_up,
+        gathers_until,
+        began,
+        shares_response,
+        encoding,
+        group,
+    };
     stream::unfold(response, TailResponse::next_frame).boxed()
 }
 
@@ -83,6 +93,7 @@ struct TailResponse {
     /// No frame is begun before this time.
     gathers_until: Instant,
     began: Moment,
+    shares_response: bool,
     encoding: BatchEncoding,
     group: Arc<TailGroup>,
 }
@@ -168,7 +179,10 @@ impl TailResponse {
                 biased;
                 Some(result) = due.next() => Some(result),
                 () = self.caught_up.until_ready(), if takes_updates => None,
-                else => return None,
+                else => match self.shares_response {
+                    true => std::future::pending().await,
+                    false => return None,
+                },
             };
             self.add_reads(first_read, frame);
             // Even to a full frame, or streams that are catching up could starve those that have.

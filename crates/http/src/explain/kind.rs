@@ -14,6 +14,7 @@ pub fn of(head: &Head) -> RequestKind {
         path if streams::name_in(path).is_some() => of_stream_request(head),
         "/v1/batch" => RequestKind::Batch,
         "/v1/tail" => RequestKind::Tail,
+        "/v1/watch" => RequestKind::LiveViews,
         "/v1/feed" => RequestKind::Feed,
         "/v1/feed/commit" | "/v1/feed/parked" => RequestKind::FeedCommit,
         "/v1/feed/status" => RequestKind::FeedStatus,

@@ -11,7 +11,9 @@ use freshet_core::feed::{
 use serde_json::{Value, json};
 
 use super::schemas::Schemas;
-use crate::batch::json::{self, JsonFeedLine, JsonItem, JsonRead, JsonResult, JsonTailLine};
+use crate::batch::json::{
+    self, JsonFeedLine, JsonItem, JsonRead, JsonResult, JsonTailLine, JsonWatch, JsonWatchLine,
+};
 use crate::streams::format::NumberedRecord;
 use crate::streams::view::JsonViewPage;
 
@@ -79,6 +81,7 @@ pub fn paths(schemas: &mut Schemas) -> Value {
         "/v1/erase": {"get": plan_erasure(schemas).0, "post": erase(schemas).0},
         "/v1/batch": {"post": batch(schemas).0},
         "/v1/tail": {"post": tail(schemas).0},
+        "/v1/watch": {"post": watch(schemas).0},
         "/v1/feed": {"post": feed(schemas).0},
         "/v1/feed/commit": {"post": commit_feed(schemas).0},
         "/v1/feed/status": {"post": group_status(schemas).0},
@@ -218,8 +221,20 @@ fn tail(schemas: &mut Schemas) -> Operation {
         .fails(&[408, 413, 415])
 }
 
+fn watch(schemas: &mut Schemas) -> Operation {
+    Operation::new(
+        "watch",
+        "Keep views up to date, and follow streams beside them",
+        &["Freshet-As-Of"],
+    )
+    .takes(json!({json::MEDIA_TYPE: schemas.request::<JsonWatch>()}), true)
+    .answers(200, "Lines of JSON, each as in the schema, or empty.", &["Freshet-As-Of"])
+    .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<JsonWatchLine>()}))
+    .fails(&[408, 409, 413, 415])
+}
+
 fn feed(schemas: &mut Schemas) -> Operation {
-    Operation::new("feed", "Follow every stream under a prefix", &["keys"])
+    Operation::new("feed", "Follow every stream under a prefix", &["keys", "meta"])
         .takes(json!({json::MEDIA_TYPE: schemas.request::<FeedRequest>()}), true)
         .answers(200, "Lines of JSON, each as in the schema.", &["Freshet-Era"])
         .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<JsonFeedLine>()}))

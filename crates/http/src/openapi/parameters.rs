@@ -38,6 +38,7 @@ const QUERY: &[Definition] = &[
     ("max_bytes", Limit, "The most bytes of records in the page. It has at least one record."),
     ("backwards", Flag, "Give the newest part of the range. Its records are still oldest first."),
     ("keys", Flag, "Give each record a key that outlasts a restore."),
+    ("meta", Flag, "Report changes of metadata too."),
     ("stream", Text, "The name of one stream."),
     ("prefix", Text, "What the names begin with. A token must cover all such names."),
     (

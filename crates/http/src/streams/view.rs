@@ -1,15 +1,11 @@
 //! The options that turn `GET /v1/streams` into a view, and a view's page in JSON.
 
-use std::slice;
-
 use freshet_core::StreamName;
-use freshet_core::listing::ListedStream;
-use freshet_core::stream::Meta;
-use freshet_core::view::{PageOfView, StreamInView, View};
+use freshet_core::view::{PageOfView, View};
 use schemars::JsonSchema;
 use serde::Serialize;
 
-use crate::batch::json::JsonRecordList;
+use crate::batch::json::JsonViewedStream;
 use crate::error::ApiError;
 use crate::notation;
 
@@ -51,28 +47,10 @@ pub struct JsonViewPage<'a> {
     next_after: Option<&'a StreamName>,
 }
 
-#[derive(Serialize, JsonSchema)]
-#[schemars(rename = "Listed")]
-struct JsonViewedStream<'a> {
-    #[serde(flatten)]
-    listed: &'a ListedStream,
-    /// Only with `include=meta`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    meta: Option<&'a Meta>,
-    /// Only with `include=last`: the record before `next`, unless there is none, or it is over 16 KiB.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    last: Option<JsonRecordList<'a>>,
-}
-
 impl<'a> From<&'a PageOfView> for JsonViewPage<'a> {
     fn from(page: &'a PageOfView) -> Self {
-        let stream = |StreamInView { listed, meta, last }: &'a StreamInView| {
-            let records =
-                |span| JsonRecordList::of(slice::from_ref(span), listed.content_type.is_json());
-            JsonViewedStream { listed, meta: meta.as_ref(), last: last.as_ref().map(records) }
-        };
         Self {
-            streams: page.streams.iter().map(stream).collect(),
+            streams: page.streams.iter().map(JsonViewedStream::from).collect(),
             next_after: page.next_after.as_ref(),
         }
     }

@@ -321,5 +321,7 @@ async fn nothing_is_annotated_before_an_upgrade_is_finalised() {
     {
         assert_eq!(get(node, &format!("/v1/{path}")).await.status(), 409, "{path}");
     }
+    assert_eq!(post(node, "/v1/watch", json!({"views": [{"prefix": "a/"}]})).await.status(), 409);
+    assert_eq!(post(node, "/v1/feed?meta=true", json!({})).await.status(), 409);
     assert_eq!(records_from(node, "c", "-1").await, json!([0]));
 }

@@ -27,3 +27,4 @@ mod ttl;
 mod ttl_in_outages;
 mod ttl_of_waiting_clients;
 mod turns;
+mod watches;

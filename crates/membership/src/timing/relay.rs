@@ -72,6 +72,10 @@ pub const LIST_RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub const LIST_LINK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a feed checks its polls' links, and sends again the polls that were refused.
 pub const FEED_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// About how long a live view waits before it repeats reads that were refused.
+pub const VIEW_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// After a listing, a live view makes no other for twice as long as that took, and at most for this long.
+pub const LONGEST_VIEW_LISTING_PAUSE: Duration = Duration::from_millis(500);
 /// How often a subscription's feed tries a damaged shard again. Each try spoils one poll of that shard's owner.
 pub const FEED_DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// How long pauses of a feed may keep an owner from being heard, before it is polled ahead of the others.

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, Priority, Tenant};
 use freshet_core::cluster::Command;
-use freshet_core::feed::{FeedError, FeedSigner, HistoryStatus, SeenHistory, StreamChange};
+use freshet_core::feed::{
+    FeedError, FeedKind, FeedSigner, HistoryStatus, SeenHistory, StreamChange,
+};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::Instant;
@@ -34,6 +36,7 @@ pub(super) struct PollOutcome {
 pub(super) struct PollWaiter {
     pub owner: NodeEpoch,
     pub tenant: Tenant,
+    pub kind: FeedKind,
     pub outcomes: UnboundedSender<PollOutcome>,
 }
 
@@ -115,7 +118,8 @@ impl FeedClient {
     /// Takes an owner's response to the poll with this serial. If the tenant has no memory for it, it is
     /// dropped, and the feed asks again.
     pub fn receive(&self, serial: u64, result: Result<FeedResponse, Refusal>) {
-        let Some(PollWaiter { owner, tenant, outcomes }) = self.waiters.lock().remove(&serial)
+        let Some(PollWaiter { owner, tenant, kind, outcomes }) =
+            self.waiters.lock().remove(&serial)
         else {
             return;
         };
@@ -123,9 +127,10 @@ impl FeedClient {
             let bytes = response.changes.iter().map(StreamChange::bytes).sum();
             let pool = &self.context.admission.responses;
             // A response without changes needs no room, so a feed can find its start while others are stalled.
-            let memory = match bytes {
-                0 => Some(pool.charge(tenant, 0)),
-                _ => pool.try_take(tenant, bytes, READ_AHEAD),
+            // Nor do hints, which are dealt with at once, and for which all of the node's live views wait.
+            let memory = match bytes == 0 || kind == FeedKind::Hints {
+                true => Some(pool.charge(tenant, bytes)),
+                false => pool.try_take(tenant, bytes, READ_AHEAD),
             };
             Ok((response, memory.ok_or(Refusal::Overloaded(Shortage::Memory))?))
         });

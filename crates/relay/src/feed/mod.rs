@@ -7,6 +7,7 @@ mod lags;
 mod page;
 mod reader;
 mod retries;
+mod stems;
 mod turns;
 
 pub(crate) use self::client::FeedClient;

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, ClusterVersion};
 use freshet_core::feed::{
-    FeedError, FeedPosition, FeedQuery, FeedStart, PositionInHistory, SeenHistory, Segment,
+    FeedError, FeedKind, FeedPosition, FeedQuery, FeedStart, PositionInHistory, SeenHistory,
+    Segment,
 };
 use freshet_core::stream::Refusal;
 use freshet_core::{BatchNo, HashRange, LogPosition, NodeEpoch, StreamEpoch};
@@ -20,10 +21,12 @@ use freshet_membership::timing::relay::{
 };
 use freshet_peer::admission::Requester;
 use freshet_peer::feed_cursor::{FeedCursor, FeedPoll};
+use freshet_peer::watched_stems::StemUpdate;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::client::{FeedClient, PollOutcome, PollWaiter};
 use super::page::{FeedPage, PageRest};
+use super::stems::SentStems;
 use super::turns::OwnerTurns;
 use crate::peers::PeerLink;
 
@@ -32,11 +35,17 @@ const CHUNKS_IN_FLIGHT: usize = 4;
 /// The smallest part of a chunk that a poll asks for.
 const MAX_POLLS_PER_CHUNK: usize = 64;
 
+/// The most that a poll for hints asks for. No shortage of memory refuses those.
+const MAX_HINT_BYTES: usize = 64 << 10;
+
 /// Follows the streams under a prefix. `docs/feed.md` says what it promises.
 pub struct Feed {
     client: Arc<FeedClient>,
     tenant: Tenant,
     query: FeedQuery,
+    kind: FeedKind,
+    /// Only for a feed of hints.
+    stems: Option<SentStems>,
     /// The cursors that are in no poll.
     idle: Vec<FeedCursor>,
     polls: BTreeMap<NodeEpoch, OpenPoll>,
@@ -103,6 +112,8 @@ impl Feed {
             client,
             tenant: requester.tenant,
             query,
+            kind: FeedKind::Writes,
+            stems: None,
             idle: position.segments().iter().map(cursor).collect(),
             polls: BTreeMap::new(),
             turns: OwnerTurns::default(),
@@ -141,6 +152,30 @@ impl Feed {
     pub fn waiting_out_outages(mut self) -> Self {
         self.waits_out_outages = true;
         self
+    }
+
+    /// Makes a feed that has just been opened report changes of metadata too. The cluster must have version 3.
+    pub fn with_meta(mut self) -> Self {
+        self.kind = FeedKind::WritesAndMeta;
+        self
+    }
+
+    /// Makes a feed that has just been opened give [hints](FeedKind::Hints), so far under no stem. A node must have
+    /// only one such feed, since a link has one set of stems.
+    pub(crate) fn of_hints(mut self) -> Self {
+        (self.kind, self.stems) = (FeedKind::Hints, Some(SentStems::default()));
+        self
+    }
+
+    /// Changes the stems of a feed of hints. The added ones count in every poll from the returned serial on.
+    pub(crate) fn watch(&mut self, update: StemUpdate) -> u64 {
+        let has_added = self.stems.as_mut().expect("it is a feed of hints").update(update);
+        if has_added { self.client.calls.next_serial() } else { 0 }
+    }
+
+    /// Whether a poll with a lower serial may still move a cursor.
+    pub(crate) fn has_poll_before(&self, serial: u64) -> bool {
+        self.polls.values().any(|poll| poll.serial < serial)
     }
 
     /// Waits for the next page, through any failover or overload. It fails only for damage. Dropping the
@@ -289,6 +324,7 @@ impl Feed {
         let chunk_bytes = self.client.context.config.chunk_bytes();
         let polls = (self.polls.len() + by_owner.len()).div_ceil(CHUNKS_IN_FLIGHT);
         let bytes = chunk_bytes / polls.clamp(1, MAX_POLLS_PER_CHUNK);
+        let bytes = if self.kind == FeedKind::Hints { bytes.min(MAX_HINT_BYTES) } else { bytes };
         let is_owner = |it: &NodeEpoch| by_owner.contains_key(it) || self.polls.contains_key(it);
         self.turns.update(is_owner, self.client.context.host.now());
         for (owner, cursors) in by_owner {
@@ -310,11 +346,12 @@ impl Feed {
         cursors.extend(self.abandon(owner));
         cursors.sort_by_key(|cursor| cursor.hashes.start);
         let serial = self.client.calls.next_serial();
-        let tenant = self.tenant;
-        let waiter = PollWaiter { owner, tenant, outcomes: self.sender.clone() };
+        let (tenant, kind) = (self.tenant, self.kind);
+        let waiter = PollWaiter { owner, tenant, kind, outcomes: self.sender.clone() };
         self.client.waiters.lock().insert(serial, waiter);
         let query = self.query.clone();
         let refusals = self.turns.refusals(owner);
+        self.stems.iter_mut().for_each(|stems| stems.inform(&link));
         link.send_feed_poll(FeedPoll {
             serial,
             tenant,
@@ -322,6 +359,7 @@ impl Feed {
             cursors: cursors.clone(),
             bytes,
             refusals,
+            kind,
         });
         let now = self.client.context.host.now();
         self.turns.note_poll(owner, now);

@@ -54,6 +54,7 @@ impl RetryFeed {
             spans: Vec::new(),
             era: Era::default(),
             salts: Salts::default(),
+            meta: None,
         };
         if parked.deleted {
             self.left.0.remove(0);

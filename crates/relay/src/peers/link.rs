@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_core::cluster::ClusterVersion;
+use freshet_core::feed::FeedKind;
 use freshet_core::view::View;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch, StreamName};
 use freshet_host::Instant;
@@ -14,6 +15,7 @@ use freshet_membership::timing::relay::{CHANGE_LEASE, HOLD_CALLS_AFTER_TICKS};
 use freshet_peer::KeyedUpdates;
 use freshet_peer::deadline::{OwnerClock, OwnerTime};
 use freshet_peer::send_buffer::SendBuffer;
+use freshet_peer::watched_stems::{StemUpdate, WatchedStems};
 use freshet_peer::wire::{
     Call, CallAnswer, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse, Update,
 };
@@ -91,7 +93,7 @@ pub struct PeerLink {
 }
 
 enum LinkTransport {
-    Local(Arc<dyn LocalOwner>, Caller),
+    Local(Arc<dyn LocalOwner>, Caller, WatchedStems),
     Remote(Arc<RemoteLink>),
 }
 
@@ -223,7 +225,10 @@ fn remembering_last(translate: impl Fn(Instant) -> OwnerTime) -> impl FnMut(Inst
 
 impl PeerLink {
     pub(super) fn local(owner: Arc<dyn LocalOwner>, relay: Arc<OwnRelay>) -> Arc<Self> {
-        Self::new(owner.epoch(), LinkTransport::Local(owner, Caller::Own(relay)))
+        Self::new(
+            owner.epoch(),
+            LinkTransport::Local(owner, Caller::Own(relay), WatchedStems::default()),
+        )
     }
 
     pub(super) fn remote(peer: NodeEpoch, remote: Arc<RemoteLink>) -> Arc<Self> {
@@ -244,7 +249,7 @@ impl PeerLink {
     pub fn send_calls<'a>(&self, calls: impl IntoIterator<Item = (&'a Call, Option<Instant>)>) {
         let calls = calls.into_iter();
         match &self.transport {
-            LinkTransport::Local(owner, caller) => {
+            LinkTransport::Local(owner, caller, _) => {
                 let mut translate = remembering_last(|it| OwnerTime::at(it, owner.host()));
                 let mut calls =
                     calls.map(|(call, deadline)| (call.clone(), deadline.map(&mut translate)));
@@ -256,7 +261,7 @@ impl PeerLink {
 
     pub fn send_list(&self, request: ListRequest, view: Option<View>) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.submit_list(request, view, caller),
+            LinkTransport::Local(owner, caller, _) => owner.submit_list(request, view, caller),
             LinkTransport::Remote(remote) => remote.send_request(&match view {
                 Some(view) => PeerRequest::View(request, view),
                 None => PeerRequest::List(request),
@@ -266,8 +271,20 @@ impl PeerLink {
 
     pub fn send_feed_poll(&self, poll: FeedPoll) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.submit_feed_poll(poll, caller),
-            LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::Feed(poll)),
+            LinkTransport::Local(owner, caller, stems) => {
+                owner.submit_feed_poll(poll, stems, caller)
+            }
+            LinkTransport::Remote(remote) => remote.send_request(&match poll.kind {
+                FeedKind::Writes => PeerRequest::Feed(poll),
+                kind => PeerRequest::FeedOfKind(poll, kind),
+            }),
+        }
+    }
+
+    pub fn send_stems(&self, update: StemUpdate) {
+        match &self.transport {
+            LinkTransport::Local(.., stems) => stems.apply(&update),
+            LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::Stems(update)),
         }
     }
 
@@ -281,7 +298,7 @@ impl PeerLink {
     /// Sends a [report](PeerRequest::KeptAway) for `owner`. Another node as the peer passes it on.
     pub fn report_kept_away(&self, owner: NodeEpoch, left: Duration) {
         match &self.transport {
-            LinkTransport::Local(own, _) => own.note_clients_kept_away(left),
+            LinkTransport::Local(own, ..) => own.note_clients_kept_away(left),
             LinkTransport::Remote(remote) if remote.speaks(ClusterVersion::V3) => {
                 remote.send_request(&PeerRequest::KeptAway(owner, left))
             }
@@ -299,7 +316,7 @@ impl PeerLink {
     /// The owner's durable prefix, as last heard. A call that is sent now can be logged only after it.
     pub fn durable_prefix(&self) -> BatchNo {
         match &self.transport {
-            LinkTransport::Local(owner, _) => owner.durable_prefix(),
+            LinkTransport::Local(owner, ..) => owner.durable_prefix(),
             LinkTransport::Remote(remote) => BatchNo(remote.durable_prefix.load(Relaxed)),
         }
     }
@@ -349,7 +366,7 @@ impl PeerLink {
     /// Ends the leases of all changes that have been sent so far, but for large ones. Returns whether it could,
     /// which it can only if the owner is this node's own.
     pub fn revoke_leases(&self) -> bool {
-        let LinkTransport::Local(owner, caller) = &self.transport else { return false };
+        let LinkTransport::Local(owner, caller, _) = &self.transport else { return false };
         caller.revoke_leases(OwnerTime::now(owner.host()).plus(CHANGE_LEASE))
     }
 

@@ -31,6 +31,38 @@ fn parquet_rows(file: &Path) -> Vec<(String, i64, Vec<u8>)> {
 }
 
 #[tokio::test]
+async fn an_export_has_each_streams_latest_metadata_under_its_highest_version() {
+    let (cluster, shell) = start(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let [parquet, jsonl] = ["parquet", "jsonl"].map(|it| directory.path().join(it));
+    succeeded(shell.feed("append orders/1 --create --type json", "1").await);
+    let stream =
+        freshet_client::Client::connect(cluster.state().urls()).await.unwrap().stream("orders/1");
+    let mut versions = Vec::new();
+    for (file, patch, whole) in
+        [(1, r#"{"a":1}"#, r#"{"a":1}"#), (2, r#"{"b":2}"#, r#"{"a":1,"b":2}"#)]
+    {
+        stream.as_ref().unwrap().merge_meta(patch.parse().unwrap()).await.unwrap();
+        shell.text(&format!("export orders/ --to {}", parquet.display())).await;
+        shell.text(&format!("export orders/ --format jsonl --to {}", jsonl.display())).await;
+
+        let rows = File::open(parquet.join(format!("_meta/part-00000{file}.parquet"))).unwrap();
+        let row = SerializedFileReader::new(rows).unwrap().into_iter().last().unwrap().unwrap();
+        assert_eq!([row.get_string(0).unwrap(), row.get_string(3).unwrap()], ["orders/1", whole]);
+        let lines =
+            fs::read_to_string(jsonl.join(format!("_meta/part-00000{file}.jsonl"))).unwrap();
+        let line: Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
+        assert_eq!(
+            (line["meta"].to_string(), &line["id"]),
+            (whole.into(), &json!(row.get_string(1).unwrap()))
+        );
+        versions.push((row.get_long(2).unwrap(), line["version"].as_i64().unwrap()));
+    }
+    assert!(versions[0].0 < versions[1].0 && versions[0].1 < versions[1].1, "{versions:?}");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn an_export_is_whole_at_first_and_then_has_only_what_is_new() {
     let (cluster, shell) = start(2).await;
     let directory = tempfile::tempdir().unwrap();

@@ -36,6 +36,7 @@ const CLIENT_ROUTES: &[Route] = &[
     (r#"POST /v1/batch [{"trim":{"stream":"a/t","before":1}}]"#, WRITE, 200),
     (r#"POST /v1/batch [{"delete":{"stream":"a/t"}}]"#, WRITE, 200),
     (r#"POST /v1/tail [{"stream":"a/s"}]"#, READ, 200),
+    (r#"POST /v1/watch {"views":[{"prefix":"a/"}]}"#, READ, 200),
     (r#"POST /v1/feed {"prefix":"a/"}"#, READ, 200),
     (r#"POST /v1/feed/commit {"group":"g/1","prefix":"a/","worker":"w"}"#, GROUP, 200),
     (r#"POST /v1/feed/status {"group":"a/none","prefix":"a/"}"#, READ, 404),
@@ -168,6 +169,8 @@ async fn a_batch_with_one_item_out_of_scope_does_nothing() {
     for line in [
         r#"POST /v1/batch [{"create":{"stream":"a/s"}},{"create":{"stream":"b/s"}}]"#,
         r#"POST /v1/tail [{"stream":"a/s"},{"stream":"b/s"}]"#,
+        r#"POST /v1/watch {"views":[{"prefix":"a/"},{"prefix":"b/s/"}]}"#,
+        r#"POST /v1/watch {"views":[{"prefix":"a/"}],"tails":[{"stream":"a/s"},{"stream":"b/s"}]}"#,
     ] {
         let said = node.ask(line).bearer_auth(&some).expect(403).await.text().await.unwrap();
         assert!(said.starts_with("item 1") && said.contains("b/s"), "{said}");

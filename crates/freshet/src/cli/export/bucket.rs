@@ -20,7 +20,7 @@ use freshet_storage::{Put, Store, StoreError, Tag, frame};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use super::part::{DELETIONS_FOLDER, part_number};
+use super::part::{DELETIONS_FOLDER, META_FOLDER, part_number};
 use super::state::FILE_NAME;
 use crate::store::retry;
 
@@ -143,7 +143,7 @@ impl ExportBucket {
 
     fn finished_files(&self) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        for folder in ["", DELETIONS_FOLDER].map(Path::new) {
+        for folder in ["", DELETIONS_FOLDER, META_FOLDER].map(Path::new) {
             for entry in fs::read_dir(self.directory().join(folder))? {
                 let name = entry?.file_name().to_string_lossy().into_owned();
                 if part_number(&name).is_some() {
@@ -279,6 +279,7 @@ mod tests {
     async fn save(bucket: &mut ExportBucket, number: u64, text: &str) -> Result<()> {
         let part = format!("part-{number:06}.jsonl");
         fs::create_dir_all(bucket.directory().join(DELETIONS_FOLDER))?;
+        fs::create_dir_all(bucket.directory().join(META_FOLDER))?;
         for name in [FILE_NAME, &part, &format!("{DELETIONS_FOLDER}/{part}")] {
             fs::write(bucket.directory().join(name), text)?;
         }

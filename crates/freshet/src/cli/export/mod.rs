@@ -1,7 +1,7 @@
 //! `freshet export`: the records under a prefix, as files in a directory or a bucket.
 //!
 //! It reads the change feed, and keeps its position beside the files. So the first export is whole, and
-//! each later one adds files with what has been appended and deleted since.
+//! each later one adds files with what has been appended, deleted and changed in metadata since.
 
 mod bucket;
 mod deletions;
@@ -20,15 +20,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use freshet_client::{Client, FeedEvent, FeedRequest, Info, StreamChange, StreamId};
+use freshet_client::{Client, Error, FeedEvent, FeedRequest, Info, StreamChange, StreamId};
 use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use serde_json::json;
 
 use self::bucket::{ExportBucket, MANIFEST_KEY, MAX_FILE_BYTES};
 use self::deletions::check_suspects;
 use self::inherited::Inheritance;
 use self::lookup::inspect;
-use self::part::{DELETIONS_FOLDER, FileFormat, PartSeries, highest_number};
+use self::part::{DELETIONS_FOLDER, FileFormat, META_FOLDER, PartSeries, highest_number};
 use self::state::{ExportProgress, ExportState, FILE_NAME};
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
@@ -82,7 +83,7 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
     let from = export.state.progress.position.clone();
     let request =
         FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false), limit: None };
-    let mut events = client.feed_with_warnings(request).ready_chunks(EVENTS_PER_LOOKUP);
+    let mut events = open_feed(&client, request).await.ready_chunks(EVENTS_PER_LOOKUP);
     let bar = progress("{spinner} {human_pos} records", None);
     let files_before = export.records.files;
     while let Some(events) = events.next().await {
@@ -101,6 +102,7 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
                         export.save(&client).await?;
                     }
                 }
+                FeedEvent::Meta(change) => export.meta.write_meta(&change)?,
                 FeedEvent::DeletionsForgotten => export.state.suspect_all()?,
             }
         }
@@ -116,10 +118,23 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
     flags.format.print(json!({"records": records, "files": files, "deletions": deletions}), text)
 }
 
+/// A cluster whose upgrade from 0.3.0 is not finalised has no metadata, and refuses a feed with it.
+async fn open_feed(
+    client: &Client,
+    request: FeedRequest,
+) -> BoxStream<'static, Result<FeedEvent, Error>> {
+    let mut events = client.feed_with_meta(request.clone());
+    match events.next().await {
+        Some(Err(Error::Rejected { status: 409, .. })) => client.feed_with_warnings(request),
+        first => stream::iter(first).chain(events).boxed(),
+    }
+}
+
 struct Export {
     state: ExportState,
     records: PartSeries,
     deletions: PartSeries,
+    meta: PartSeries,
     bucket: Option<ExportBucket>,
     _locked_directory: File,
 }
@@ -140,7 +155,7 @@ impl Export {
         let directory = directory.with_context(|| format!("cannot use {}", path.display()))?;
         directory.try_lock().context("wait for the other export to this directory")?;
         let state = ExportState::load(&path, &flags.prefix)?;
-        let ExportProgress { prefix, files, deletion_files, .. } = &state.progress;
+        let ExportProgress { prefix, files, deletion_files, meta_files, .. } = &state.progress;
         ensure!(
             *prefix == flags.prefix,
             "use another directory: this one has the prefix {prefix:?}"
@@ -161,7 +176,9 @@ impl Export {
             PartSeries::open(path.join(DELETIONS_FOLDER), flags.file_format, *deletion_files)?;
         // A deletion that is written twice does no harm.
         deletions.files = deletions.files.max(highest(DELETIONS_FOLDER).await?);
-        Ok(Self { state, records, deletions, bucket, _locked_directory: directory })
+        let mut meta = PartSeries::open(path.join(META_FOLDER), flags.file_format, *meta_files)?;
+        meta.files = meta.files.max(highest(META_FOLDER).await?);
+        Ok(Self { state, records, deletions, meta, bucket, _locked_directory: directory })
     }
 
     /// Looks up the streams whose changes begin beyond their exported records, as a new fork's do.
@@ -218,7 +235,8 @@ impl Export {
     fn is_full(&self, record_bytes: u64) -> Result<bool> {
         let disk_bytes = if self.bucket.is_some() { MAX_FILE_BYTES } else { u64::MAX };
         Ok(self.records.is_full(record_bytes, disk_bytes)?
-            || self.deletions.is_full(record_bytes, disk_bytes)?)
+            || self.deletions.is_full(record_bytes, disk_bytes)?
+            || self.meta.is_full(record_bytes, disk_bytes)?)
     }
 
     /// Finishes the open files, which hold all that came before the state's position.
@@ -227,11 +245,14 @@ impl Export {
         self.deletions.begin_first_deletions()?;
         self.records.finish()?;
         self.deletions.finish()?;
+        self.meta.finish()?;
         let progress = &mut self.state.progress;
         (progress.files, progress.deletion_files) = (self.records.files, self.deletions.files);
+        progress.meta_files = self.meta.files;
         self.state.save()?;
         self.records.publish()?;
         self.deletions.publish()?;
+        self.meta.publish()?;
         match &mut self.bucket {
             Some(bucket) => bucket.save().await,
             None => Ok(()),

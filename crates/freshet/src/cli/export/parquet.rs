@@ -1,9 +1,9 @@
-//! Writes records or deletions as Parquet, a row group at a time.
+//! Writes records, deletions or metadata as Parquet, a row group at a time.
 
 use std::fs::File;
 
 use anyhow::{Context, Result};
-use freshet_client::{StreamChange, StreamId, StreamName};
+use freshet_client::{MetaChange, StreamChange, StreamId, StreamName};
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
 use parquet::file::properties::WriterProperties;
@@ -27,6 +27,12 @@ const DELETION_SCHEMA: &str = "message deletion {
     required binary stream (STRING);
     required binary id (STRING);
 }";
+const META_SCHEMA: &str = "message meta {
+    required binary stream (STRING);
+    required binary id (STRING);
+    required int64 version;
+    required binary meta (STRING);
+}";
 /// The memory of the rows that are gathered for one row group.
 const ROW_GROUP_BYTES: usize = 64 << 20;
 /// The memory of a row without its record.
@@ -37,6 +43,7 @@ const ROW_BYTES: usize = 160;
 pub enum ParquetRows {
     Records,
     Deletions,
+    Meta,
 }
 
 pub struct ParquetWriter {
@@ -60,7 +67,11 @@ struct RowGroup {
 
 impl ParquetWriter {
     pub fn new(file: File, holds: ParquetRows) -> Result<Self> {
-        let schema = if holds == ParquetRows::Records { RECORD_SCHEMA } else { DELETION_SCHEMA };
+        let schema = match holds {
+            ParquetRows::Records => RECORD_SCHEMA,
+            ParquetRows::Deletions => DELETION_SCHEMA,
+            ParquetRows::Meta => META_SCHEMA,
+        };
         let properties =
             WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
         let file = SerializedFileWriter::new(
@@ -92,7 +103,16 @@ impl ParquetWriter {
         Ok(())
     }
 
-    pub fn write_deletion(&mut self, name: &StreamName, id: StreamId) -> Result<()> {
+    pub fn write_meta(&mut self, change: &MetaChange, version: u64) -> Result<()> {
+        self.write_stream(&change.name, change.id)?;
+        self.rows.numbers.push(version as i64);
+        self.rows.texts.push(change.meta.as_str().into());
+        self.rows.bytes += change.meta.as_str().len();
+        Ok(())
+    }
+
+    /// Begins a row, which is all of a deletion's.
+    pub fn write_stream(&mut self, name: &StreamName, id: StreamId) -> Result<()> {
         let rows = self.rows_with_room()?;
         rows.streams.push(name.as_str().into());
         rows.ids.push(id.to_string().into_bytes().into());
@@ -121,7 +141,10 @@ impl ParquetWriter {
         let mut group = self.file.next_row_group()?;
         write_column::<ByteArrayType>(&mut group, &rows.streams, None)?;
         write_column::<ByteArrayType>(&mut group, &rows.ids, None)?;
-        if self.holds == ParquetRows::Records {
+        if self.holds == ParquetRows::Meta {
+            write_column::<Int64Type>(&mut group, &rows.numbers, None)?;
+            write_column::<ByteArrayType>(&mut group, &rows.texts, None)?;
+        } else if self.holds == ParquetRows::Records {
             write_column::<Int64Type>(&mut group, &rows.numbers, None)?;
             write_column::<Int64Type>(&mut group, &rows.timestamps, None)?;
             write_column::<ByteArrayType>(&mut group, &rows.texts, Some(&levels(true)))?;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
-use freshet_client::{StreamChange, StreamId, StreamName};
+use freshet_client::{MetaChange, StreamChange, StreamId, StreamName};
 use serde_json::json;
 
 use super::parquet::{ParquetRows, ParquetWriter};
@@ -17,8 +17,9 @@ use crate::cli::records::write_records;
 
 /// Deletions have other columns than records, and readers of the records skip a name with an underscore.
 pub const DELETIONS_FOLDER: &str = "_deletions";
-/// What a deletion counts towards the size of its file, besides its name.
-const DELETION_BYTES: u64 = 32;
+pub const META_FOLDER: &str = "_meta";
+/// What a deletion or a change of metadata counts towards the size of its file, besides its texts.
+const NOTE_BYTES: u64 = 32;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum FileFormat {
@@ -27,7 +28,7 @@ pub enum FileFormat {
     Jsonl,
 }
 
-/// The files of one directory, which hold either records or deletions.
+/// The files of one directory, which hold records, deletions or metadata.
 pub struct PartSeries {
     directory: PathBuf,
     format: FileFormat,
@@ -73,12 +74,31 @@ impl PartSeries {
     pub fn write_deletion(&mut self, name: &StreamName, id: StreamId) -> Result<()> {
         self.rows += 1;
         let part = self.part(ParquetRows::Deletions)?;
-        part.bytes += DELETION_BYTES + name.as_str().len() as u64;
+        part.bytes += NOTE_BYTES + name.as_str().len() as u64;
         match &mut part.writer {
-            PartWriter::Parquet(writer) => writer.write_deletion(name, id),
+            PartWriter::Parquet(writer) => writer.write_stream(name, id),
             PartWriter::Jsonl(out) => {
                 Ok(writeln!(out, "{}", json!({"stream": name, "id": id.to_string()}))?)
             }
+        }
+    }
+
+    /// Each row has a higher version than all before it, in this export or an earlier one.
+    pub fn write_meta(&mut self, change: &MetaChange) -> Result<()> {
+        self.rows += 1;
+        let version = (self.files << 32) + self.rows;
+        let part = self.part(ParquetRows::Meta)?;
+        let MetaChange { name, id, meta } = change;
+        part.bytes += NOTE_BYTES + (name.as_str().len() + meta.as_str().len()) as u64;
+        match &mut part.writer {
+            PartWriter::Parquet(writer) => writer.write_meta(change, version),
+            // The metadata is written as its text, in which no number is rounded.
+            PartWriter::Jsonl(out) => Ok(writeln!(
+                out,
+                r#"{{"stream":{},"id":"{id}","version":{version},"meta":{}}}"#,
+                json!(name),
+                meta.as_str()
+            )?),
         }
     }
 

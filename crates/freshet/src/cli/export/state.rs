@@ -60,6 +60,8 @@ pub struct ExportProgress {
     pub files: u64,
     #[serde(default)]
     pub deletion_files: u64,
+    #[serde(default)]
+    pub meta_files: u64,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -225,6 +227,7 @@ mod tests {
     fn is_new(state: &ExportState, serial: u64, stored_ms: u64) -> Result<bool> {
         let (timestamp, bodies) = (Timestamp(stored_ms), Bodies::one(b"1").unwrap());
         let mut change = StreamChange {
+            meta: None,
             era: Default::default(),
             salts: Default::default(),
             name: StreamName::new("orders/1").unwrap(),

@@ -1,7 +1,7 @@
 //! Writes the lines of a change feed, as docs/feed.md describes them.
 
-use freshet_core::feed::{FeedEvent, StreamChange};
-use freshet_core::stream::Refusal;
+use freshet_core::feed::{FeedEvent, MetaChange, StreamChange};
+use freshet_core::stream::{Meta, Refusal};
 use freshet_core::{Seq, StreamName};
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -17,6 +17,10 @@ use super::response::{JsonRecordList, error, write};
 pub enum JsonFeedLine<'a> {
     Change {
         change: JsonChange<'a>,
+    },
+    /// Only with `meta=true`.
+    Metadata {
+        metadata: JsonMetaChange<'a>,
     },
     /// A feed from this position misses nothing that has not come before this line.
     Position {
@@ -49,6 +53,15 @@ pub struct JsonChange<'a> {
     added: Option<JsonAddedRecords<'a>>,
 }
 
+/// All of a stream's metadata, after one or more changes to it.
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "MetaChange")]
+pub struct JsonMetaChange<'a> {
+    stream: &'a StreamName,
+    id: String,
+    meta: &'a Meta,
+}
+
 #[derive(Serialize, JsonSchema)]
 struct JsonAddedRecords<'a> {
     first: Seq,
@@ -67,6 +80,9 @@ struct JsonAddedRecords<'a> {
 pub fn write_feed_line(event: &Result<FeedEvent, Refusal>, bytes: &mut Vec<u8>) {
     let line = match event {
         Ok(FeedEvent::Change(it)) => JsonFeedLine::Change { change: change(it, None) },
+        Ok(FeedEvent::Meta(MetaChange { name, id, meta })) => JsonFeedLine::Metadata {
+            metadata: JsonMetaChange { stream: name, id: id.to_string(), meta },
+        },
         Ok(FeedEvent::Position { position, up_to_date }) => {
             JsonFeedLine::Position { position, up_to_date: *up_to_date }
         }

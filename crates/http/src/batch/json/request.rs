@@ -189,6 +189,13 @@ fn list<'a, Given: Deserialize<'a>, T>(
 ) -> Result<Vec<T>, ApiError> {
     let Bounded(list) =
         serde_json::from_slice(crate::json_text::unmarked(body)?).map_err(ApiError::bad_request)?;
+    convert_each(list, convert)
+}
+
+pub(super) fn convert_each<Given, T>(
+    list: Vec<Given>,
+    convert: impl Fn(Given) -> Result<T, ApiError>,
+) -> Result<Vec<T>, ApiError> {
     let convert = |(index, given)| convert(given).map_err(|error| error.at_item(index));
     list.into_iter().enumerate().map(convert).collect()
 }
@@ -337,7 +344,7 @@ impl JsonProducer {
 }
 
 impl JsonRead {
-    fn follow(self) -> Result<Follow, ApiError> {
+    pub(super) fn follow(self) -> Result<Follow, ApiError> {
         Ok(Follow { from: start(self.from, self.last, self.since.as_ref())?, name: self.stream })
     }
 }

@@ -14,7 +14,7 @@ mod wal_read;
 use std::sync::Arc;
 
 use freshet_admission::{FairQueue, MemoryPermit, Patience, cost};
-use freshet_core::feed::StreamChange;
+use freshet_core::feed::{FeedKind, StreamChange};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
 use freshet_host::ThreadPool;
@@ -23,6 +23,7 @@ use freshet_membership::timing::owner::{FEED_POLL_TIMEOUT, FEED_POLL_WAIT};
 use freshet_peer::Caller;
 use freshet_peer::admission::NORMAL;
 use freshet_peer::feed_cursor::{FeedCursor, FeedPoll, FeedResponse};
+use freshet_peer::watched_stems::{StemFilter, WatchedStems};
 use freshet_peer::wire::PeerResponse;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
@@ -75,23 +76,24 @@ impl FeedServer {
         })
     }
 
-    /// Starts a poll, whose response is sent to `caller`.
-    pub fn submit(self: &Arc<Self>, poll: FeedPoll, caller: &Caller) {
+    /// Starts a poll, whose response is sent to `caller`. `stems` are those of the link that it came over.
+    pub fn submit(self: &Arc<Self>, poll: FeedPoll, stems: &WatchedStems, caller: &Caller) {
         let serial = poll.serial;
         if poll.cursors.iter().any(|cursor| cursor.hashes.last < cursor.hashes.start) {
             return caller.send(PeerResponse::Feed(serial, Err(Refusal::Unavailable)));
         }
-        let is_due =
-            self.seniority.lock().admits(poll.tenant, poll.refusals, self.context.host.now());
+        let is_due = poll.kind == FeedKind::Hints
+            || self.seniority.lock().admits(poll.tenant, poll.refusals, self.context.host.now());
         let Some(mut memory) = is_due.then(|| self.take_memory(&poll, 0)).flatten() else {
             return caller.send(PeerResponse::Feed(serial, Err(NO_MEMORY)));
         };
         let this = self.clone();
         let caller = caller.clone();
+        let stems = (poll.kind == FeedKind::Hints).then(|| stems.filter());
         self.context.host.detach(async move {
             let serving = async {
                 let behind = count_behind(&poll.cursors);
-                let result = this.wait_for_changes(poll, behind, &caller, &mut memory).await;
+                let result = this.wait_for_changes(poll, stems, behind, &caller, &mut memory).await;
                 // Changes and watermarks are true even if this node has been replaced. That there
                 // are no others is not, and a sealed node's runs vanish.
                 if result.as_ref().is_ok_and(|it| count_behind(&it.cursors) == behind) {
@@ -110,14 +112,17 @@ impl FeedServer {
     async fn wait_for_changes(
         self: &Arc<Self>,
         mut poll: FeedPoll,
+        mut stems: Option<StemFilter>,
         behind: u128,
         caller: &Caller,
         memory: &mut MemoryPermit,
     ) -> Result<FeedResponse, Refusal> {
         let NodeContext { host, admission, .. } = &*self.context;
-        let deadline = host.now() + FEED_POLL_WAIT;
+        let mut deadline = host.now() + FEED_POLL_WAIT;
         let mut response = FeedResponse::default();
         let mut sets = self.shards.subscribe();
+        let (seed, filter) = (self.context.identity.seed, stems.clone());
+        let is_wanted = move |name: &str| filter.as_ref().is_none_or(|it| it.covers(seed, name));
         loop {
             admission.scheduler.acquire_cpu(poll.tenant, Patience::Waits, cost::FEED_POLL).await;
             drop(sets.borrow_and_update());
@@ -141,13 +146,13 @@ impl FeedServer {
             if has_scanned {
                 let scanner =
                     RunScanner { context: self.context.clone(), shards: self.shards.clone() };
-                let scanning = scanner.read_pages(view.set.clone(), poll, due);
+                let scanning = scanner.read_pages(view.set.clone(), poll, is_wanted.clone(), due);
                 (poll, response.changes) = host.spawn(ThreadPool::Compute, scanning).await?;
             }
             let points = poll.cursors.iter().filter_map(|cursor| Some(cursor.wal?.next.batch));
             let batches =
                 self.wal.durable_batches(points.min().unwrap_or(self.wal.durable())).await;
-            read_wal(&self.context, &view, &batches, &mut poll, &mut response.changes);
+            read_wal(&self.context, &view, &batches, &mut poll, &is_wanted, &mut response.changes);
             poll.cursors.iter_mut().for_each(|it| it.is_up_to_date |= it.has_reached_goal());
             let end = batches.end();
             drop((view, batches, scan_permit));
@@ -178,6 +183,9 @@ impl FeedServer {
             }
             tokio::select! {
                 biased;
+                Some(()) = OptionFuture::from(stems.as_mut().map(StemFilter::until_extended)) => {
+                    deadline = host.now()
+                }
                 () = self.wal.until_in_backlog(end) => {}
                 () = sets.changed() => {}
                 () = host.sleep(deadline - host.now()) => {}
@@ -188,6 +196,10 @@ impl FeedServer {
     /// Takes the memory for a poll and `extra_bytes`, or keeps the poll's place in the queue for that.
     fn take_memory(&self, poll: &FeedPoll, extra_bytes: usize) -> Option<MemoryPermit> {
         let bytes = poll_bytes(poll) + extra_bytes;
+        // A relay has one poll for hints at a time, for a small page, and all of its live views wait for that.
+        if poll.kind == FeedKind::Hints {
+            return Some(self.server.waiting_memory.charge(poll.tenant, bytes));
+        }
         let memory = self.server.waiting_memory.try_take(poll.tenant, bytes, NORMAL);
         if memory.is_none() {
             self.seniority.lock().note_shortage(
@@ -227,9 +239,12 @@ impl FeedServer {
     }
 }
 
-/// The memory of a poll that has no changes yet.
+/// The memory of a poll that has no changes yet. One for hints is always there, and so counts as a part of its link.
 fn poll_bytes(poll: &FeedPoll) -> usize {
-    POLL_BYTES + size_of_val(&poll.cursors[..])
+    match poll.kind {
+        FeedKind::Hints => 0,
+        FeedKind::Writes | FeedKind::WritesAndMeta => POLL_BYTES + size_of_val(&poll.cursors[..]),
+    }
 }
 
 /// The number of hashes whose cursors are not up to date.

@@ -92,12 +92,13 @@ impl RunScanner {
         self,
         set: Arc<ShardSet>,
         mut poll: FeedPoll,
+        is_wanted: impl Fn(&str) -> bool + Sync,
         due: Vec<usize>,
     ) -> Result<(FeedPoll, Vec<StreamChange>), Refusal> {
         self.context.host.note(Event::FeedScanned);
         let bytes = poll.bytes / due.len();
         let read = |index: usize| {
-            let page = self.read_page(&set, &poll, &poll.cursors[index], bytes);
+            let page = self.read_page(&set, &poll, &is_wanted, &poll.cursors[index], bytes);
             async move { page.await.map(|page| (index, page)) }
         };
         let mut pages = FuturesUnordered::from_iter(due.into_iter().map(read));
@@ -122,6 +123,7 @@ impl RunScanner {
         &self,
         set: &ShardSet,
         poll: &FeedPoll,
+        is_wanted: &(dyn Fn(&str) -> bool + Sync),
         cursor: &FeedCursor,
         bytes: usize,
     ) -> Result<(Vec<StreamChange>, FeedProgress), Refusal> {
@@ -135,6 +137,8 @@ impl RunScanner {
             manifest: &shard.manifest,
             hashes: cursor.hashes,
             feed: &poll.query,
+            kind: poll.kind,
+            is_wanted,
             since: *since,
             from: &scan.next,
             cutoff: scan.stops_at_until.then_some(scan.until.time),

@@ -34,6 +34,7 @@ pub(super) fn read_wal(
     view: &FeedView,
     batches: &DurableBatches,
     poll: &mut FeedPoll,
+    is_wanted: impl Fn(&str) -> bool,
     changes: &mut Vec<StreamChange>,
 ) {
     let end = WalPoint::start_of(batches.end());
@@ -61,10 +62,11 @@ pub(super) fn read_wal(
     'batches: for (batch, entries) in batches.iter().filter(|(batch, _)| *batch >= start.batch) {
         let skipped = if batch == start.batch { start.entry } else { 0 };
         for (place, entry) in entries.enumerate().skip(skipped) {
-            if !entry.name.as_str().starts_with(&poll.query.prefix) {
+            let name = entry.name.as_str();
+            if !name.starts_with(&poll.query.prefix) || !is_wanted(name) {
                 continue;
             }
-            let Some(time) = entry.change.reported_at() else { continue };
+            let Some(time) = poll.kind.time_of(&entry.change) else { continue };
             let point = WalPoint { batch, entry: place };
             let hash = context.hash(&entry.name);
             let cursor = cursors.get(cursors.partition_point(|cursor| cursor.hashes.last < hash));
@@ -77,7 +79,7 @@ pub(super) fn read_wal(
                 stop = point;
                 break 'batches;
             }
-            let change = StreamChange::of_entry(entry, poll.query.with_records);
+            let change = StreamChange::of_entry(entry, poll.kind, poll.query.with_records);
             bytes += change.bytes();
             changes.push(change);
         }

@@ -74,7 +74,7 @@ impl CheckpointTable {
     pub fn add_entries(&mut self, entries: Vec<LoggedEntry>, large_stream_bytes: Option<usize>) {
         let changes = || entries.iter().map(|it| &it.entry.change);
         self.obsoletes = changes().any(Change::obsoletes);
-        if let Some(start) = changes().filter_map(Change::reported_at).min() {
+        if let Some(start) = changes().filter_map(Change::followed_at).min() {
             self.epoch_starts.note(self.rank.epoch, start);
         }
         let (order, ends) = sort_by_name(entries.len(), |at| entries[at].entry.name.as_str());

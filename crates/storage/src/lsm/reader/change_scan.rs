@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
-use freshet_core::feed::{FeedQuery, ScanPoint, StreamChange, Watermark};
+use freshet_core::feed::{FeedKind, FeedQuery, ScanPoint, StreamChange, Watermark};
 use freshet_core::stream::StreamHead;
 use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
@@ -26,6 +26,9 @@ pub struct ChangeQuery<'a> {
     pub manifest: &'a Manifest,
     pub hashes: HashRange,
     pub feed: &'a FeedQuery,
+    pub kind: FeedKind,
+    /// Which of the names with the feed's prefix are wanted.
+    pub is_wanted: &'a (dyn Fn(&str) -> bool + Sync),
     pub since: Watermark,
     pub from: &'a ScanPoint,
     /// The time from which records are left out, because the next scan will deliver them.
@@ -63,7 +66,8 @@ impl ChangeQuery<'_> {
         };
         let (streams, end) = self.changed_streams(run_reader, &blocks).await?;
         let size = |(name, stream): &(&StreamName, &ChangedStream)| {
-            StreamChange::FIXED_BYTES + name.as_str().len() + stream.bytes
+            let meta = self.meta_change(name, stream).map_or(0, |it| it.bytes());
+            StreamChange::FIXED_BYTES + name.as_str().len() + stream.bytes + meta
         };
         let most = if self.feed.with_records { MAX_READS } else { usize::MAX };
         let chosen = Vec::from_iter(portion(&streams, self.bytes.max(1), size).take(most));
@@ -74,13 +78,15 @@ impl ChangeQuery<'_> {
         let mut manifest = self.manifest.clone();
         let is_unchanged = |run: &Run| run.tables().iter().all(|it| it.changes.latest < since);
         manifest.runs = manifest.runs.into_iter().skip_while(is_unchanged).collect();
-        let read = |(name, stream)| self.read(run_reader, &manifest, since, name, stream);
+        let read = |&(name, stream)| self.read(run_reader, &manifest, since, name, stream);
+        let reads = try_join_all(chosen.iter().map(read)).await?;
         let mut changes = Vec::new();
-        for (change, resume_at) in try_join_all(chosen.into_iter().map(read)).await? {
+        for ((change, resume_at), (name, stream)) in reads.into_iter().zip(chosen) {
             changes.extend(change);
             if resume_at.is_some() {
                 return Ok(ChangePage { changes, next: resume_at });
             }
+            changes.extend(self.meta_change(name, stream));
         }
         Ok(ChangePage { changes, next: end.map(|key| ScanPoint { key, record: None }) })
     }
@@ -103,6 +109,9 @@ impl ChangeQuery<'_> {
                 if part != Part::Head || !is_in_page || !name.starts_with(search.prefix) {
                     continue;
                 }
+                if !(self.is_wanted)(name) {
+                    continue;
+                }
                 let head = row.value.head()?;
                 if head.changed < search.since {
                     continue;
@@ -116,8 +125,19 @@ impl ChangeQuery<'_> {
                 }
             }
         }
-        streams.retain(|_, stream| !stream.is_only_trimmed());
+        streams.retain(|name, stream| {
+            stream.has_write_or_deletion()
+                || self.kind == FeedKind::Hints
+                || self.meta_change(name, stream).is_some()
+        });
         Ok((streams, end))
+    }
+
+    /// The stream's metadata, if the feed reports that and the changed rows have it.
+    fn meta_change(&self, name: &StreamName, stream: &ChangedStream) -> Option<StreamChange> {
+        let head = Some(&stream.head).filter(|_| self.kind == FeedKind::WritesAndMeta)?;
+        let meta = head.annotations.as_ref()?.meta.clone()?;
+        Some(StreamChange::naming(name.clone(), head.id, Some(meta)))
     }
 
     /// The stream's change, and where to go on if that has only some of its records.
@@ -127,8 +147,14 @@ impl ChangeQuery<'_> {
         manifest: &Manifest,
         since: Timestamp,
         name: &StreamName,
-        ChangedStream { hash, head, first_stored, .. }: &ChangedStream,
+        stream @ ChangedStream { hash, head, first_stored, .. }: &ChangedStream,
     ) -> Result<(Option<StreamChange>, Option<ScanPoint>), ReadError> {
+        if self.kind == FeedKind::Hints {
+            return Ok((Some(StreamChange::naming(name.clone(), head.id, None)), None));
+        }
+        if !stream.has_write_or_deletion() {
+            return Ok((None, None));
+        }
         let mut change = StreamChange {
             era: Default::default(),
             salts: head.salts.clone(),
@@ -139,6 +165,7 @@ impl ChangeQuery<'_> {
             deleted: head.is_deleted(),
             is_json: head.is_json,
             spans: Vec::new(),
+            meta: None,
         };
         let resumed =
             self.from.record.filter(|&(id, _)| id == head.id && name.as_str() == self.from.key);
@@ -199,8 +226,8 @@ impl ChangedStream {
         self.head.absorb(head);
     }
 
-    fn is_only_trimmed(&self) -> bool {
+    fn has_write_or_deletion(&self) -> bool {
         let head = &self.head;
-        head.next == Seq(0) && !head.closed && !head.is_fresh_start() && !head.is_deleted()
+        head.next > Seq(0) || head.closed || head.is_fresh_start() || head.is_deleted()
     }
 }

@@ -137,6 +137,7 @@ async fn catch_up(
                 names.push(change.name);
             }
             FeedEvent::Position { position, .. } => from = position.into(),
+            FeedEvent::Meta(change) => anyhow::bail!("nobody asked for {change:?}"),
             FeedEvent::DeletionsForgotten => anyhow::bail!("deletions were forgotten"),
         }
     }
