@@ -24,6 +24,7 @@ mod sighting;
 mod succession;
 mod tails;
 mod timing;
+mod views;
 
 pub use breach::{Breach, Promise};
 pub use feeds::{FeedChange, FeedHistory};
@@ -31,6 +32,7 @@ pub use operation::{
     Append, Expiry, Mark, Micros, Operation, Reply, Request, Retention, Stamp, View,
 };
 pub use timing::{DELIVERY_LIMIT, OUTAGE_LIMIT, Timing, check_timing};
+pub use views::{SeenCopy, VersionChange, ViewDeadline, ViewHistory, WatchedView, check_views};
 
 use self::forks::{Forks, Vacancies};
 use self::operation::by_stream;

@@ -36,7 +36,7 @@ pub use tally::{Fault, Tally};
 pub use world::trace::Digest;
 
 use crate::plan::{MassFailure, Trouble};
-use crate::plan::{Plan, WrongClocks};
+use crate::plan::{Plan, Plot, WrongClocks};
 use crate::world::executor::{self, Process};
 
 /// What a seed reached, or what went wrong in it.
@@ -58,6 +58,8 @@ pub enum Suite {
     Extensions,
     /// The same as `faults`, with the one writer and the rate of batches that a small load has by default.
     OneWriter,
+    /// Storms and handoffs as in `faults`, under live views.
+    Views,
 }
 
 impl Suite {
@@ -87,6 +89,11 @@ impl Suite {
                 plan.config.writer_load = NonZero::new(40_000);
                 (plan.config.min_writers, plan.config.log_puts_follow_load) = (1, true);
                 plan
+            }
+            Self::Views => {
+                let plan = Plan::draw();
+                let plot = if plan.plot == Plot::Handoffs { Plot::Handoffs } else { Plot::Storm };
+                Plan { plot, views: 12, ..plan }
             }
             Self::Peak => peak::trouble::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
             Self::Mass => {

@@ -173,6 +173,8 @@ pub struct Plan {
     pub tailers: usize,
     /// How many change feeds are read, each by one reader or by a group.
     pub feeds: usize,
+    /// How many live views are watched.
+    pub views: usize,
     pub rest_ms: u64,
     pub record_words: u64,
 }
@@ -230,6 +232,7 @@ impl Plan {
             pins_percent: dice::pick(&[0, 20, 60]),
             occasional_percent: dice::pick(&[0, 10, 50]),
             extensions_percent: 0,
+            views: 0,
             feeds: dice::pick(&[0, 0, 1, 3]),
         }
     }

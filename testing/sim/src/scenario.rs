@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_meta::MemoryBackup;
-use futures::future::{join, join_all};
+use futures::future::{OptionFuture, join, join_all};
 
 use crate::calm::Calm;
-use crate::clients::{Clients, FeedReader, Stream, Workload};
+use crate::clients::{Clients, FeedReader, Stream, ViewClients, Workload};
 use crate::cluster::Cluster;
 use crate::plan::{Plan, Plot};
 use crate::world::executor::{self, Process, sleep};
@@ -80,6 +80,7 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
         })
     };
     let feed_readers = join_all((0..plan.feeds).map(|_| follow(workload.draw_feed_readers())));
+    let views = (plan.views > 0).then(|| ViewClients::start(workload));
     let meddler = Process::WORLD.ask(operator::meddle(workload.clone()));
     let backups = Process::WORLD.ask(backups::take_during_storm(workload.clone()));
 
@@ -114,6 +115,7 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
     if plan.plot.spares_data() {
         demands::feeds(workload, feed_readers).await?;
     }
+    OptionFuture::from(views).await.transpose()?;
     demands::read_back(workload).await?;
     if dice::percent(50) {
         tracing::info!(target: "nemesis", "every node starts afresh");

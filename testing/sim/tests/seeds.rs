@@ -32,6 +32,11 @@ fn a_cluster_with_one_writer_keeps_every_promise() {
 }
 
 #[test]
+fn no_live_view_misses_a_change_or_stays_stale() {
+    keep_every_promise(Suite::Views, 40);
+}
+
+#[test]
 fn a_cluster_at_peak_load_recovers_from_each_kind_of_trouble() {
     let total = keep_every_promise(Suite::Peak, 7);
     assert_eq!(total.quiet_loads.len(), 7);

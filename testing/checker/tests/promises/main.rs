@@ -7,3 +7,4 @@ mod lifecycle;
 mod records;
 mod script;
 mod timing;
+mod views;

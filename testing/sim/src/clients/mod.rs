@@ -9,10 +9,12 @@ mod records;
 mod stream;
 mod timestamps;
 mod transcript;
+mod views;
 mod workload;
 
 pub use calls::Clients;
 pub use feeds::FeedReader;
 pub use stream::Stream;
 pub use transcript::micros;
+pub use views::ViewClients;
 pub use workload::Workload;
