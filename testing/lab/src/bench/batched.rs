@@ -89,6 +89,10 @@ impl Measured {
         self.node_cpu.as_secs_f64() * 1e6 / self.latencies.count() as f64
     }
 
+    pub fn node_cores(&self) -> f64 {
+        self.node_cpu.div_duration_f64(self.duration)
+    }
+
     pub fn figures(&self) -> Figures {
         let records = self.latencies.count() as f64;
         figures([

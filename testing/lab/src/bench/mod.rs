@@ -9,6 +9,7 @@ mod fanout;
 mod feed;
 mod figures;
 mod large;
+mod live_views;
 mod measure;
 mod options;
 mod output;
@@ -36,7 +37,9 @@ use self::output::Output;
 use self::report::Report;
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
-use self::storage::{bulk, cold, feed_resume, idle, producers, replay, soak, sweep, warm_replay};
+use self::storage::{
+    bulk, cold, feed_resume, idle, producers, replay, soak, sweep, views, warm_replay,
+};
 pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
 use self::target_load::TargetLoadOptions;
@@ -127,6 +130,10 @@ pub enum Bench {
     },
     /// A change feed that resumes when few of very many streams have changed
     FeedResume(feed_resume::FeedResumeOptions),
+    /// A user's latest chats, the last values of many devices, and a state with snapshots: cold and warm
+    Views(views::ViewsOptions),
+    /// The load of `batched` beside idle live views, and how soon other views show changes, also through a fault
+    LiveViews(live_views::LiveViewOptions),
     /// A part of the target: chats, answers and devices among very many idle streams
     Target {
         #[command(flatten)]
@@ -207,6 +214,8 @@ impl Bench {
                 target.with(run).await
             }
             Self::FeedResume(options) => feed_resume::run(options).await,
+            Self::Views(options) => views::run(options).await,
+            Self::LiveViews(options) => live_views::run(options).await,
             Self::Scale(options) => scale::run(options).await,
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,

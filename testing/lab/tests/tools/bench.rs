@@ -88,6 +88,13 @@ fn workers_that_share_a_feed_get_every_record() {
 }
 
 #[test]
+fn live_views_show_every_change_through_a_kill_and_idle_ones_are_not_sent_again() {
+    let load = "--idle 300 --users 4 --rate 500 --streams 100 --warm-up 500ms --duration 1s";
+    let figures = ["changes_timed", "idle_responses_lost_in_fault"];
+    assert_positive(&bench(&format!("live-views {load} --json -- --threads=2")), &figures);
+}
+
+#[test]
 fn large_records_are_replayed_and_outlive_their_node() {
     let load = "--rate-mb-s 20 --streams 4 --duration 2s --cores 0 --json -- --threads=2";
     assert_positive(&bench(&format!("large {load}")), &["write_mb_per_s", "replay_mb_per_s"]);

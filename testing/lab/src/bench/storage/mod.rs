@@ -15,6 +15,7 @@ mod rig;
 mod shelf;
 pub mod soak;
 pub mod sweep;
+pub mod views;
 pub mod warm_replay;
 
 pub use self::rig::RigOptions;
