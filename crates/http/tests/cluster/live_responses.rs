@@ -113,8 +113,10 @@ fn connect(node: &Node) -> impl Duplex + 'static {
     client
 }
 
+/// It names the last deletion, or a node that a busy machine has held up would refuse it.
 async fn create(node: &Node, name: &StreamName) {
-    batch(node, json!([{ "create": { "stream": name, "content_type": "text/plain" } }])).await;
+    let create = json!({ "stream": name, "content_type": "text/plain", "last_deletion": "0.0" });
+    assert!(batch(node, json!([{ "create": create }])).await[0].get("error").is_none());
 }
 
 async fn append(node: &Node, name: &StreamName, text: String) {
@@ -280,7 +282,7 @@ async fn a_revocation_ends_no_response_cleanly_within_a_message() {
     }
 
     let records = json!([{ "subject": "", "suspended": true }]);
-    let suspension = json!({ "stream": StreamName::TENANTS, "create": true, "records": records });
+    let suspension = json!({ "stream": StreamName::TENANTS, "create": true, "records": records, "last_deletion": "0.0" });
     batch(node, json!([{ "append": suspension }])).await;
     let is_refused = async || ask(address, token, "GET", "/v1/map").await.status() == 401;
     rig.until("the suspension", is_refused).await;
