@@ -389,7 +389,7 @@ async fn a_heartbeat_and_its_reading_pass_none_of_the_versions_that_an_open_tran
     server.query(earlier).await?;
     db.identity().await?;
     drop(db);
-    let report = |number: usize| bytes(&"report ".repeat(number.min(1) * 50 + number % 2));
+    let report = |number: usize| bytes("report ".repeat(number.min(1) * 50 + number % 2));
     // A session counts its pages at the latest when it ends.
     let pages_after = async |beats: std::ops::Range<usize>| -> Result<u64> {
         let db = open(&server.url()).await?;
