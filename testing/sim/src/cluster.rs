@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_admission::{Patience, Tenant, cost};
 use freshet_core::StreamName;
@@ -201,6 +202,17 @@ impl Cluster {
             })
         };
         self.state.lock().machines.iter().filter_map(server).collect()
+    }
+
+    /// How far the cluster's time is behind. After a rebuild, that may be as far as the first node's clock is slow.
+    pub fn lag_since_rebuild(&self) -> Duration {
+        if self.plan.plot != Plot::Rebuild || !matches!(self.plan.wrong_clocks, WrongClocks::Nodes)
+        {
+            return Duration::ZERO;
+        }
+        let lag =
+            |server: &Server| (Machine::ORIGIN + executor::now()).since(server.node.host().wall());
+        self.servers().iter().map(lag).max().unwrap_or_default().min(self.plan.skew)
     }
 
     pub fn any_server(&self) -> Option<Server> {

@@ -65,8 +65,8 @@ impl Workload {
         let call = async move |clients: Clients, server, name| {
             clients.call_pinned(&server, &name, op, last_deletion).await
         };
-        let slowest_clock =
-            Timestamp(Machine::ORIGIN.0 - self.cluster.plan.clock_error().as_millis() as u64);
+        let error = self.cluster.plan.clock_error().max(self.cluster.lag_since_rebuild());
+        let slowest_clock = Timestamp(Machine::ORIGIN.0 - error.as_millis() as u64);
         let asked = slowest_clock + executor::now();
         let outcome = self.send(stream, call).await;
         if let Some(chunk) = outcome.as_ref().ok().and_then(Answer::chunk) {
