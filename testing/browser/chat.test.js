@@ -13,7 +13,7 @@ test("an answer arrives whole through a reload and through the kill of its node"
   const [url] = `${await once(server.stdout, "data")}`.match(/http\S+/);
   const { page, assertNoMishaps } = await openPage(t, { viewport: { width: 820, height: 620 } });
   const sources = new Set();
-  page.on("request", (it) => it.url().endsWith("/v1/tail") && sources.add(new URL(it.url()).port));
+  page.on("request", (it) => /\/v1\/(tail|watch)$/.test(it.url()) && sources.add(new URL(it.url()).port));
 
   const question = "Is <b>this</b> safe?";
   const whole = answerTo(question);
