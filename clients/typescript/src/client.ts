@@ -23,10 +23,18 @@ import {
   type StreamRecord,
   type StreamSettings,
 } from "./records.js";
-import { endsWorkWithItsRequest } from "./runtime.js";
+import { endsWorkWithItsRequest, hasFewConnections } from "./runtime.js";
 import { SharedTail } from "./shared-tail.js";
 import { type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
-import { latest, type LatestOptions, list, type ListOptions, type ViewedStream } from "./view.js";
+import {
+  latest,
+  type LatestOptions,
+  list,
+  type ListOptions,
+  ViewCopy,
+  type ViewedStream,
+  type WatchOptions,
+} from "./view.js";
 import {
   type BatchOptions,
   groupStatus,
@@ -132,6 +140,20 @@ export class Freshet {
   ): Promise<ViewedStream<T>[]> {
     checkOptions("latest", options);
     return latest(this.#cluster, prefix, options);
+  }
+
+  /**
+   * Yields what `latest` gives: at once, and again whenever it differs. The prefix must end in `/` or `:`.
+   * It goes on through another node when one fails.
+   */
+  watch<T = unknown>(
+    prefix: string,
+    options: WatchOptions = {},
+  ): AsyncGenerator<ViewedStream<T>[]> {
+    checkOptions("watch", options);
+    const mustShare = hasFewConnections(this.#cluster.router.route().url);
+    const shared = mustShare ? this.#sharedTail : new SharedTail(this.#cluster);
+    return shared.watch(new ViewCopy(prefix, options), options.signal);
   }
 
   /**

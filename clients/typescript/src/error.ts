@@ -12,6 +12,7 @@ export type ErrorCode =
   | "key_reused"
   | "no_retention"
   | "meta_too_large"
+  | "too_many_streams"
   | "not_finalised"
   | "stale_producer"
   | "epoch_starts_late"

@@ -19,7 +19,7 @@ export type {
   StreamSettings,
 } from "./records.js";
 export type { ReadOptions, Start, TailOptions, TailSource } from "./tail.js";
-export type { LatestOptions, ListOptions, ViewedStream } from "./view.js";
+export type { LatestOptions, ListOptions, ViewedStream, WatchOptions } from "./view.js";
 export type {
   BatchOptions,
   GroupOptions,

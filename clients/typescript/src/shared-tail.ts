@@ -3,13 +3,17 @@
 // A follower reads by itself until it has caught up, and only then joins the tail. It goes back to reading
 // whenever the tail has anything but its next records: an error, the stream's end, or more than it has room for.
 // So each follower learns its own stream's fate from its own read, and none holds up another.
+//
+// Live views can share the request too. Each new request lists them again, so only a browser that is short of
+// connections has them share one with its followers.
 
 import type { Cluster } from "./cluster.js";
-import { hasCode } from "./error.js";
+import { FreshetError, hasCode, isTransient } from "./error.js";
 import { readPages } from "./read.js";
 import { offsetAt, type Page, type StreamRecord } from "./records.js";
 import { type ReadOptions, tail } from "./tail.js";
 import { FOLLOWER_TOUCH_EVERY_MS, TAIL_REMOVAL_DELAY_MS, TAIL_REOPEN_PAUSE_MS } from "./timing.js";
+import type { ViewCopy, ViewedStream, ViewLine } from "./view.js";
 
 /** The most records that wait for one follower. */
 const MAX_WAITING_RECORDS = 1024;
@@ -27,9 +31,18 @@ interface Follower {
   wake(): void;
 }
 
+/** The reader of a live view. One that is slow gets only the latest copy. */
+interface Viewer {
+  readonly copy: ViewCopy;
+  /** Once it is set the request gives it nothing more. Without an `error`, another part of the request may be to blame. */
+  dismissal?: { error?: unknown };
+  wake(): void;
+}
+
 export class SharedTail {
   readonly #cluster: Cluster;
   readonly #followers = new Map<string, Set<Follower>>();
+  readonly #viewers = new Set<Viewer>();
   /** The request that is open, with the offset that it has reached in each of its streams. */
   #request: { offsets: Map<string, string>; abort: AbortController; isNew: boolean } | undefined;
   #removalTimer: ReturnType<typeof setTimeout> | undefined;
@@ -85,6 +98,28 @@ export class SharedTail {
     }
   }
 
+  async *watch<T>(copy: ViewCopy, signal?: AbortSignal): AsyncGenerator<ViewedStream<T>[]> {
+    const viewer: Viewer = { copy, wake() {} };
+    const wake = () => viewer.wake();
+    this.#viewers.add(viewer);
+    this.#reopenSoon();
+    signal?.addEventListener("abort", wake);
+    try {
+      for (;;) {
+        signal?.throwIfAborted();
+        const streams = copy.take<T>();
+        if (streams) yield streams;
+        else if (viewer.dismissal) break;
+        else await new Promise<void>((resolve) => (viewer.wake = resolve));
+      }
+    } finally {
+      signal?.removeEventListener("abort", wake);
+      if (this.#viewers.delete(viewer)) this.#shrink();
+    }
+    if ("error" in viewer.dismissal) throw viewer.dismissal.error;
+    yield* new SharedTail(this.#cluster).watch(copy, signal);
+  }
+
   #add(follower: Follower): void {
     // A request has each name once, so those who follow another stream of the name read again.
     const sameName = [...(this.#followers.get(follower.stream) ?? [])];
@@ -94,8 +129,11 @@ export class SharedTail {
       throw new RangeError(`a client follows at most ${MAX_STREAMS} streams; use another client`);
     }
     this.#followers.set(follower.stream, (others ?? new Set()).add(follower));
-    if (this.#isAdditionDue || this.#request?.offsets.get(follower.stream) === follower.from)
-      return;
+    if (this.#request?.offsets.get(follower.stream) !== follower.from) this.#reopenSoon();
+  }
+
+  #reopenSoon(): void {
+    if (this.#isAdditionDue) return;
     this.#isAdditionDue = true;
     // Followers that join together share the request.
     setTimeout(() => this.#isAdditionDue && !this.#request?.isNew && this.#reopen());
@@ -105,10 +143,24 @@ export class SharedTail {
     const others = this.#followers.get(follower.stream);
     if (!others?.delete(follower) || others.size > 0) return;
     this.#followers.delete(follower.stream);
-    if (this.#followers.size === 0) this.#reopen();
     // The stream must leave the request in the end, since a tailed stream does not expire.
-    else if (this.#request?.offsets.has(follower.stream)) {
-      this.#removalTimer ??= setTimeout(() => this.#reopen(), TAIL_REMOVAL_DELAY_MS);
+    if (this.#isUnused || this.#request?.offsets.has(follower.stream)) this.#shrink();
+  }
+
+  get #isUnused(): boolean {
+    return this.#followers.size + this.#viewers.size === 0;
+  }
+
+  #shrink(): void {
+    if (this.#isUnused) this.#reopen();
+    else this.#removalTimer ??= setTimeout(() => this.#reopen(), TAIL_REMOVAL_DELAY_MS);
+  }
+
+  #dismissViewers(viewers: Viewer[], dismissal: { error?: unknown }): void {
+    for (const viewer of viewers) {
+      viewer.dismissal = dismissal;
+      if (this.#viewers.delete(viewer)) this.#shrink();
+      viewer.wake();
     }
   }
 
@@ -127,7 +179,7 @@ export class SharedTail {
     this.#isAdditionDue = false;
     this.#request?.abort.abort();
     this.#request = undefined;
-    if (this.#followers.size === 0) return;
+    if (this.#isUnused) return;
 
     const offsets = new Map<string, string>();
     for (const [stream, followers] of this.#followers) {
@@ -150,8 +202,19 @@ export class SharedTail {
       offsets.delete(stream);
       if (!signal.aborted) this.#dismiss(this.#followers.get(stream));
     };
+    const viewers = [...this.#viewers];
+    const onLine = (line: ViewLine) => {
+      const viewer = viewers[line.view]!;
+      if (signal.aborted || !this.#viewers.has(viewer)) return;
+      if (line.error)
+        return this.#dismissViewers([viewer], { error: new FreshetError(line.error) });
+      viewer.copy.apply(line);
+      viewer.wake();
+    };
+    const views = { queries: viewers.map(({ copy }) => copy.query), onLine };
     try {
-      for await (const record of tail(this.#cluster, sources, { signal, onEnd }, onResponse)) {
+      const records = tail(this.#cluster, sources, { signal, onEnd }, onResponse, views);
+      for await (const record of records) {
         if (signal.aborted) return;
         offsets.set(record.stream, record.nextOffset);
         for (const follower of this.#followers.get(record.stream) ?? [])
@@ -160,7 +223,11 @@ export class SharedTail {
     } catch (error) {
       if (signal.aborted) return;
       // A renewed token may allow only some of the streams, and their reads will tell which.
-      const dismissal = hasCode(error, "forbidden") ? {} : { error };
+      // One bad view has the whole request refused, and each view's own request will tell which.
+      const isOwnError = isTransient(error) || viewers.length === 0;
+      const dismissal = isOwnError && !hasCode(error, "forbidden") ? { error } : {};
+      const isAlone = sources.length === 0 && viewers.length === 1 && this.#viewers.size === 1;
+      this.#dismissViewers([...this.#viewers], isAlone ? { error } : dismissal);
       this.#dismiss(
         [...this.#followers.values()].flatMap((it) => [...it]),
         dismissal,

@@ -5,6 +5,7 @@ import { type ErrorFields, FreshetError, isTransient, streamReplaced } from "./e
 import { decodeRecords, type Page, type Position, type StreamRecord } from "./records.js";
 import type { Backoff } from "./retry.js";
 import { ConnectionTurn } from "./turn.js";
+import type { ViewLine } from "./view.js";
 
 /** Where to begin: at most one of these. By default, at the oldest record. */
 export interface Start {
@@ -30,6 +31,12 @@ export interface TailOptions extends ReadOptions {
 
 /** A stream's name, or its name with a start of its own. */
 export type TailSource = string | ({ stream: string } & Start);
+
+/** Live views that share a tail's response. With any, the tail outlasts its streams. */
+export interface ViewsBeside {
+  queries: readonly object[];
+  onLine(line: ViewLine): void;
+}
 
 const AS_OF_HEADER = "freshet-as-of";
 
@@ -75,6 +82,7 @@ export async function* tail<T>(
   sources: readonly TailSource[],
   options: TailOptions,
   onOpen?: () => void,
+  views?: ViewsBeside,
 ): AsyncGenerator<StreamRecord<T>> {
   const { signal, onEnd } = options;
   const cursors = new Map<string, Cursor>();
@@ -83,12 +91,16 @@ export async function* tail<T>(
     const hasOwnStart = Object.values(own).some((it) => it !== undefined && it !== null);
     cursors.set(stream, new Cursor(stream, hasOwnStart ? own : options));
   }
-  if (cursors.size === 0) return;
+  const queries = views?.queries ?? [];
+  const hasEnded = () => cursors.size + queries.length === 0;
+  if (hasEnded()) return;
 
-  // The streams that the current response has had no line for.
-  let unheard = new Set<string>();
-  const isProgress = ({ stream, read, error }: TailLine) => {
-    unheard.delete(stream);
+  // The streams, and the places of the views, that the current response has had no line for.
+  let unheard = new Set<string | number>();
+  const isProgress = (line: TailLine | ViewLine) => {
+    unheard.delete("view" in line ? line.view : line.stream);
+    if ("view" in line) return unheard.size === 0;
+    const { read, error } = line;
     const isNews = read ? read.next > read.first : !isTransient(new FreshetError(error!));
     return isNews || unheard.size === 0;
   };
@@ -101,12 +113,19 @@ export async function* tail<T>(
     onOpen?.();
   };
   const request = (): NodeRequest => {
-    unheard = new Set(cursors.keys());
-    const body = JSON.stringify(Array.from(cursors.values(), (cursor) => cursor.position));
+    unheard = new Set([...cursors.keys(), ...queries.keys()]);
+    const tails = Array.from(cursors.values(), (cursor) => cursor.position);
+    const body = JSON.stringify(queries.length > 0 ? { views: queries, tails } : tails);
+    const path = queries.length > 0 ? "/v1/watch" : "/v1/tail";
     const headers = hasGivenRecords && began ? { [AS_OF_HEADER]: began } : undefined;
-    return { method: "POST", path: "/v1/tail", headers, body, signal, onResponse };
+    return { method: "POST", path, headers, body, signal, onResponse };
   };
-  for await (const { stream, read, error } of resumingLines(cluster, request, isProgress)) {
+  for await (const line of resumingLines(cluster, request, isProgress)) {
+    if ("view" in line) {
+      views!.onLine(line);
+      continue;
+    }
+    const { stream, read, error } = line;
     const cursor = cursors.get(stream);
     // The node goes on with a later stream of the name, for which the cursor has been dropped.
     if (!cursor) continue;
@@ -118,7 +137,7 @@ export async function* tail<T>(
     if (failure || read!.closed) {
       cursors.delete(stream);
       onEnd?.(stream, failure);
-      if (cursors.size === 0) return;
+      if (hasEnded()) return;
     }
   }
 }

@@ -1,7 +1,9 @@
-// `GET /v1/streams`: the streams under a prefix, by name or by their last change.
+// The streams under a prefix, by name or by their last change, and the copy of a live view.
 
 import type { Cluster } from "./cluster.js";
+import type { ErrorFields } from "./error.js";
 import type { Description, ListedStream, Meta } from "./info.js";
+import { parseExactly, stringifyExactly } from "./json.js";
 import { decodeValues, type PageRecords } from "./records.js";
 
 export interface ListOptions {
@@ -20,6 +22,10 @@ export interface LatestOptions extends ListOptions {
   limit?: number;
 }
 
+export interface WatchOptions extends LatestOptions {
+  signal?: AbortSignal;
+}
+
 export interface ViewedStream<T = unknown> extends ListedStream {
   meta?: Meta;
   /** The value of the record before `next`. */
@@ -29,6 +35,43 @@ export interface ViewedStream<T = unknown> extends ListedStream {
 interface ListPage {
   streams: (Description & { last?: PageRecords })[];
   next_after: string | null;
+}
+
+/** A line of `POST /v1/watch` that is about a view. */
+export interface ViewLine {
+  view: number;
+  whole?: boolean;
+  streams?: ListPage["streams"];
+  error?: ErrorFields;
+}
+
+/** A live view, as far as its lines have told. */
+export class ViewCopy {
+  /** The view in a request. */
+  readonly query: Omit<LatestOptions, "limit"> & { prefix: string; limit: number };
+  #streams: ListPage["streams"] | undefined;
+  #takenText: string | undefined;
+
+  constructor(prefix: string, { meta, last, depth, since, limit = 1000 }: LatestOptions) {
+    this.query = { prefix, meta, last, depth, since, limit };
+  }
+
+  apply({ whole, streams = [] }: ViewLine): void {
+    const names = new Set(streams.map(({ name }) => name));
+    const kept = whole ? [] : this.#streams!.filter(({ name }) => !names.has(name));
+    this.#streams = [...streams, ...kept]
+      .sort((one, other) => other.changed_ms! - one.changed_ms! || (one.name < other.name ? -1 : 1))
+      .slice(0, this.query.limit);
+  }
+
+  /** The streams, unless they are as they were when they were last taken. */
+  take<T>(): ViewedStream<T>[] | undefined {
+    const text = this.#streams && stringifyExactly(this.#streams);
+    if (text === this.#takenText) return undefined;
+    this.#takenText = text;
+    // The caller may change what it gets.
+    return (parseExactly(text!) as ListPage["streams"]).map(toViewed<T>);
+  }
 }
 
 /** Yields the streams in the order of their names. */

@@ -27,6 +27,43 @@ export const cases = {
     ]);
   },
 
+  async "a live view stays sorted and full through changes, a deletion and a broken response"(rig) {
+    const { connect, network, direct, prefix } = rig;
+    const call = await connect();
+    const append = (name, value, meta) => direct.append(prefix + name, [value], { create: true, meta });
+    const shows = async (...rows) => {
+      const expected = rows.map(([name, meta, last]) => [prefix + name, meta, last]);
+      assert.deepEqual(await call("watch", { prefix }), expected);
+    };
+    await shows();
+    await append("a", 1, { title: "é" });
+    await shows(["a", { title: "é" }, 1]);
+    await append("a/nested", 0);
+    await append("b", 2);
+    await shows(["b", {}, 2], ["a", { title: "é" }, 1]);
+    await append("c", 3);
+    await shows(["c", {}, 3], ["b", {}, 2]);
+    await direct.configure(`${prefix}a`, { meta: { unread: true } });
+    await shows(["a", { title: "é", unread: true }, 1], ["c", {}, 3]);
+    await direct.delete(`${prefix}a`);
+    await shows(["c", {}, 3], ["b", {}, 2]);
+
+    // The first new response brings nothing new, and the second what has changed while there was none.
+    const caughtUp = shows(["b", {}, 4], ["c", {}, 3]);
+    for (const missed of [false, true]) {
+      const planned = network.plan(prefix, async (forward) => (missed && (await append("b", 4)), forward()));
+      const [broken] = network.watches;
+      broken.destroy(new Error("lost"));
+      await until(() => planned.length === 0 && network.watches.size === 1 && !network.watches.has(broken));
+    }
+    await caughtUp;
+  },
+
+  async "a live view of a prefix without its slash is refused"({ connect, prefix }) {
+    const call = await connect();
+    await assert.rejects(call("watch", { prefix: prefix.slice(0, -1) }), { code: "invalid" });
+  },
+
   async "an append that is made together with others marks its own record as the snapshot"({ connect, stream }) {
     const call = await connect();
     await call("append", { stream, records: [0], create: true });

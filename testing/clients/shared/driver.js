@@ -6,6 +6,7 @@ import { Freshet, FreshetError } from "../../../clients/typescript/dist/index.js
 
 const clients = new Map();
 const holders = new Map();
+const views = new Map();
 /** For each stream whose `appendAll` awaits its values, what gives it those. */
 const waiting = new Map();
 
@@ -15,6 +16,8 @@ async function* givenLater(stream) {
 
 const numbers = ({ first, next }) => [first, next];
 const toPage = ({ records, more }) => ({ values: records.map((it) => it.value), more });
+const VIEW = { meta: true, last: true, depth: 1, limit: 2 };
+const toRow = ({ name, meta, last }) => [name, meta, last];
 const toItem = ({ kind, stream, records, key }) => ({ [kind]: { stream, records, key } });
 
 const commands = {
@@ -52,9 +55,11 @@ const commands = {
   mergeMeta: async (client, { stream, meta }) => void (await client.configure(stream, { meta })),
   meta: async (client, { stream }) => (await client.info(stream)).meta,
   fromSnapshot: (client, { stream }) => client.page(stream, { from: "snapshot" }).then(toPage),
-  async latest(client, { prefix }) {
-    const streams = await client.latest(prefix, { meta: true, last: true, depth: 1, limit: 2 });
-    return streams.map(({ name, meta, last }) => [name, meta, last]);
+  latest: async (client, { prefix }) => (await client.latest(prefix, VIEW)).map(toRow),
+  /** Gives the view's next copy. The first call opens it. */
+  async watch(client, { prefix }) {
+    if (!views.has(prefix)) views.set(prefix, client.watch(prefix, VIEW));
+    return (await views.get(prefix).next()).value.map(toRow);
   },
   fork: (client, { stream, source }) => client.fork(stream, { source }),
   erase: async (client, { stream }) => (await client.erase(stream)).deleted,

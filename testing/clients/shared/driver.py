@@ -18,8 +18,10 @@ NAMES = {
     "ifNext": "if_next",
     "from": "from_seq",
 }
+VIEW = {"meta": True, "last": True, "depth": 1, "limit": 2}
 clients = {}
 holders = {}
+views = {}
 # For each stream whose `append_all` awaits its values, the future of those.
 waiting = {}
 
@@ -101,8 +103,11 @@ async def perform(command, client, **fields):
             page = await call(client.page, stream, from_offset="snapshot")
             return {"values": [record.value for record in page.records], "more": page.more}
         case "latest":
-            streams = await call(client.latest, fields["prefix"], meta=True, last=True, depth=1, limit=2)
+            streams = await call(client.latest, fields["prefix"], **VIEW)
             return [[it.name, it.meta, it.last] for it in streams]
+        case "watch":
+            view = views.setdefault(fields["prefix"], client.watch(fields["prefix"], **VIEW))
+            return [[it.name, it.meta, it.last] for it in await call(next if IS_PLAIN else anext, view)]
         case "fork":
             await call(client.fork, stream, **fields)
         case "erase":

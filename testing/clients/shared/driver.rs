@@ -1,22 +1,34 @@
 //! Does the commands of `shared.test.js` with the Rust client.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_client::{
     Ack, Answer, Append, Bodies, ClaimHolder, Client, Config, Configure, ContentType, Create,
-    Error, Expiry, Item, Meta, Op, Paging, ProducerConfig, Refusal, Seq, Start, StreamName, View,
-    ViewedStream,
+    Error, Expiry, Item, Meta, Op, Paging, ProducerConfig, Refusal, Seq, Start, StreamName,
+    Timestamp, View, ViewedStream,
 };
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::sync::{Mutex, mpsc};
 
 type Outcome = Result<Value, Error>;
 type Holders = Arc<Mutex<HashMap<String, ClaimHolder>>>;
+type LiveView = BoxStream<'static, Result<Vec<ViewedStream>, Error>>;
+
+const VIEW: View = View {
+    with_meta: true,
+    with_last: true,
+    is_shallow: true,
+    is_ordered: true,
+    since: Timestamp(0),
+};
+/// By prefix.
+static VIEWS: Mutex<BTreeMap<String, LiveView>> = Mutex::const_new(BTreeMap::new());
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
@@ -69,7 +81,6 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
     let stream = || client.stream(text(&command["stream"]));
     let number = |field: &str| command[field].as_u64();
     let meta = || command.get("meta").map(|it| it.to_string().parse::<Meta>().unwrap());
-    let value = |bytes: &[u8]| serde_json::from_slice::<Value>(bytes).unwrap();
     Ok(match text(&command["command"]) {
         "append" => {
             let append = Append {
@@ -130,23 +141,11 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
             let chunk = stream()?.read(Start::Snapshot).await?;
             json!({"values": Vec::from_iter(chunk.bodies().map(value)), "more": !chunk.is_up_to_date()})
         }
-        "latest" => {
-            let view = View {
-                with_meta: true,
-                with_last: true,
-                is_shallow: true,
-                is_ordered: true,
-                ..View::default()
-            };
-            let page = client.view(text(&command["prefix"]), None, 2, view).await?;
-            let row = |it: ViewedStream| {
-                json!([
-                    it.listed.name,
-                    value(it.meta.unwrap().as_str().as_bytes()),
-                    value(&it.last.unwrap())
-                ])
-            };
-            page.streams.into_iter().map(row).collect()
+        "latest" => rows(client.view(text(&command["prefix"]), None, 2, VIEW).await?.streams),
+        "watch" => {
+            let (mut views, prefix) = (VIEWS.lock().await, text(&command["prefix"]));
+            let view = views.entry(prefix.into()).or_insert_with(|| client.watch(prefix, 2, VIEW));
+            rows(view.next().await.unwrap()?)
         }
         "fork" => {
             stream()?.fork_from(&StreamName::new(text(&command["source"]))?, None).await?;
@@ -156,6 +155,15 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
         "erasePrefix" => json!(client.erase(text(&command["prefix"]), None).await?.deleted),
         other => panic!("no command {other}"),
     })
+}
+
+fn value(bytes: &[u8]) -> Value {
+    serde_json::from_slice(bytes).unwrap()
+}
+
+fn rows(streams: Vec<ViewedStream>) -> Value {
+    let row = |it: ViewedStream| json!([it.listed.name, it.meta, value(&it.last.unwrap())]);
+    streams.into_iter().map(row).collect()
 }
 
 fn item(fields: &Value) -> Item {

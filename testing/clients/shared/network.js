@@ -3,6 +3,7 @@
 import { once } from "node:events";
 import * as http from "node:http";
 import * as http2 from "node:http2";
+import { pipeline } from "node:stream";
 import { buffer } from "node:stream/consumers";
 
 const FORWARDED = /^(authorization|content-type|prefer|freshet-|stream-)/;
@@ -32,6 +33,8 @@ export async function startNetwork(test, cluster, speaksHttp2) {
     /** A larger request gets 413, as from an ingress. */
     maxBodyBytes: Infinity,
     editMap: (map) => map,
+    /** The sockets, or the streams of HTTP/2, with an open response to `/v1/watch`. */
+    watches: new Set(),
     /** Ends these nodes' connections, and has their addresses answer 401. Returns the requests that get that. */
     async giveToStranger(nodes) {
       const heard = [];
@@ -58,7 +61,9 @@ export async function startNetwork(test, cluster, speaksHttp2) {
       const init = { method: request.method, headers, body: body.length > 0 ? body : undefined };
       const answer = await fetch(cluster.urls[node] + request.url, init);
       const kept = [...answer.headers].filter(([name]) => FORWARDED.test(name));
-      return { status: answer.status, headers: Object.fromEntries(kept), body: await buffer(answer.body ?? []) };
+      const isEndless = request.url === "/v1/watch" && answer.ok;
+      const { status } = answer;
+      return { status, headers: Object.fromEntries(kept), body: isEndless ? answer.body : await buffer(answer.body ?? []) };
     };
     const text = decodeURIComponent(request.url) + body.toString("latin1");
     network.requests.push({ node, path: request.url, text, send, hasToken });
@@ -70,7 +75,11 @@ export async function startNetwork(test, cluster, speaksHttp2) {
       for (const shard of map.shards) shard.url = network.urls[cluster.urls.indexOf(shard.url)] ?? null;
       answer.body = JSON.stringify(network.editMap(map));
     }
-    response.writeHead(answer.status, answer.headers).end(answer.body);
+    response.writeHead(answer.status, answer.headers);
+    if (!(answer.body instanceof ReadableStream)) return response.end(answer.body);
+    const carrier = request.stream ?? request.socket;
+    network.watches.add(carrier.once("close", () => network.watches.delete(carrier)));
+    pipeline(answer.body, response, () => {});
   }
 
   for (const node of cluster.urls.keys()) {

@@ -304,6 +304,15 @@ class AsyncFreshet:
         """The streams under `prefix` that have changed last, newest first. It may have 20,000."""
         return await _view.latest(self._cluster, prefix, limit, options)
 
+    def watch(
+        self, prefix: str, *, limit: int = 1000, **options: Unpack[ListOptions]
+    ) -> AsyncGenerator[Sequence[ViewedStream], None]:
+        """Yields what `latest` gives: at once, and again whenever it differs.
+
+        The prefix must end in `/` or `:`. It goes on through another node when one fails.
+        """
+        return _view.watch(self._cluster, prefix, limit, options)
+
     async def list(
         self, prefix: str = "", **options: Unpack[ListOptions]
     ) -> AsyncGenerator[ViewedStream, None]:

@@ -235,6 +235,11 @@ class Freshet:
     ) -> Sequence[ViewedStream]:
         return self._thread.run(self._client.latest(prefix, limit=limit, **options))
 
+    def watch(
+        self, prefix: str, *, limit: int = 1000, **options: Unpack[ListOptions]
+    ) -> Generator[Sequence[ViewedStream], None, None]:
+        return self._thread.iterate(self._client.watch(prefix, limit=limit, **options))
+
     def list(
         self, prefix: str = "", **options: Unpack[ListOptions]
     ) -> Generator[ViewedStream, None, None]:
