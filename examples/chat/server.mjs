@@ -23,7 +23,7 @@ const FILES = {
 for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) process.on(signal, () => process.exit());
 const cluster = new Cluster(process.argv[2]);
 await cluster.start();
-const freshet = new Freshet({ url: cluster.urls(), token: () => cluster.token("--write=chats/") });
+const freshet = new Freshet({ url: cluster.urls(), token: () => cluster.token("--read=chats/", "--write=chats/") });
 
 async function ask(stream, messages) {
   const prompt = await convertToModelMessages(messages);
@@ -32,6 +32,9 @@ async function ask(stream, messages) {
   const { response, stored } = await storeAnswer({ producer, stream, message: messages.at(-1), answer });
   // The answer goes on being written, whether or not anybody is still there to read it.
   stored.catch(console.error);
+  // The first question is the chat's title in the sidebar.
+  const title = messages[0].parts[0].text?.slice(0, 80);
+  if (messages.length === 1) freshet.configure(stream, { meta: { title } }).catch(console.error);
   return response;
 }
 
@@ -48,7 +51,7 @@ async function serve(request, response) {
     case "POST /stop":
       return response.end(await stopAnswer({ client: freshet, stream, turns: (await json(request)).turns }));
     case "GET /token":
-      return response.end(cluster.token(`--read=${stream}`));
+      return response.end(cluster.token("--read=chats/"));
     case "GET /nodes":
       return response.end(JSON.stringify(await cluster.describe(stream)));
     case "POST /pin":

@@ -116,3 +116,47 @@ test("a chat pages back and stops its model from another tab, through the kill o
   assertNoMishaps();
   other.assertNoMishaps();
 });
+
+test("two tabs agree on a chat and on the list of chats, through the kill of their node", async (t) => {
+  const env = { ...process.env, PORT: 0 };
+  const server = start(t, "node", [`${ROOT}/examples/chat/server.mjs`, program("freshet")], { env });
+  const [url] = `${await once(server.stdout, "data")}`.match(/http\S+/);
+  const tabs = await Promise.all([1, 2, 3].map(() => openPage(t, { viewport: { width: 960, height: 620 } })));
+  const [laptop, phone, other] = tabs.map(({ page }) => page);
+  const responses = new Set();
+  phone.on("request", (it) => /\/v1\/(tail|watch)$/.test(it.url()) && responses.add(it));
+  for (const end of ["requestfinished", "requestfailed"]) phone.on(end, (it) => responses.delete(it));
+  async function ask(tab, question) {
+    await tab.getByLabel("Question").fill(question);
+    await tab.getByRole("button", { name: "Send" }).click();
+    await tab.locator(".answer.unfinished", { hasText: `“${question}” I am` }).waitFor();
+  }
+  const bothShow = (selector, ...texts) =>
+    until(async () => {
+      const shown = await Promise.all([laptop, phone].map((tab) => tab.locator(selector).allTextContents()));
+      return shown.every((it) => `${it}` === `${texts}`);
+    });
+
+  await Promise.all([laptop, phone, other].map((tab) => tab.goto(url)));
+  await ask(laptop, "one");
+  await phone.getByRole("link", { name: "one" }).click();
+  await phone.locator(".answer.unfinished").waitFor();
+  await phone.getByRole("button", { name: "Stop" }).click();
+  await laptop.locator(".unfinished").waitFor({ state: "detached" });
+  const stopped = await laptop.locator(".answer").textContent();
+
+  // Both tabs read through the chat's owner, so they lose their responses too.
+  await laptop.getByText("Kill this chat's node").click();
+  await laptop.getByText("killed").waitFor();
+  await ask(other, "two");
+  await other.getByRole("button", { name: "Stop" }).click();
+  await bothShow("#chats a", "two", "one");
+  await ask(laptop, "three");
+  await phone.locator(".answer.unfinished", { hasText: "“three” I am" }).waitFor();
+  await photograph(phone, "chat-followed");
+  await until(() => responses.size === 1);
+
+  await bothShow("main p:not(.unfinished)", "one", stopped, "three", answerTo("three"));
+  await bothShow("#chats a", "one", "two");
+  for (const { assertNoMishaps } of tabs) assertNoMishaps();
+});

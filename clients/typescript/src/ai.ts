@@ -20,6 +20,7 @@ import {
   withDecisionsMade,
   withEachCallOnce,
 } from "./chat-delivery.js";
+import { ChatFollower, type FollowedChat } from "./chat-follower.js";
 import { ChatHistory } from "./chat-history.js";
 import { AnswerReader } from "./chat-reader.js";
 import {
@@ -103,6 +104,24 @@ export class FreshetChatTransport<
     state.seen.noteMessages(chat.messages);
   }
 
+  /**
+   * Like `attach`, and also keeps the chat up to date with other tabs and devices: their questions, their answers as
+   * those are written, and their edits. Returns the function that ends this. `onError` gets an error that has ended it.
+   */
+  follow(
+    chat: FollowedChat<Message>,
+    options: { onError?: (error: unknown) => void } = {},
+  ): () => void {
+    checkOptions("a transport's follow", options);
+    const { onError = console.error } = options;
+    this.attach(chat);
+    const ending = new AbortController();
+    const [stream, state] = [this.#streamOf(chat.id), this.#stateOf(chat.id)];
+    const follower = new ChatFollower(this.#client, stream, state, chat, ending.signal);
+    follower.run().catch((error) => ending.signal.aborted || onError(error));
+    return () => ending.abort();
+  }
+
   /** All of a chat's messages so far. If the last answer is unfinished, `resumeStream` brings it. */
   async loadMessages(chatId: string): Promise<Message[]> {
     return (await this.loadPage(chatId, { size: Infinity })).messages;
@@ -117,7 +136,10 @@ export class FreshetChatTransport<
     const history = new ChatHistory<Message>(this.#client, this.#streamOf(chatId));
     const load = async (given: ReadonlySet<string>): Promise<ChatPage<Message>> => {
       const { messages, hasOlder, turns } = await history.messagesBefore(given, size);
-      if (given.size === 0) chat.reset(turns.at(-1));
+      if (given.size === 0) {
+        chat.reset(turns.at(-1));
+        chat.hasAllMessages = false;
+      } else if (chat.hasAllMessages) return { messages: [] };
       chat.noteLoaded(messages, turns);
       const ids = messages.map(({ id }) => id);
       if (!hasOlder) return { messages };
@@ -192,14 +214,19 @@ export class FreshetChatTransport<
     if (!page) throw new Error("Call transport.attach(chat) before the chat resumes.");
     // Two readers of an answer would overwrite each other's copies, and both would post its continuation.
     // So a resumption waits for the page's own requests, also for any that begins meanwhile.
-    for (;;) {
-      const { reading } = chat;
-      await reading;
-      const history = new ChatHistory<Message>(this.#client, stream);
-      const newest = chat.unread ? undefined : await history.newestTurn();
-      if (chat.reading !== reading) continue;
-      if (newest && !chat.unread) chat.adopt(newest, page.messages);
-      return chat.unread ? this.#answerStream(chat, stream, chat.unread, page).chunks : null;
+    chat.resumptions++;
+    try {
+      for (;;) {
+        const { reading } = chat;
+        await reading;
+        const history = new ChatHistory<Message>(this.#client, stream);
+        const newest = chat.unread ? undefined : await history.newestTurn();
+        if (chat.reading !== reading) continue;
+        if (newest && !chat.unread) chat.adopt(newest, page.messages);
+        return chat.unread ? this.#answerStream(chat, stream, chat.unread, page).chunks : null;
+      }
+    } finally {
+      chat.resumptions--;
     }
   }
 

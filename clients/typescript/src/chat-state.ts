@@ -47,6 +47,10 @@ export class ChatState<Message extends UIMessage> {
   stopping: Promise<unknown> | undefined;
   /** Settles once the last message has been posted, and the page no longer reads its answer. */
   reading: Promise<unknown> | undefined;
+  /** How many of the SDK's resumptions are still looking for their turn. */
+  resumptions = 0;
+  /** Whether a follower has given the page the chat from its start, so that the pages before its load are out of date. */
+  hasAllMessages = false;
   /** The calls of the page's messages as the chat is known to have them, by message ID. */
   readonly #storedCalls = new Map<string, Call[]>();
   /** The messages whose requests have not succeeded, oldest first. The chat may have them or not. */
@@ -61,6 +65,10 @@ export class ChatState<Message extends UIMessage> {
     this.#storedCalls.clear();
     this.#unconfirmed = [];
     this.seen = new SeenHistory();
+  }
+
+  get hasUnsentQuestion(): boolean {
+    return this.#unconfirmed.some((it) => !it.repeats && !continuedBy(it));
   }
 
   noteLoaded(messages: Message[], turns: Turn<Message>[]): void {

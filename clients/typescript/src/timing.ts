@@ -65,6 +65,10 @@ export const TAIL_REMOVAL_DELAY_MS = 1000;
 export const HIDDEN_TAB_TURN_MS = 1000;
 /** How often a follower that works through a backlog uses its stream. It is half of the shortest TTL. */
 export const FOLLOWER_TOUCH_EVERY_MS = 500;
+/** How often a page that follows a chat looks whether it has ended its own turn. */
+export const BUSY_PAGE_LOOK_MS = 50;
+/** The pause before a page looks for a chat again that it could not follow, such as one without a first message. */
+export const CHAT_FOLLOW_RETRY_MS = 2000;
 /** How often a running timer reads the clock. */
 const TICK_MS = 500;
 /** A longer time between two readings of the clock shows that the program was not running. */

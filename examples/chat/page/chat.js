@@ -1,4 +1,4 @@
-// The page keeps nothing but the chat's name, in its address. All that it shows is the stream.
+// The page keeps nothing but the chat's name, in its address. All that it shows is in streams.
 
 import { Freshet } from "freshet-client";
 import { FreshetChatTransport } from "freshet-client/ai";
@@ -33,6 +33,17 @@ function showMessages() {
   document.querySelector("#older").hidden = !oldestPage.older;
 }
 
+async function showChats() {
+  const link = ({ name, meta }) => {
+    const chatLink = element("a", name === stream ? "current" : "", meta.title ?? "…");
+    return Object.assign(chatLink, { href: `#${name.slice("chats/".length)}` });
+  };
+  // The depth leaves out the streams of answers' tokens, which lie under their chats.
+  for await (const chats of client.watch("chats/", { meta: true, depth: 1, limit: 50 })) {
+    document.querySelector("#chats").replaceChildren(...chats.map(link));
+  }
+}
+
 async function showNodes() {
   const nodes = await (await fetch(`${stream}/nodes`)).json();
   const chip = ({ up, owns }, index) => {
@@ -58,8 +69,9 @@ const client = new Freshet({ url, token });
 const transport = new FreshetChatTransport({ client, api: `${stream}/ask`, stopApi: `${stream}/stop` });
 let oldestPage = await transport.loadPage(id, { size: PAGE_MESSAGES });
 const chat = new PlainChat({ id, transport, messages: oldestPage.messages, onChange: showMessages });
-transport.attach(chat);
+transport.follow(chat);
 showMessages();
+showChats();
 chat.resumeStream();
 
 form.addEventListener("submit", (event) => {
