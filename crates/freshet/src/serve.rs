@@ -26,7 +26,7 @@ pub fn run(flags: ServeFlags, release: &'static str) -> anyhow::Result<()> {
     let _traces = TraceExport::from_environment()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(flags.threads())
-        .thread_name("live")
+        .thread_name(freshet_host::REQUEST_THREAD_NAME)
         .enable_all()
         .build()?;
     // No task that is still running holds acknowledged data, so none is waited for.

@@ -25,6 +25,7 @@ pub use network::{Connection, Duplex, Network, Tcp};
 pub use newcomers::Newcomers;
 pub use parallel::map_in_parallel;
 pub use real::RealMachine;
+pub use sleeper::REQUEST_THREAD_NAME;
 pub use task::Task;
 /// Lets the other tasks that are ready run first. Outside tokio, as in a simulation, it only wakes
 /// its own task again.

@@ -45,7 +45,8 @@ pub struct WakeUps {
 impl WakeUps {
     /// The mean delay of the wake-ups since an `earlier` reading, if there were any.
     pub fn mean_delay_since(self, earlier: Self) -> Option<Duration> {
-        (self.delay - earlier.delay).checked_div((self.count - earlier.count) as u32)
+        let count = self.count.checked_sub(earlier.count)?;
+        self.delay.checked_sub(earlier.delay)?.checked_div(count as u32)
     }
 }
 

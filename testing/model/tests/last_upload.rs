@@ -104,8 +104,12 @@ impl Model for Design {
     }
 }
 
-const WHOLE: Design =
-    Design { has_key_for_each_attempt: true, proves_blank: true, needs_blank: true, reads_back: true };
+const WHOLE: Design = Design {
+    has_key_for_each_attempt: true,
+    proves_blank: true,
+    needs_blank: true,
+    reads_back: true,
+};
 
 #[test]
 fn a_run_in_a_proved_blank_needs_no_listing_of_its_own() {

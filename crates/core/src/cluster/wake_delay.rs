@@ -1,8 +1,8 @@
 //! The measure of how well a machine runs: how late a sleeping thread wakes.
 //!
 //! A host that withholds its cores delays each of the dozens of wake-ups on an append's way. The node's threads
-//! need not look busy for that, and a standby has no appends of its own to time. A sleeper shows the delay on both. The
-//! scheduler prefers a thread that has slept, so the node's own load adds little. `journal/late-machines.md` has the
+//! need not look busy for that, and a standby has no appends of its own to time. A sleeper shows the delay on both, and the
+//! node's own load adds little to it. `journal/late-machines.md` has the
 //! measurements.
 
 use std::collections::BTreeSet;
