@@ -18,6 +18,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [No LIST in a failover](marks-off-the-failover.md): progress markers are listed only when the database may have been restored.
 - [Next owners](next-owners.md): why no node keeps warm for another, or follows its WAL.
 - [Slow nodes](slow-nodes.md): a node that is much busier than its peers dismisses clients and waives weight.
+- [A shorter move](a-shorter-move.md): the last run's key is proved while the shard is open, and why the baton is still not built.
 - [Late machines](late-machines.md): how late a sleeping thread wakes decides which machines are writers.
 - [Serving before the checkpoint](serving-before-the-checkpoint.md): a recovery commits only a WAL's end, and new owners serve from runs in memory.
 - [Recovering a long log](recovery-memory.md): recoveries share one memory budget, and replay a range of batches at a time.

@@ -19,6 +19,7 @@ mod object_ids;
 pub mod pack_sweep;
 pub mod sorted_notes;
 mod store;
+mod tag;
 pub mod time_setting;
 pub mod timing;
 pub mod upload_proof;
@@ -26,14 +27,14 @@ pub mod verify;
 pub mod wal;
 
 pub use held_checkpoint::HeldCheckpoint;
-pub use object_ids::{EpochLiveness, ObjectIdAllocator, ObjectIdLease};
+pub use object_ids::{Blank, EpochLiveness, ObjectIdAllocator, ObjectIdLease};
 pub use store::backend::ObjectStoreBackend;
 pub use store::contract;
 pub use store::directory::DirectoryStore;
 pub use store::interface::{
-    ListedObject, ListedPage, Put, Space, Store, StoreError, Tag, Tagged, VersionCursor,
-    VersionSearch,
+    ListedObject, ListedPage, Put, Space, Store, StoreError, Tagged, VersionCursor, VersionSearch,
 };
 pub use store::retrying::{
     ListingPages, LogCapacity, ReadError, RetryingStore, StorePriority, Unreadable,
 };
+pub use tag::Tag;

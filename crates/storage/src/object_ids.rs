@@ -5,8 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_core::{BatchNo, NodeEpoch, ObjectId};
+use freshet_host::Instant;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+
+use crate::Tag;
 
 /// Shows that a node epoch has not been recovered, or that a rebuild has not been overtaken.
 pub trait EpochLiveness: Send + Sync {
@@ -38,6 +41,16 @@ pub struct ObjectIdLease {
     start: u64,
     /// The key and the size of each object that has been uploaded, and not read back.
     unconfirmed: Mutex<Vec<(String, u64)>>,
+    /// A blank that has been written ahead, for the next upload of a run.
+    blank: Mutex<Option<Blank>>,
+}
+
+/// An empty object, which an upload replaces. Only one PUT has been sent to its key, so only one bucket has it.
+pub struct Blank {
+    pub key: String,
+    pub(crate) object: ObjectId,
+    pub(crate) tag: Tag,
+    pub(crate) written: Instant,
 }
 
 impl ObjectIdAllocator {
@@ -93,7 +106,8 @@ impl ObjectIdAllocator {
         let start = state.next;
         state.next += 1;
         state.leases.insert(start);
-        Arc::new(ObjectIdLease { object_ids: self.clone(), start, unconfirmed: Mutex::default() })
+        let (unconfirmed, blank) = Default::default();
+        Arc::new(ObjectIdLease { object_ids: self.clone(), start, unconfirmed, blank })
     }
 
     /// A serial above that of every object allocated so far.
@@ -126,6 +140,16 @@ impl ObjectIdLease {
 
     pub(crate) fn liveness(&self) -> Option<&dyn EpochLiveness> {
         self.object_ids.liveness.as_deref()
+    }
+
+    /// Has the next upload of a run try this `blank` first, which must have been written under this lease.
+    pub fn offer_blank(&self, blank: Blank) {
+        *self.blank.lock() = Some(blank);
+    }
+
+    /// Takes the offered blank, if it is still there and `suits`.
+    pub fn take_blank(&self, suits: impl FnOnce(&Blank) -> bool) -> Option<Blank> {
+        self.blank.lock().take_if(|blank| suits(blank))
     }
 
     pub(crate) fn note_stored(&self, key: String, bytes: u64) {

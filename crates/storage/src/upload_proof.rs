@@ -107,13 +107,6 @@ impl CommittedObjects {
     }
 }
 
-/// Makes a listing like that of a proof of runs, for the caller to time.
-pub async fn trial_listing(bucket: &RetryingStore) {
-    if !bucket.is_local() {
-        bucket.list_one_page(keys::RUNS, keys::RUNS).await;
-    }
-}
-
 /// What one node has learnt from its proofs.
 #[derive(Default)]
 pub struct UploadProofs {

@@ -25,7 +25,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::mpsc;
 
 use crate::clocked_store::ClockedStore;
-use crate::faults::Faults;
+use crate::faults::{Faults, Hold};
 use crate::log_stores::LogStores;
 use crate::seeded::SeededMachine;
 use crate::split_network::Split;
@@ -320,6 +320,17 @@ pub fn name(number: usize) -> StreamName {
 pub async fn plan_shard(node: &Node, shard_of: &StreamName, plan: Plan) {
     let change = node.map().shard_of(node.seed().hash(shard_of)).plan_change(Some(plan));
     node.propose(Command::ChangePlans(vec![change])).await.unwrap();
+}
+
+/// Plans a move, and returns once the shard is closed and the upload of its last run is held.
+pub async fn hold_last_upload(faults: &Faults, new_owner: &Node, name: &StreamName) -> Hold {
+    let proof = faults.hold("list runs/");
+    plan_shard(new_owner, name, Plan::Move(new_owner.epoch().unwrap())).await;
+    proof.caught(1).await;
+    let upload = faults.hold("put runs/");
+    drop(proof);
+    upload.caught(1).await;
+    upload
 }
 
 pub async fn create(node: &Node, name: &StreamName) {

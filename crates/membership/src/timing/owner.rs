@@ -152,14 +152,9 @@ pub const UPLOAD_PROOF_PATIENCE: Duration = Duration::from_millis(500);
 pub const REPLAY_PROOF_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a replay's runs stay in memory after their commit, for the calls that were decided before it.
 pub const HELD_RUNS_LINGER: Duration = Duration::from_secs(2);
-/// A handoff closes its shards only after a listing has come within this time.
-pub const HANDOFF_TRIAL_TIMEOUT: Duration = Duration::from_millis(2500);
-/// How much longer than usual closed shards wait for the proof of their last checkpoint. After that, their
-/// owner ends its epoch.
+/// A handoff closes its shards only after a proof has come within this time. If their last checkpoint needs another, they wait
+/// so much longer than usual for it. After that, their owner ends its epoch.
 pub const HANDOFF_PROOF_TIMEOUT: Duration = Duration::from_secs(5);
-
-// A node's first proof may take two listings in a row.
-const _: () = assert!(2 * HANDOFF_TRIAL_TIMEOUT.as_millis() <= HANDOFF_PROOF_TIMEOUT.as_millis());
 
 // An average that is inherited from the last owner is reported at once.
 const _: () = assert!(SHARD_LOAD_MIN_SAMPLE.as_millis() <= SHARD_LOAD_AVERAGE_WINDOW.as_millis());

@@ -11,7 +11,8 @@ use freshet_node::{Fatal, Mismatch, Node};
 use freshet_rig::backups::Vault;
 use freshet_rig::faults::{Faults, Hold};
 use freshet_rig::{
-    Rig, append, create, is_behind, name_at, owns, plan_shard, read_all, soon, stamped,
+    Rig, append, create, hold_last_upload, is_behind, name_at, owns, plan_shard, read_all, soon,
+    stamped,
 };
 use freshet_storage::{ObjectStoreBackend, Store};
 
@@ -505,6 +506,52 @@ async fn a_move_whose_listing_turns_slow_loses_no_stray_checkpoint_and_takes_und
     drop(upload);
     append(&new_owner, &name, 1, "held").await;
     assert_eq!(read_all(&new_owner, &name).await.unwrap(), ["paid", "held"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_shard_waits_for_one_put_and_no_listing() {
+    let rig = without_checkpoints();
+    let ((owner, faults), new_owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let (name, epoch) = (write_a_record(&owner).await, owner.epoch());
+    let upload = hold_last_upload(&faults, &new_owner, &name).await;
+    let _others = (faults.hold("list"), faults.hold("get claims/"));
+    let puts = faults.calls("put runs/").len();
+    drop(upload);
+    soon(append(&new_owner, &name, 1, "held")).await;
+    assert!(owns(&new_owner, &name) && owner.epoch() == epoch);
+    assert_eq!(faults.calls("put runs/").len(), puts);
+    assert_eq!(read_all(&new_owner, &name).await.unwrap(), ["paid", "held"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_whose_last_run_strays_from_its_proved_blank_loses_nothing_though_listings_hang() {
+    let rig = without_checkpoints();
+    let ((owner, faults), new_owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let name = write_a_record(&owner).await;
+    let upload = hold_last_upload(&faults, &new_owner, &name).await;
+    faults.divert("runs/", empty_store());
+    let _listings = faults.hold("list");
+    drop(upload);
+    append(&new_owner, &name, 1, "held").await;
+    assert!(owns(&new_owner, &name));
+    assert_eq!(read_all(&new_owner, &name).await.unwrap(), ["paid", "held"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_stays_open_if_the_database_fails_while_its_move_is_prepared() {
+    let rig = without_checkpoints();
+    let ((owner, faults), new_owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let name = write_a_record(&owner).await;
+    let proof = faults.hold("list runs/");
+    plan_shard(&new_owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
+    proof.caught(1).await;
+    let outage = faults.hold("sql");
+    drop(proof);
+    rig.host.sleep(Duration::from_millis(500)).await;
+    let appended = append(&owner, &name, 1, "open");
+    assert!(rig.host.timeout(Duration::from_millis(400), appended).await.is_some());
+    drop(outage);
+    rig.until("the move", async || owns(&new_owner, &name)).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -74,7 +74,7 @@ impl CheckpointPipeline {
             let keeps_room = self.is_over_limit();
             self.uncommitted_bytes.push_back(input.bytes);
             let write = async move {
-                let mut written = checkpointer.write(input).await;
+                let mut written = checkpointer.write(input, None).await;
                 written.keeps_room = keeps_room;
                 written
             };

@@ -43,6 +43,13 @@ pub struct Checkpointer {
 
 type LateProof = Shared<Task<bool>>;
 
+/// A blank that is known to be in the cluster's bucket, and the lease to which it has been offered. A run that replaces it
+/// has reached that bucket too, and so needs no proof of its own. `testing/model/tests/last_upload.rs` checks that.
+pub(super) struct ProvedBlank {
+    key: String,
+    lease: Arc<ObjectIdLease>,
+}
+
 /// A checkpoint that is in the bucket, and has yet to be installed.
 pub(super) struct WrittenCheckpoint {
     input: CheckpointInput,
@@ -131,30 +138,50 @@ impl Checkpointer {
     pub(super) async fn last_input_reaching(&self, end: BatchNo) -> CheckpointInput {
         let mut input = self.next_input();
         while input.end < end {
-            self.checkpoint(input, None).await;
+            self.checkpoint(input).await;
             input = self.next_input();
         }
         input
     }
 
-    /// Writes a checkpoint of `input`, and commits it atomically with `command`.
-    pub(super) async fn checkpoint(
-        &self,
-        input: CheckpointInput,
-        command: Option<Command>,
-    ) -> LogPosition {
-        let installed = self.install(self.write(input).await);
-        self.commit(vec![installed], command).await
+    /// Writes a checkpoint of `input`, and commits it.
+    pub(super) async fn checkpoint(&self, input: CheckpointInput) {
+        let installed = self.install(self.write(input, None).await);
+        self.commit(vec![installed], None).await;
     }
 
-    pub(super) async fn write(&self, input: CheckpointInput) -> WrittenCheckpoint {
+    /// Prepares the upload of a handoff's last checkpoint. `None` means that the proof has failed or is late, as
+    /// that of the checkpoint itself would be.
+    pub(super) async fn prove_blank(&self) -> Option<ProvedBlank> {
+        let (context, priority) = (&self.context, StorePriority::Recovery);
+        let lease = self.committer.object_ids.lease();
+        let blank = context.bucket.with_priority(priority).put_run_blank(&lease).await;
+        let key = blank.key.clone();
+        let proof = start_proof(context, &self.shards, vec![key.clone()], priority);
+        if context.host.timeout(HANDOFF_PROOF_TIMEOUT, proof).await != Some(true) {
+            self.gc.add_keys([key]);
+            context.bucket_check.check().await;
+            return None;
+        }
+        lease.offer_blank(blank);
+        Some(ProvedBlank { key, lease })
+    }
+
+    pub(super) async fn write(
+        &self,
+        input: CheckpointInput,
+        blank: Option<ProvedBlank>,
+    ) -> WrittenCheckpoint {
         let Self { context, committer, .. } = self;
         assert!(input.end <= self.wal.durable(), "a checkpoint may hold only durable batches");
         // A recovery can make up for a missing renewal only while the write is in the WAL.
         self.wal.until_renewed(input.end).await;
         let shards: Vec<_> =
             self.shards.current().shards.iter().map(|it| it.as_shard(committer.epoch)).collect();
-        let lease = committer.object_ids.lease();
+        let (mut proved, lease) = match blank {
+            Some(ProvedBlank { key, lease }) => (Some(key), lease),
+            None => (None, committer.object_ids.lease()),
+        };
         lease.note_checkpoint(input.end);
         let is_handoff = self.shards.current().shards.iter().any(|it| it.is_closing);
         // One listing proves all runs, but each stream object may need a listing and a cold read of its own.
@@ -170,8 +197,21 @@ impl Checkpointer {
         let priority = if is_handoff { StorePriority::Recovery } else { StorePriority::Checkpoint };
         let write = || checkpoint.write_as(priority, &context.bucket, &lease, input.parts.clone());
         let (written, late_proof) = loop {
-            let written = context.bucket_check.check_during(write()).await;
-            let mut proof = start_proof(context, &self.shards, &lease, priority);
+            let written = match proved.take() {
+                None => context.bucket_check.check_during(write()).await,
+                Some(key) => {
+                    let written = write().await;
+                    if lease.unconfirmed_keys().iter().any(|it| *it != key) {
+                        context.bucket_check.check().await;
+                    } else if context.bucket.find_missing_upload(&lease).await.is_none() {
+                        break (written, None);
+                    } else {
+                        continue;
+                    }
+                    written
+                }
+            };
+            let mut proof = start_proof(context, &self.shards, lease.unconfirmed_keys(), priority);
             let in_time = context.host.timeout(UPLOAD_PROOF_PATIENCE, &mut proof);
             match join(context.bucket_check.has_uploads(&lease), in_time).await {
                 (true, Some(true)) => break (written, None),
@@ -184,6 +224,9 @@ impl Checkpointer {
                 _ => context.host.sleep(UPLOAD_PROOF_PATIENCE).await,
             }
         };
+        if let Some(unused) = lease.take_blank(|_| true) {
+            self.gc.add_keys([unused.key]);
+        }
         let tables = written.expect("a shard is released only with all of its entries");
         WrittenCheckpoint { input, tables, keeps_room: false, late_proof, lease }
     }

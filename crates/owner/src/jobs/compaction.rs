@@ -223,7 +223,8 @@ impl CompactionJob<'_> {
             let manifest = current.manifest.with(&inputs, output.clone());
             current.recent_reads.warm(&context.run_reader, &manifest).await;
         }
-        let proof = start_proof(context, self.shards, &lease, StorePriority::Compaction);
+        let proof =
+            start_proof(context, self.shards, lease.unconfirmed_keys(), StorePriority::Compaction);
         context.bucket_check.check().await;
         // The next owner of a shard sweeps the objects of the last, so a move can fail either step.
         let has_uploads = context.bucket_check.has_uploads(&lease).await && proof.await;

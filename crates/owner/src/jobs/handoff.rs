@@ -10,11 +10,9 @@ use freshet_core::stream::TailState;
 use freshet_host::Event;
 use freshet_membership::context::NodeContext;
 use freshet_membership::new_owners;
-use freshet_membership::timing::owner::{COMMIT_GRACE_AFTER, HANDOFF_TRIAL_TIMEOUT};
-use freshet_meta::Commit;
-use freshet_storage::StorePriority;
+use freshet_membership::timing::owner::{COMMIT_GRACE_AFTER, UPLOAD_PROOF_PATIENCE};
+use freshet_meta::{Commit, Wanted};
 use freshet_storage::lsm::Manifest;
-use freshet_storage::upload_proof::trial_listing;
 
 use super::checkpoint_pipeline::CheckpointPipeline;
 use super::checkpointer::Checkpointer;
@@ -159,7 +157,7 @@ impl Handoff {
     }
 
     /// Closes the shards, and releases them with a checkpoint that reaches past their last entries. That
-    /// checkpoint must be proved by a listing, so while listings are slow the shards stay, and stay open.
+    /// checkpoint's key is proved by a listing beforehand, so while listings are slow the shards stay, and stay open.
     async fn release(
         &self,
         pipeline: &mut CheckpointPipeline,
@@ -167,13 +165,24 @@ impl Handoff {
         new_owners: Vec<NewOwner>,
     ) {
         let Self { context, wal, committer, server, gc, checkpointer, .. } = self;
-        let needs_proof = !pipeline.is_empty() || wal.backlog().is_some();
-        if needs_proof && !pipeline.run_during(self.are_listings_quick()).await {
-            return;
+        let mut blank = None;
+        if !pipeline.is_empty() || wal.backlog().is_some() {
+            blank = pipeline.run_during(checkpointer.prove_blank()).await;
+            if blank.is_none() {
+                tracing::warn!(
+                    "a handoff is put off, since the store's listings are slow or lack an upload"
+                );
+                return pipeline.run_during(context.host.sleep(UPLOAD_PROOF_PATIENCE)).await;
+            }
         }
+        // Closed shards would wait for a database that has failed meanwhile. Each step from here on takes no time, or ends in a commit.
+        pipeline
+            .run_during(context.metadata.snapshot(&Wanted::Objects(committer.epoch, Vec::new())))
+            .await;
         pipeline.flush().await;
         self.commit_graces(&shards).await;
         self.shrink_backlog().await;
+        let closed_at = context.host.now();
         server.change_shards(|set| {
             for &id in &shards {
                 let shard = set.get_mut(id);
@@ -188,7 +197,9 @@ impl Handoff {
         gc.set_shared_below(u64::MAX);
         let command =
             Command::Release { node: committer.epoch, shards: shards.clone(), new_owners };
-        let position = checkpointer.checkpoint(input, Some(command)).await;
+        let last = checkpointer.install(checkpointer.write(input, blank).await);
+        let position = checkpointer.commit(vec![last], Some(command)).await;
+        let closed = context.host.now() - closed_at;
         gc.set_shared_below(committer.object_ids.ceiling());
         context.map_watcher.refresh_soon();
         server.streams.drop_closed_shards(&self.shards.current());
@@ -202,17 +213,7 @@ impl Handoff {
                 set.marked_outages.add(released.range(), released.outage_log.lock().as_slice());
             }
         });
-        tracing::info!(shards = shards.len(), "released shards");
-    }
-
-    async fn are_listings_quick(&self) -> bool {
-        let bucket = self.context.bucket.with_priority(StorePriority::Recovery);
-        let trial = self.context.host.timeout(HANDOFF_TRIAL_TIMEOUT, trial_listing(&bucket));
-        let is_quick = trial.await.is_some();
-        if !is_quick {
-            tracing::warn!("a handoff is put off, since the store's listings are slow");
-        }
-        is_quick
+        tracing::info!(shards = shards.len(), ?closed, "released shards");
     }
 
     /// Checkpoints the backlog while the shards are still open, like the pre-copy rounds of a live
@@ -223,7 +224,7 @@ impl Handoff {
         while let Some((_, bytes)) = self.wal.backlog().filter(|(_, it)| worth_a_round.contains(it))
         {
             let input = self.checkpointer.last_input_reaching(self.wal.backlog_end()).await;
-            self.checkpointer.checkpoint(input, None).await;
+            self.checkpointer.checkpoint(input).await;
             worth_a_round.end = bytes / 2;
         }
     }

@@ -75,7 +75,7 @@ pub(super) async fn repair_runs(
         let write = context.host.spawn(ThreadPool::Compute, write);
         // The lease is held until the commit, so that the new objects are not swept before then.
         let (add, lease) = context.bucket_check.check_during(write).await?;
-        let proof = start_proof(context, owned, &lease, StorePriority::Recovery);
+        let proof = start_proof(context, owned, lease.unconfirmed_keys(), StorePriority::Recovery);
         if context.bucket_check.has_uploads(&lease).await && proof.await {
             committer.lock().await.commit(Commit { remove, add, ..Commit::default() }).await;
             return Ok(());

@@ -39,7 +39,7 @@ pub(super) async fn upload_and_read_back<F: Future>(
 ) -> (F::Output, Task<bool>) {
     loop {
         let uploaded = context.bucket_check.check_during(upload()).await;
-        let proof = start_proof(context, shards, lease, priority);
+        let proof = start_proof(context, shards, lease.unconfirmed_keys(), priority);
         if context.bucket_check.has_uploads(lease).await {
             return (uploaded, proof);
         }
@@ -47,11 +47,11 @@ pub(super) async fn upload_and_read_back<F: Future>(
     }
 }
 
-/// Starts to prove that the objects uploaded under `lease` are in the cluster's bucket.
+/// Starts to prove that the objects with the keys `uploads` are in the cluster's bucket.
 pub(super) fn start_proof(
     context: &Arc<NodeContext>,
     shards: &OwnedShards,
-    lease: &ObjectIdLease,
+    uploads: Vec<String>,
     priority: StorePriority,
 ) -> Task<bool> {
     let committed = CommittedObjects {
@@ -65,7 +65,7 @@ pub(super) fn start_proof(
             .map(|it| it.manifest.clone())
             .collect(),
     };
-    let (own, uploads) = (context.clone(), lease.unconfirmed_keys());
+    let own = context.clone();
     context.host.spawn(ThreadPool::Compute, async move {
         own.bucket_check.prove(&own.bucket.with_priority(priority), Some(&committed), uploads).await
     })

@@ -7,6 +7,8 @@
 //! 2. It *then* checks that its epoch is live. So the blank is older than the epoch's recovery, and every purge that
 //!    does not wait for this node finds the blank and deletes it.
 //! 3. It replaces the blank, with `If-Match`. That fails once the blank is deleted.
+//!
+//! An upload that clients wait for can have its first two steps [done ahead](RetryingStore::put_run_blank).
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -14,15 +16,24 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshet_core::ObjectId;
-use freshet_host::Instant;
 
 use super::RetryingStore;
 use super::write::{bytes_of, put_of};
-use crate::{ObjectIdLease, Put, Store, StoreError, Tag, timing};
+use crate::{Blank, EpochLiveness, ObjectIdLease, Put, Store, StoreError, Tag, keys, timing};
 
 /// After so many failed or overdue attempts, the first key is given up, since it may lie in a slow partition. Each later
 /// key gets twice as many, so that an upload to a store that is slow throughout ends too.
 const ATTEMPTS_AT_FIRST_KEY: u32 = 3;
+
+fn next_key(
+    lease: &ObjectIdLease,
+    tried: &mut Vec<ObjectId>,
+    key_of: impl Fn(ObjectId) -> String,
+) -> (ObjectId, String) {
+    let object = lease.allocate();
+    tried.push(object);
+    (object, key_of(object))
+}
 
 impl RetryingStore {
     /// Stores `body` as a new object, and returns its ID. No abandoned attempt can land later, whole or torn, on top of
@@ -36,20 +47,18 @@ impl RetryingStore {
         if self.skips_uploads {
             return lease.allocate();
         }
-        let mut tried = Vec::new();
-        let mut new_key = || {
-            let object = lease.allocate();
-            tried.push(object);
-            (object, key_of(object))
-        };
+        let mut offered = lease.take_blank(|blank| blank.key == key_of(blank.object));
+        let mut tried = Vec::from_iter(offered.as_ref().map(|blank| blank.object));
+        let mut new_key = || next_key(lease, &mut tried, &key_of);
         let mut attempts = ATTEMPTS_AT_FIRST_KEY;
         let stored = loop {
             let (object, is_stored) = match lease.liveness() {
                 Some(liveness) => {
-                    let (object, blank) = self.put_new(&mut new_key, &[], Put::IfAbsent).await;
-                    let blank = (blank, self.host.now());
-                    liveness.confirm().await;
-                    (object, self.fill_blank(&key_of(object), blank, body, attempts).await)
+                    let blank = match offered.take() {
+                        Some(blank) => blank,
+                        None => self.put_blank(&mut new_key, &key_of, liveness).await,
+                    };
+                    (blank.object, self.fill_blank(&blank, body, attempts).await)
                 }
                 // No cluster runs among backups, nor in a bucket that a restore has yet to fill.
                 None => (self.put_new(&mut new_key, body, Put::Overwrite).await.0, true),
@@ -62,12 +71,44 @@ impl RetryingStore {
 
         lease.note_stored(key_of(stored), bytes_of(body));
 
-        let unused = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
+        self.delete_unused(tried, stored, key_of);
+        stored
+    }
+
+    /// Writes a blank for a run, to be [offered](ObjectIdLease::offer_blank) to a later upload under a node's `lease`.
+    pub async fn put_run_blank(&self, lease: &ObjectIdLease) -> Blank {
+        let liveness = lease.liveness().expect("a node's uploads all have blanks");
+        let mut tried = Vec::new();
+        let new_key = || next_key(lease, &mut tried, keys::run_object);
+        let blank = self.put_blank(new_key, keys::run_object, liveness).await;
+        self.delete_unused(tried, blank.object, keys::run_object);
+        blank
+    }
+
+    /// The first two steps of an upload.
+    async fn put_blank(
+        &self,
+        new_key: impl FnMut() -> (ObjectId, String),
+        key_of: impl Fn(ObjectId) -> String,
+        liveness: &dyn EpochLiveness,
+    ) -> Blank {
+        let (object, tag) = self.put_new(new_key, &[], Put::IfAbsent).await;
+        let blank = Blank { key: key_of(object), object, tag, written: self.host.now() };
+        liveness.confirm().await;
+        blank
+    }
+
+    fn delete_unused(
+        &self,
+        tried: Vec<ObjectId>,
+        used: ObjectId,
+        key_of: impl Fn(ObjectId) -> String,
+    ) {
+        let unused = Vec::from_iter(tried.into_iter().filter(|&it| it != used).map(key_of));
         if !unused.is_empty() {
             let this = self.clone();
             self.host.detach(async move { this.delete(&unused).await });
         }
-        stored
     }
 
     /// Writes an object, with a key of its own for each attempt.
@@ -84,20 +125,15 @@ impl RetryingStore {
         self.retry_forever("a new object", put_of(body), call).await
     }
 
-    /// Returns whether it is known to have replaced the `blank`, which was `written` at that time.
+    /// Returns whether it is known to have replaced the `blank`.
     ///
     /// Some stores take only one write a second for a key. So a throttled attempt within that second is kept from the
     /// congestion controller, which would slow all uploads down, and makes uploads wait for their keys instead.
-    async fn fill_blank(
-        &self,
-        key: &str,
-        (blank, written): (Tag, Instant),
-        body: &[Bytes],
-        attempts: u32,
-    ) -> bool {
-        let rested = written + timing::KEY_WRITE_INTERVAL;
+    async fn fill_blank(&self, blank: &Blank, body: &[Bytes], attempts: u32) -> bool {
+        let rested = blank.written + timing::KEY_WRITE_INTERVAL;
         let call = |store: Arc<dyn Store>| {
-            let (key, body, mode) = (key.to_owned(), body.to_vec(), Put::IfMatch(blank.clone()));
+            let (key, body, mode) =
+                (blank.key.clone(), body.to_vec(), Put::IfMatch(blank.tag.clone()));
             let host = self.host.clone();
             async move {
                 let is_early = host.now() < rested;
