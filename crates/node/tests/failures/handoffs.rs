@@ -5,7 +5,9 @@ use std::time::Duration;
 use freshet_core::cluster::Plan;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Settings, Start};
 use freshet_host::Event;
-use freshet_rig::{Rig, append, create, name, name_at, owns, plan_shard, read_all, soon, stamped};
+use freshet_rig::{
+    Rig, append, create, hold_last_upload, name, name_at, owns, plan_shard, read_all, soon, stamped,
+};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -156,9 +158,8 @@ async fn a_shard_that_is_being_released_serves_no_read_that_would_be_logged_or_s
         .unwrap();
     create(&owner, &plain).await;
 
-    let (upload, release) = (faults.hold("put runs/"), faults.hold_answers("sql commit command"));
-    plan_shard(&owner, &plain, Plan::Move(new_owner.epoch().unwrap())).await;
-    upload.caught(1).await;
+    let release = faults.hold_answers("sql commit command");
+    let upload = hold_last_upload(&faults, &new_owner, &plain).await;
     let mut tail = owner.tail(expiring, Start::Oldest);
     assert!(rig.host.timeout(Duration::from_secs(1), tail.next()).await.is_none());
     // The old owner's relay must not hear of the release either.
