@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `port` | Accepts connections, dismisses them, and shuts down |
 //! | `pace` | Runs a door as a task, and decides when its next turn begins |
+//! | `gathering` | For how long requests may gather for a turn |
 //! | `turn` | One turn |
 //! | `door` | All that can happen to a `connection` and a `request` |
 //! | `ready` | The order in which connections are read |
@@ -21,6 +22,7 @@ mod backlog;
 mod connection;
 mod door;
 pub mod framing;
+mod gathering;
 mod handle;
 mod mailbox;
 mod pace;

@@ -3,20 +3,23 @@
 //! | The door | Its next turn begins |
 //! |---|---|
 //! | Has work left, or its turn was as long as a tick | When the thread's other tasks have run, such as the WAL's writer and the links |
+//! | Lets slow writes [gather](crate::gathering) | When an answer or an order comes, or else after a few milliseconds. No socket wakes it. |
 //! | Is busy | At the next tick of the runtime's timer, in about a millisecond. Nothing wakes it before. |
-//! | Is neither | As soon as a socket, an order, an answer or a timer is ready |
+//! | Is none of these | As soon as a socket, an order, an answer or a timer is ready |
 //!
 //! A tick gathers many requests for each system call, submission and wake-up.
 
 use std::future::poll_fn;
 use std::task::Poll;
+use std::time::Duration;
 
 use freshet_host::{Host, Instant, yield_now};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select};
 
 use crate::Application;
-use crate::timing::{BUSY_WINDOW, LONG_TURN, UNTIL_NEXT_TICK};
+use crate::mailbox::Mailbox;
+use crate::timing::{BUSY_WINDOW, LONG_TURN, TICK, UNTIL_NEXT_TICK};
 use crate::turn::Turns;
 
 /// The requests and pieces of responses in one [`BUSY_WINDOW`] from which a door is busy.
@@ -40,11 +43,16 @@ pub(crate) async fn run(mut turns: Turns<impl Application>) {
         }
         let is_busy =
             meter.count(work, turns.door.now()) && turns.door.open_requests() >= BUSY_OPEN_REQUESTS;
-        if is_busy {
+        let gathering = turns.door.gathering.gathering_time(began);
+        if is_busy || gathering.is_some() {
             sockets = None;
         }
         if turns.door.has_work_left() || is_busy && host.now() - began >= LONG_TURN {
             yield_now().await;
+            continue;
+        }
+        if let Some(time) = gathering {
+            gather(&mailbox, began, time).await;
             continue;
         }
         if let Some(poller) = turns.door.poller().filter(|_| !is_busy && sockets.is_none()) {
@@ -75,6 +83,23 @@ pub(crate) async fn run(mut turns: Turns<impl Application>) {
         if !has_slept {
             yield_now().await;
         }
+    }
+}
+
+/// Lets requests gather until `time` after the last turn `began`. An answer or an order ends that, but not within a tick.
+async fn gather(mailbox: &Mailbox, began: Instant, time: Duration) {
+    let host = &mailbox.admission.host;
+    let was_rung = mailbox.is_rung();
+    if !was_rung {
+        // The runtime's timer fires up to a tick late.
+        let left = (began + time - host.now()).saturating_sub(TICK).max(UNTIL_NEXT_TICK);
+        select(poll_fn(|context| mailbox.poll_rung(context)), host.sleep(left)).await;
+        mailbox.stop_listening();
+    }
+    if host.now() - began < TICK {
+        host.sleep(UNTIL_NEXT_TICK).await;
+    } else if was_rung {
+        yield_now().await;
     }
 }
 

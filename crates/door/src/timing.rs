@@ -12,6 +12,17 @@ pub const BUSY_WINDOW: Duration = Duration::from_millis(8);
 /// The sleep until a tick. The runtime rounds it up to its timer's next millisecond.
 pub const UNTIL_NEXT_TICK: Duration = Duration::from_micros(1);
 
+/// The time over which a door counts its writes, to tell for how long they may [gather](crate::gathering). It spans a
+/// few batches of a WAL, since their answers come in bursts.
+pub const GATHERING_WINDOW: Duration = Duration::from_millis(200);
+
+/// The shortest and the longest time for which requests gather. A shorter one would be no more than a tick.
+pub const LEAST_GATHERING: Duration = Duration::from_micros(1500);
+pub const MOST_GATHERING: Duration = Duration::from_millis(4);
+
+/// The interval of the runtime's timer. No turn of a gathering door follows another sooner.
+pub const TICK: Duration = Duration::from_millis(1);
+
 /// How often the `Date` header is made anew.
 pub const RENEW_DATE_EVERY: Duration = Duration::from_millis(100);
 

@@ -279,6 +279,9 @@ impl Door {
                     count < buffer.len() && connection.socket.reports_after_short_read();
                 connection.is_readable = !is_drained || connection.has_hung_up;
                 (connection.has_spoken, connection.last_read) = (true, self.now);
+                if !connection.blocked.is_empty() || connection.framing.is_handshaking() {
+                    self.gathering.note_conversation(self.now);
+                }
                 let ConnectionPhase::Lingering(discarded) = connection.phase else {
                     return Some(count);
                 };

@@ -23,6 +23,7 @@ pub use self::upload::PREPAID_BYTES;
 use crate::backlog::Backlogs;
 use crate::connection::DoorConnection;
 use crate::framing::{self, Date, Head, ResetReason};
+use crate::gathering::GatheringMeter;
 use crate::mailbox::{Mailbox, Order};
 use crate::ready::ReadyConnections;
 use crate::request::{DoorRequest, Stage, UploadState};
@@ -65,6 +66,7 @@ pub struct Door {
     pub(crate) read_cost: u32,
     /// The requests and the pieces of responses in this turn.
     pub(crate) work: u32,
+    pub(crate) gathering: GatheringMeter,
     pub(crate) is_hurried: bool,
     is_shutting_down: bool,
 }
@@ -176,6 +178,7 @@ impl Door {
             has_new_handler: false,
             read_cost: 0,
             work: 0,
+            gathering: GatheringMeter::default(),
             is_hurried: false,
             is_shutting_down: false,
         }

@@ -111,6 +111,11 @@ impl Door {
         self.end_upload(request.index);
         let open = &self.requests[request.index()];
         let connection = &mut self.connections[open.connection as usize];
+        match (&open.stage, open.arrival.declared_bytes) {
+            (Stage::Handler(_), Some(0)) => self.gathering.note_conversation(self.now),
+            (_, Some(0)) => {}
+            _ => self.gathering.note_write(self.now - open.arrival.received_at),
+        }
         // Only a response can announce the close of such a connection, so it makes room before others must evict it.
         if !open.arrival.is_multiplexed
             && (!self
@@ -156,6 +161,7 @@ impl Door {
     }
 
     fn charge_unsent(&mut self, request: RequestId, bytes: usize, queued_bytes: usize) {
+        self.gathering.note_conversation(self.now);
         let pool = &self.mailbox.admission.responses;
         if let Some(unsent) = &mut self.requests[request.index()].unsent {
             unsent.memory.grow(pool, bytes);

@@ -25,6 +25,8 @@ use crate::{Body, BodyError, EvictableMemory, RequestId};
 
 /// The largest body that needs no charge of its own.
 pub const PREPAID_BYTES: usize = 1 << 10;
+/// The client of a larger body may be waiting for a window, so its door does not let requests [gather](crate::gathering).
+const CONVERSING_BYTES: usize = 32 << 10;
 /// The memory that a body of undeclared length takes first. If it outgrows that, it takes as much as its limit.
 const GUESSED_BYTES: usize = 256 << 10;
 
@@ -94,6 +96,9 @@ impl Door {
         if !bytes.is_empty() {
             let partial = upload.partial.get_or_insert_default();
             partial.bytes.extend_from_slice(bytes);
+            if partial.bytes.len() > CONVERSING_BYTES {
+                self.gathering.note_conversation(self.now);
+            }
             if partial.memory.as_ref().is_some_and(|it| it.note_moved(bytes.len(), self.now)) {
                 self.connections[open.connection as usize].last_used = self.now;
             }
