@@ -5,6 +5,7 @@
 //! So the same node code runs in a deterministic simulation, as in FoundationDB and TigerBeetle.
 
 mod backoff;
+mod consolidation;
 mod event;
 mod host;
 mod machine;

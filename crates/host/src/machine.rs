@@ -64,7 +64,7 @@ pub enum ThreadPool {
     Requests,
     /// The WAL's writer and acknowledger, and pieces of work that a task [shares out](crate::map_in_parallel) and waits
     /// for. Each takes about a millisecond, and must queue neither behind a checkpoint nor behind requests. A node with one
-    /// thread for requests uses that one.
+    /// thread for requests uses that one, and so does a node whose load is light.
     Helpers,
     /// Long computations that something is waiting for, such as checkpoints and recoveries.
     Compute,

@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::consolidation::Consolidator;
 use crate::{Instant, Machine, ThreadPool, WakeUps, sleeper};
 
 thread_local! {
@@ -35,6 +36,8 @@ pub struct RealMachine {
     helpers: Handle,
     compute: Handle,
     background: Handle,
+    /// For the tasks of the requests and of the helpers. `None` if those have only one thread.
+    consolidator: Option<Arc<Consolidator>>,
     wake_ups: Arc<Mutex<WakeUps>>,
 }
 
@@ -52,6 +55,7 @@ impl RealMachine {
             compute: requests.clone(),
             background: requests.clone(),
             requests,
+            consolidator: None,
             wake_ups: Arc::default(),
         }
     }
@@ -65,7 +69,13 @@ impl RealMachine {
             Handle::current()
         };
         let background = pool("background", threads, 10)?;
+        let consolidator = (threads > 1).then(|| {
+            let (consolidator, requests) = (Consolidator::new(), Handle::current());
+            tokio::spawn(consolidator.clone().run(move || busy_time_of(&requests)));
+            consolidator
+        });
         Ok(Self {
+            consolidator,
             control: prompt_pool("control", ThreadPool::Control, 1)?,
             store: prompt_pool("store", ThreadPool::Store, threads.div_ceil(2))?,
             helpers,
@@ -80,6 +90,12 @@ impl RealMachine {
 
 fn time_of_day() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// For how long the runtime's threads have had work, in sum.
+fn busy_time_of(runtime: &Handle) -> Duration {
+    let metrics = runtime.metrics();
+    (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
 }
 
 /// Leaks the runtime, so that its threads last as long as the process.
@@ -146,10 +162,7 @@ impl Machine for RealMachine {
         if self.wall_start.is_some() {
             return Duration::ZERO;
         }
-        let metrics = self.requests.metrics();
-        let threads = metrics.num_workers();
-        let total: Duration = (0..threads).map(|it| metrics.worker_total_busy_duration(it)).sum();
-        total / threads as u32
+        busy_time_of(&self.requests) / self.requests.metrics().num_workers() as u32
     }
 
     fn wake_ups(&self) -> WakeUps {
@@ -167,13 +180,17 @@ impl Machine for RealMachine {
     }
 
     fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
-        match pool {
-            ThreadPool::Control => self.control.spawn(task),
-            ThreadPool::Store => self.store.spawn(task),
-            ThreadPool::Requests => self.requests.spawn(task),
-            ThreadPool::Helpers => self.helpers.spawn(task),
-            ThreadPool::Compute => self.compute.spawn(task),
-            ThreadPool::Background => self.background.spawn(task),
+        let (runtime, consolidator) = match pool {
+            ThreadPool::Control => (&self.control, None),
+            ThreadPool::Store => (&self.store, None),
+            ThreadPool::Requests => (&self.requests, self.consolidator.as_ref()),
+            ThreadPool::Helpers => (&self.helpers, self.consolidator.as_ref()),
+            ThreadPool::Compute => (&self.compute, None),
+            ThreadPool::Background => (&self.background, None),
+        };
+        match consolidator {
+            Some(consolidator) => runtime.spawn(consolidator.own_task(task)),
+            None => runtime.spawn(task),
         };
     }
 

@@ -21,3 +21,12 @@ pub const LONGEST_COUNTED_WAKE_DELAY: Duration = Duration::from_millis(30);
 const _: () = assert!(
     MAX_BACKOFF.as_millis() * 3 / 2 < freshet_core::timing::STORE_STALL_TIMEOUT.as_millis()
 );
+
+/// The time over which the [runner](crate::consolidation) measures its load. A surge is spread within half of it.
+pub const LIGHT_LOAD_WINDOW: Duration = Duration::from_millis(100);
+
+/// Once the runner has worked for this long without a break, the tasks that are woken go to other threads.
+pub const LONGEST_SHARED_RUN: Duration = Duration::from_millis(3);
+
+/// For how long the load must have been light before the runner takes the tasks back.
+pub const STAY_SPREAD_FOR: Duration = Duration::from_millis(500);
