@@ -17,7 +17,6 @@ pub mod metadata;
 pub mod new_owners;
 pub mod outage_log;
 pub mod pause_detector;
-pub mod prefetch;
 pub mod quarantine;
 pub mod receive_memory;
 pub mod refusals;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use freshet_admission::{Admission, Tenant};
-use freshet_host::Instant;
+use freshet_host::{Instant, prefetch};
 use rustls::ServerConfig;
 use slab::Slab;
 
@@ -99,6 +99,23 @@ impl Door {
     /// Whether the request is still to be answered, and its client is there.
     pub fn is_open(&self, request: RequestId) -> bool {
         self.find(request).is_some_and(|it| it.is_open())
+    }
+
+    /// Starts to fetch the request into the processor's cache.
+    pub fn prefetch(&self, request: RequestId) {
+        self.requests.get(request.index()).into_iter().for_each(prefetch);
+    }
+
+    /// Fetches what the connection knows of a request that has been [prefetched](Self::prefetch). Called for many requests
+    /// in a row, it lets the processor overlap their trips to memory.
+    pub fn prefetch_stream(&self, request: RequestId) {
+        if let Some(open) = self.find(request).filter(|it| it.is_open()) {
+            let connection = &self.connections[open.connection as usize];
+            connection.framing.prefetch(open.stream);
+            if !open.is_live {
+                connection.requests.get(&open.stream).into_iter().for_each(prefetch);
+            }
+        }
     }
 
     /// Names the tenant that pays for the request's bodies.

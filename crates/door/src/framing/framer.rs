@@ -270,6 +270,13 @@ impl Framer {
         }
     }
 
+    /// Starts to fetch the state of a request into the processor's cache.
+    pub fn prefetch(&self, id: WireId) {
+        if let Protocol::Http2(http2) = &self.protocol {
+            http2.prefetch(id);
+        }
+    }
+
     /// Whether the response has [queued bytes](Self::queued_bytes). The caller should then send no more.
     pub fn is_blocked(&self, id: WireId) -> bool {
         self.queued_bytes(id) > 0

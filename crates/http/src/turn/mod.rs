@@ -29,11 +29,12 @@ use freshet_admission::Tenant;
 use freshet_door::{Body, BodyError, Door, Notice, RequestId};
 use freshet_node::{AnswerInbox, AnsweredCall, Node, Timeline};
 
+use self::port_queue::Ticket;
 pub use self::port_queue::{COST_PER_TURN, PortQueue, QueuedCount};
 use self::readers::TokenEnds;
 pub use self::request::NewRequest;
 use self::request::{RequestWork, Wait};
-use self::table::RequestTable;
+use self::table::{REQUESTS_PER_FETCH, RequestTable};
 use crate::streams::{ChangeRequest, LiveRead};
 
 /// One door's requests of these kinds.
@@ -110,7 +111,13 @@ impl TurnWork {
     fn take_answers(&mut self, door: &mut Door, context: &Context<'_>) {
         let table = &mut self.table;
         self.inbox.take(context, &mut self.answers);
-        for answered in self.answers.drain(..) {
+        let mut answers = self.answers.drain(..);
+        for count in 0.. {
+            if count % REQUESTS_PER_FETCH == 0 {
+                let next = answers.as_slice().iter().take(REQUESTS_PER_FETCH);
+                table.prefetch(door, next.map(|it| Ticket::from(it.ticket).index as usize));
+            }
+            let Some(answered) = answers.next() else { break };
             let Some(index) = table.find(answered.ticket.into()) else { continue };
             let Wait::Answer { window, .. } =
                 std::mem::replace(&mut table.request(index).wait, Wait::Door)

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 
 use super::request::{LiveReader, NewRequest, ReaderState, RequestWork, Wait, WaitingTail};
-use super::table::RequestTable;
+use super::table::{REQUESTS_PER_FETCH, RequestTable};
 use super::{events, polls};
 use crate::error::ApiError;
 use crate::handler::RequestContext;
@@ -20,9 +20,9 @@ use crate::timing::TOKEN_SWEEP_INTERVAL;
 use crate::token_ends::watch_token_ends;
 
 /// The most chunks that are taken from the set of tails at once, and so lie uncounted until they are in responses.
-const CHUNKS_PER_ROUND: usize = 64;
+const CHUNKS_PER_ROUND: usize = REQUESTS_PER_FETCH;
 /// The most such rounds in a turn, so that a large fan-out lets the door read in between.
-const ROUNDS_PER_TURN: usize = 64;
+const ROUNDS_PER_TURN: usize = 4096 / CHUNKS_PER_ROUND;
 
 /// Has an item when tokens may have been revoked, or their key retired. One watch serves all readers of a door.
 pub(super) struct TokenEnds(BoxStream<'static, ()>);
@@ -135,6 +135,7 @@ pub(super) fn take_updates(table: &mut RequestTable, door: &mut Door, context: &
             chunks.push((waiting.index, chunk));
             chunks.len() < CHUNKS_PER_ROUND
         });
+        table.prefetch(door, chunks.iter().map(|it| it.0));
         let mut without_chunk = Vec::new();
         for WaitingTail { tail, index } in must_read {
             table.request(index).wait = Wait::Door;

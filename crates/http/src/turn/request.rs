@@ -7,7 +7,7 @@ use freshet_core::StreamName;
 use freshet_core::stream::{Chunk, Op, Refusal, Terms};
 use freshet_door::queue::{QueuePlace, WindowPlace};
 use freshet_door::{Door, RequestId};
-use freshet_host::Instant;
+use freshet_host::{Instant, prefetch};
 use freshet_node::{AnsweredCall, SubmittedCalls, Tail, Timeline};
 use futures::future::AbortHandle;
 
@@ -146,6 +146,17 @@ impl ReadyChange {
 }
 
 impl LiveReader {
+    pub fn prefetch_contents(&self) {
+        prefetch(&*self.read);
+        prefetch(&*self.context);
+        self.tail.as_deref().into_iter().for_each(prefetch);
+        match &self.state {
+            ReaderState::Events(state) => prefetch(&**state),
+            ReaderState::Poll(PollState::Waiting(chunk)) => prefetch(&**chunk),
+            ReaderState::New | ReaderState::Poll(PollState::Answering) => {}
+        }
+    }
+
     pub fn has_responded(&self) -> bool {
         matches!(self.state, ReaderState::Events(_))
     }

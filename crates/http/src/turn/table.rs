@@ -5,6 +5,7 @@ use std::task::{Context, Poll};
 use freshet_core::stream::{Chunk, Refusal};
 use freshet_door::Door;
 use freshet_door::queue::QueueEntry;
+use freshet_host::prefetch;
 use freshet_node::{Node, RefusedStreams, TailSet, Timeline};
 use futures::future::{AbortHandle, Abortable, BoxFuture};
 use futures::stream::FuturesUnordered;
@@ -19,6 +20,9 @@ use crate::response::ResponseBuilder;
 
 /// What is done in the turn once a detour has ended.
 type Resumption = Box<dyn FnOnce(&mut RequestTable, &mut Door) + Send>;
+
+/// How many requests are fetched into the processor's cache together.
+pub(super) const REQUESTS_PER_FETCH: usize = 16;
 
 pub(super) struct RequestTable {
     pub node: Node,
@@ -97,6 +101,22 @@ impl RequestTable {
     pub fn find(&self, ticket: Ticket) -> Option<usize> {
         let request = self.requests[ticket.index as usize].as_ref()?;
         (request.serial == ticket.serial).then_some(ticket.index as usize)
+    }
+
+    /// Starts to fetch these requests into the processor's cache. A request has waited for so long that each of its parts
+    /// takes a trip to memory. Here each trip is made for all of the requests at once.
+    pub fn prefetch(&self, door: &Door, indexes: impl Iterator<Item = usize> + Clone) {
+        let places = || indexes.clone().map(|index| &self.requests[index]);
+        places().for_each(prefetch);
+        places().flatten().for_each(|request| prefetch(&**request));
+        for request in places().flatten() {
+            door.prefetch(request.id);
+            prefetch(request.name.as_str());
+            if let RequestWork::Read(reader) = &request.work {
+                reader.prefetch_contents();
+            }
+        }
+        places().flatten().for_each(|request| door.prefetch_stream(request.id));
     }
 
     pub fn reader(&mut self, index: usize) -> &mut LiveReader {

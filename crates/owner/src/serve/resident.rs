@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use freshet_admission::Tenant;
 use freshet_core::{BatchNo, NameHash, StreamName};
-use freshet_host::{Event, Instant, map_in_parallel};
+use freshet_host::{Event, Instant, map_in_parallel, prefetch};
 use freshet_membership::context::NodeContext;
 use freshet_membership::memory::CacheParts;
-use freshet_membership::prefetch::prefetch;
 use freshet_membership::table_hash::StreamKey;
 use freshet_membership::timing::owner::EVICTION_INTERVAL;
 use freshet_storage::lsm::{HistoryKey, RunReader};

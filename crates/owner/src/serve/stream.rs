@@ -10,8 +10,7 @@ use freshet_core::stream::{
     Activity, Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
 };
 use freshet_core::{BatchNo, Bodies, Seq, Span, StreamName, Timestamp};
-use freshet_host::Instant;
-use freshet_membership::prefetch::prefetch;
+use freshet_host::{Instant, prefetch};
 use freshet_membership::table_hash::{StreamKey, TableHasher};
 use freshet_membership::timing::owner::READER_RECONNECT_GRACE;
 use freshet_peer::Caller;

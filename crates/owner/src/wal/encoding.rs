@@ -2,9 +2,8 @@
 
 use bytes::Bytes;
 use freshet_core::stream::Entry;
-use freshet_host::map_in_parallel;
+use freshet_host::{map_in_parallel, prefetch};
 use freshet_membership::context::NodeContext;
-use freshet_membership::prefetch::prefetch;
 use freshet_storage::wal::BatchPiece;
 
 use super::batch::WalBatch;

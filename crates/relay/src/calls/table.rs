@@ -31,6 +31,9 @@ use super::route_table::RouteTable;
 use crate::peers::{PeerLink, PeerPool};
 use crate::stripes::Stripes;
 
+/// The most unused room that a flight keeps. Giving back so little would cost a copy of its calls.
+const SPARE_CALLS: usize = 64;
+
 pub struct CallTable {
     pub context: Arc<NodeContext>,
     pub pool: Arc<PeerPool>,
@@ -188,7 +191,8 @@ impl CallTable {
                     parts.iter().position(|part| part.owner == owner).unwrap_or_else(|| {
                         let link = routes.ready_link(owner, &self.pool);
                         // A client that knows the owners sends one owner's calls, and any other a mix.
-                        let share = (places / routes.owner_count() * 9 / 8).max(1);
+                        let share = places / routes.owner_count();
+                        let share = (share + 2 * share.isqrt()).max(1);
                         let calls =
                             Vec::with_capacity(if parts.is_empty() { places } else { share });
                         parts.push(OwnerPart { owner, link, calls });
@@ -212,7 +216,7 @@ impl CallTable {
         let mut departing = SmallVec::<[_; 4]>::new();
         for OwnerPart { link, mut calls, .. } in parts {
             let Some((link, flights)) = link.filter(|_| !calls.is_empty()) else { continue };
-            calls.shrink_to_fit();
+            calls.shrink_to(calls.len() + (3 * calls.len()).min(SPARE_CALLS));
             let bytes = calls.iter().map(|(_, call)| call.kind.bytes()).sum();
             let flight =
                 CallFlight::new(&submission, link, calls, self.memory().charge(tenant, bytes));

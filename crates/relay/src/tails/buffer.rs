@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use freshet_membership::prefetch::prefetch;
+use freshet_host::prefetch;
 use freshet_peer::wire::Update;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use freshet_core::stream::Chunk;
-use freshet_membership::prefetch::prefetch;
+use freshet_host::prefetch;
 
 use super::buffer::{ReadySlots, UpdateBuffer};
 use super::subscriptions::Subscriptions;

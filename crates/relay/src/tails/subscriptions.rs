@@ -6,9 +6,8 @@ use std::sync::{Arc, Weak};
 
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{NameHash, NodeEpoch, StreamName};
-use freshet_host::{Event, Instant};
+use freshet_host::{Event, Instant, prefetch};
 use freshet_membership::context::NodeContext;
-use freshet_membership::prefetch::prefetch;
 use freshet_membership::table_hash::StreamKey;
 use freshet_membership::timing::relay::SUBSCRIPTION_LINGER;
 use freshet_peer::KeyedUpdates;

@@ -219,6 +219,10 @@ impl Http2 {
         self.streams.get(&id.0).and_then(|stream| stream.queue.as_ref()).map_or(0, |it| it.len())
     }
 
+    pub fn prefetch(&self, id: WireId) {
+        self.streams.get(&id.0).into_iter().for_each(freshet_host::prefetch);
+    }
+
     pub fn has_notice(&self) -> bool {
         !self.unblocked.is_empty()
     }
