@@ -111,6 +111,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 
 - [The door](the-door.md): clients are served in turns, by one task for each request thread. Handshakes and storms of retries go newest first.
 - [Work in turns](work-in-turns.md): appends, creates and live reads are plain values, and only their rare steps are futures. Each long-poll still asks the owner.
+- [Fewer, fuller turns](gathering.md): a door lets slow writes gather for 4 ms, and a lightly loaded node keeps to one thread. Cold caches cost more than system calls.
 - [One queue](one-queue.md): a sorted line for each producer, and a window for each owner. Holding connections back collapsed.
 - [The backlog](the-backlog.md): what finds the queue full waits undecoded, in its order of arrival, and is not refused.
 - [Whose HTTP/2?](whose-http2.md): our own framing, which saves 17 to 29% of the nodes' CPU against the `h2` crate, with TLS and small clients.
