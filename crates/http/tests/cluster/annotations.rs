@@ -1,5 +1,6 @@
 //! Metadata, snapshots and views, as clients see them.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use freshet_rig::erasure::purge;
 use freshet_rig::rebuild::lose_and_rebuild;
 use freshet_rig::restored_streams::{restore, select};
 use freshet_rig::ttl_in_outages::join_as_earlier_release;
+use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::http::{Lines, ask, batch, get, json_of, post};
@@ -110,6 +112,44 @@ async fn a_retry_applies_its_metadata_once_and_a_refused_append_never() {
     assert_eq!(results[2]["appended"]["duplicate"], true);
     assert_eq!(results[3]["error"]["code"], "not_next");
     assert_eq!(results[4]["found"]["meta"], json!({"last": 1}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inspection_shows_the_durable_metadata_at_once_and_agrees_with_a_listing() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_millis(700);
+    let (node, faults) = rig.start_faulty().await;
+    assert_eq!(change(&node, "PUT", "u/c", json!({"step": 0}), "").await, 201);
+    faults.delay_writes(Duration::from_millis(200));
+    let step = async |step: u64| {
+        rig.host.sleep(Duration::from_millis(step * 70)).await;
+        match (step * step + step / 5) % 3 {
+            0 => change(&node, "PATCH", "u/c", json!({"step": step}), "").await,
+            1 => change(&node, "POST", "u/c", json!({"step": step}), "1").await,
+            _ => ask(&node, "POST", "u/c", &[], "1").await.status().into(),
+        }
+    };
+    let state = |it: &Value| json!([it["next"], it["bytes"], it["changed_ms"], it["meta"]]);
+    let listed = async || state(&view(&node, "prefix=u/&include=meta").await[0]);
+    let look = async {
+        let mut compared = BTreeSet::new();
+        for _ in 0..400 {
+            let (before, began) = (listed().await, rig.host.now());
+            let found =
+                state(&batch(&node, json!([{"inspect": {"stream": "u/c"}}])).await[0]["found"]);
+            assert!(
+                rig.host.now() - began < Duration::from_millis(100),
+                "it has waited for the WAL"
+            );
+            if listed().await == before {
+                assert_eq!(found, before);
+                compared.insert(found.to_string());
+            }
+        }
+        assert!(compared.len() > 20, "{compared:?}");
+    };
+    let (statuses, ()) = tokio::join!(join_all((1..60).map(step)), look);
+    assert!(statuses.iter().all(|status| matches!(status, 200 | 204)), "{statuses:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,6 +20,7 @@ mod presence;
 mod producer_cache;
 mod read;
 mod read_barrier;
+mod recent_meta;
 mod recent_records;
 mod record_ages;
 mod reorder;

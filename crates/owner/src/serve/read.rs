@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_admission::MemoryPool;
 use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
 use freshet_core::stream::{Answer, Info, Outcome, Read, Refusal, Selection, Shortage};
-use freshet_core::{Seq, Span};
+use freshet_core::{BatchNo, Seq, Span};
 use freshet_membership::context::NodeContext;
 use freshet_peer::waits::CallWait;
 use freshet_peer::wire::{Call, CallKind};
@@ -45,8 +45,11 @@ pub(super) struct RunRead {
 
 impl StreamReader {
     pub fn inspect(&self, stream: &ResidentStream, mut info: Info, responder: Responder) {
-        let (awaits_wal, visible) = self.hide_undurable_records(stream, &responder, &mut info);
-        info.activity = Some(Box::new(stream.activity_up_to(visible)));
+        let durable = self.wal.durable();
+        let (awaits_wal, visible) =
+            Self::hide_undurable_records(stream, durable, &responder, &mut info);
+        let end = if awaits_wal { stream.entries_end } else { durable };
+        info.activity = Some(Box::new(stream.activity_up_to(visible, end)));
         self.answer(awaits_wal, responder, Ok(Answer::Found(info)));
     }
 
@@ -61,7 +64,8 @@ impl StreamReader {
         retry: CallKind,
         mut responder: Responder,
     ) -> Option<RunRead> {
-        let (awaits_wal, visible) = self.hide_undurable_records(stream, &responder, &mut info);
+        let (awaits_wal, visible) =
+            Self::hide_undurable_records(stream, self.wal.durable(), &responder, &mut info);
         let mut selection = match Selection::resolve(read, &info) {
             Ok(selection) => selection,
             Err(refusal) => {
@@ -212,16 +216,15 @@ impl StreamReader {
 
     /// Moves the tail in `info` back to the last durable record.
     ///
-    /// Any other change that is not durable, such as a create or a close, cannot be hidden, so the
+    /// Any other change that is not durable, but for one of the metadata, cannot be hidden, so the
     /// answer must wait for the WAL. So must an ordered read, since the records may be its client's
     /// own. Returns whether it must, and how many recent spans it may show.
     fn hide_undurable_records(
-        &self,
         stream: &ResidentStream,
+        durable: BatchNo,
         responder: &Responder,
         info: &mut Info,
     ) -> (bool, usize) {
-        let durable = self.wal.durable();
         let awaits_wal = stream.state_changes_end > durable
             || responder.class.is_ordered && stream.entries_end > durable;
         let visible = stream.recent.partition_point(|(batch, span)| {

@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 use super::fork_ref_memory::ForkRefPermit;
 use super::pending_call::PendingCall;
 use super::producer_cache::ProducerCache;
+use super::recent_meta::RecentMeta;
 use super::reorder::ReorderBuffer;
 
 pub(super) struct ResidentStream {
@@ -33,12 +34,13 @@ pub(super) struct ResidentStream {
     pub recent: VecDeque<(BatchNo, Span)>,
     /// The time of the last change before those records, while there are any.
     changed_before_recent: Timestamp,
+    recent_meta: RecentMeta,
     /// Whether a read may have left a [history](freshet_storage::lsm::HistoryKey) in the cache, which those
     /// records are to join once they are in the runs.
     pub may_have_history: Cell<bool>,
     /// The number of the batch after the one with the stream's last entry.
     pub entries_end: BatchNo,
-    /// The same, for the last entry that did more than add records.
+    /// The same, for the last entry that did more than add records or change the metadata.
     pub state_changes_end: BatchNo,
     /// The same, for the last write or change of settings.
     pub writes_end: BatchNo,
@@ -82,6 +84,7 @@ impl ResidentStream {
             head: StreamHead::default(),
             recent: VecDeque::new(),
             changed_before_recent: Timestamp(0),
+            recent_meta: RecentMeta::default(),
             may_have_history: Cell::new(false),
             entries_end: BatchNo(0),
             state_changes_end: BatchNo(0),
@@ -148,8 +151,9 @@ impl ResidentStream {
         self.reorder_buffer.take_ready(producer, &self.head, self.producers.as_deref())
     }
 
-    /// The stream's activity, without the recent records after the first `visible` spans.
-    pub fn activity_up_to(&self, visible: usize) -> Activity {
+    /// The stream's activity, without the recent records after the first `visible` spans, and without the changes of
+    /// metadata from the batch `end` on.
+    pub fn activity_up_to(&self, visible: usize, end: BatchNo) -> Activity {
         let mut activity = self.head.activity();
         if visible < self.recent.len() {
             let hidden = self.recent.range(visible..).map(|(_, span)| span.bodies.bytes());
@@ -158,6 +162,7 @@ impl ResidentStream {
             activity.changed =
                 last_visible.map_or(self.changed_before_recent, |(_, span)| span.timestamp);
         }
+        self.recent_meta.take_back(&mut activity, end);
         activity
     }
 
@@ -176,6 +181,11 @@ impl ResidentStream {
         if self.recent.is_empty() {
             self.changed_before_recent = self.head.changed;
         }
+        if let Change::Annotate { annotations, at } = &entry.change
+            && annotations.meta.is_some()
+        {
+            self.recent_meta.note(&self.head, batch, *at);
+        }
         self.head.apply(entry);
         if let Some(permit) = &mut self.fork_ref_permit
             && (entry.change.is_fresh_start()
@@ -187,13 +197,17 @@ impl ResidentStream {
         if entry.change.starts_deadlines() {
             self.writes_end = batch + 1;
         }
-        let only_adds_records =
-            matches!(&entry.change, Change::Write(it) if it.creation.is_none() && !it.close);
-        if !only_adds_records {
+        let can_be_hidden = match &entry.change {
+            Change::Write(write) => write.creation.is_none() && !write.close,
+            Change::Annotate { annotations, .. } => annotations.snapshot.is_none(),
+            _ => false,
+        };
+        if !can_be_hidden {
             self.state_changes_end = batch + 1;
         }
         if entry.change.is_fresh_start() {
             self.recent.clear();
+            self.recent_meta = RecentMeta::default();
             self.producers = None;
         }
         for (id, newer) in entry.change.producer_rows() {
@@ -231,6 +245,9 @@ impl ResidentStream {
     pub fn free_records_before(&mut self, end: BatchNo) {
         while let Some((_, span)) = self.recent.pop_front_if(|(batch, _)| *batch < end) {
             self.changed_before_recent = span.timestamp;
+        }
+        if let Some(at) = self.recent_meta.free_before(end) {
+            self.changed_before_recent = self.changed_before_recent.max(at);
         }
         if self.recent.is_empty() {
             self.recent.shrink_to_fit();
