@@ -89,9 +89,16 @@ fn workers_that_share_a_feed_get_every_record() {
 
 #[test]
 fn live_views_show_every_change_through_a_kill_and_idle_ones_are_not_sent_again() {
-    let load = "--idle 300 --users 4 --rate 500 --streams 100 --warm-up 500ms --duration 1s";
+    let load =
+        "--idle 300 --tokens --users 4 --rate 500 --streams 100 --warm-up 500ms --duration 1s";
     let figures = ["changes_timed", "idle_responses_lost_in_fault"];
     assert_positive(&bench(&format!("live-views {load} --json -- --threads=2")), &figures);
+}
+
+#[test]
+fn the_first_screens_are_right_cold_and_warm() {
+    let figures = ["latest_chats_warm_ms", "last_values_cold_ms", "state_after_all_warm_ms"];
+    assert_positive(&bench_storage("views --chats=100 --devices=2500 --updates=1000"), &figures);
 }
 
 #[test]

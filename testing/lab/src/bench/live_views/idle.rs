@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use http::header::AUTHORIZATION;
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -30,11 +31,22 @@ struct IdleTally {
 }
 
 impl IdleWatchers {
-    pub fn start(urls: &[String], count: usize, per_connection: usize) -> Self {
+    pub fn start(
+        urls: &[String],
+        count: usize,
+        per_connection: usize,
+        token_for: impl Fn(usize) -> Option<String>,
+    ) -> Self {
         let (tally, urls) = (Arc::<IdleTally>::default(), Arc::<[String]>::from(urls));
         let mut tasks = JoinSet::new();
         for (connection, first) in (0..count).step_by(per_connection).enumerate() {
-            let builder = reqwest::Client::builder().http2_prior_knowledge().no_proxy();
+            let bearer =
+                |token| (AUTHORIZATION, format!("Bearer {token}").parse().expect("it is ASCII"));
+            let headers = token_for(connection).map(bearer).into_iter().collect();
+            let builder = reqwest::Client::builder()
+                .http2_prior_knowledge()
+                .no_proxy()
+                .default_headers(headers);
             let client = builder.tls_certs_only([]).build().expect("the options are plain");
             for user in first..count.min(first + per_connection) {
                 tasks.spawn(tally.clone().watch(client.clone(), urls.clone(), connection, user));

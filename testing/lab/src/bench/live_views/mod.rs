@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use freshet_checker::{DELIVERY_LIMIT, OUTAGE_LIMIT};
-use freshet_harness::Cluster;
+use freshet_harness::{Cluster, ClusterOptions};
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -17,7 +17,7 @@ use self::idle::IdleWatchers;
 use self::users::{UserOptions, Users};
 use super::batched::{self, BatchedOptions, Schedule};
 use super::figures::{Figures, figures, publish_figures};
-use super::target::{OwnCluster, Target};
+use super::target::{OwnCluster, Target, start_balanced};
 
 const NODES: usize = 3;
 
@@ -32,6 +32,9 @@ pub struct LiveViewOptions {
     /// How many of those responses share a connection
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..))]
     per_connection: u16,
+    /// Make the cluster ask for tokens, and give each connection of the idle views one of its own subject
+    #[arg(long)]
+    tokens: bool,
     /// What happens to a writer at the end, while the users go on
     #[arg(long, value_enum, default_value_t = NodeFault::Kill)]
     fault: NodeFault,
@@ -53,7 +56,9 @@ enum NodeFault {
 }
 
 pub async fn run(options: LiveViewOptions) -> Result<()> {
-    let mut cluster = options.own.clone().start(NODES).await?;
+    let tenants = options.tokens.into();
+    let mut cluster =
+        start_balanced(ClusterOptions { tenants, ..options.own.clone().options(NODES) }).await?;
     publish_figures(measure(&mut cluster, &options).await?, options.json);
     cluster.stop().await
 }
@@ -65,7 +70,9 @@ async fn measure(cluster: &mut Cluster, options: &LiveViewOptions) -> Result<Fig
     let (alone, bytes_alone) = (load().await?, resident()?);
 
     let began = Instant::now();
-    let idle = IdleWatchers::start(&target.urls, options.idle, options.per_connection.into());
+    let token_for = |connection| cluster.token_for(&format!("idle-{connection}")).ok();
+    let idle =
+        IdleWatchers::start(&target.urls, options.idle, options.per_connection.into(), token_for);
     idle.until_all_are_shown().await?;
     let opening = began.elapsed();
     let (beside_idle, bytes_beside_idle) = (load().await?, resident()?);
@@ -77,7 +84,7 @@ async fn measure(cluster: &mut Cluster, options: &LiveViewOptions) -> Result<Fig
     );
     let longest_silence = idle.longest_silence();
 
-    let users = Users::start(&target.urls, options.users).await?;
+    let users = Users::start(&target, options.users).await?;
     let schedule = Schedule::new(options.load);
     batched::run(&target, schedule).await?;
     let healthy = schedule.measured();

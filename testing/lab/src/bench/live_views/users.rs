@@ -21,6 +21,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::bench::target::Target;
+
 const CHATS_PER_USER: usize = 10;
 /// The views are held to a deadline for the changes up to each such step.
 const DEADLINE_STEP: Duration = Duration::from_millis(250);
@@ -56,13 +58,18 @@ fn since(origin: Instant, time: Instant) -> Micros {
 
 impl Users {
     pub async fn start(
-        urls: &[String],
+        target: &Target,
         UserOptions { users, meta_every }: UserOptions,
     ) -> Result<Self> {
         let (writers, watchers, stop_writing, stop_watching) = Default::default();
         let mut this =
             Self { origin: Instant::now(), writers, watchers, stop_writing, stop_watching };
-        let (writing, origin) = (Client::connect(urls).await?, this.origin);
+        let connect = |direct| {
+            let config =
+                Config { token: target.tokens.first().cloned(), direct, ..Config::default() };
+            Client::connect_with(&target.urls, config)
+        };
+        let (writing, origin) = (connect(true).await?, this.origin);
         for user in 0..users {
             let prefix = format!("users/{user}/");
             for chat in 0..CHATS_PER_USER {
@@ -71,8 +78,7 @@ impl Users {
                 let rest_ms = 100 * (chat * chat) as u64;
                 this.writers.spawn(writer.run(rest_ms, this.stop_writing.clone()));
             }
-            let watching =
-                Client::connect_with(urls, Config { direct: false, ..Config::default() }).await?;
+            let watching = connect(false).await?;
             this.watchers.spawn(watch(
                 watching,
                 prefix,
