@@ -18,7 +18,9 @@ async fn watch(node: &Node, request: Value) -> Lines {
     Lines::new(post(node, "/v1/watch", request).await)
 }
 
+/// The change is later than all before it, although a paused clock can stand still through a write.
 async fn change(node: &Node, op: &str, item: Value) {
+    node.host().sleep(Duration::from_millis(10)).await;
     let results = batch(node, json!([{op: item}])).await;
     assert!(results[0]["error"].is_null(), "{results}");
 }
