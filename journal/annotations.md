@@ -20,7 +20,7 @@ A snapshot's mark is the same kind of thing, a value of which the newest wins, a
 
 A duplicate logs no write, and so no annotation. That is all that "a retry applies it once" needs. A PUT that finds its stream cannot be told from a late retry, so it merges nothing.
 
-**The cost to readers:** an annotation is a change of state, so a read of that stream waits until it is durable, as after a trim. Tails that are caught up do not wait.
+**The cost to readers:** a snapshot's mark is a change of state, so a read of that stream waits until it is durable, as after a trim. A change of metadata [is hidden](live-views.md#what-was-measured) until then.
 
 ## The merge
 

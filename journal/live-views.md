@@ -54,3 +54,8 @@ A PATCH's entry does not say where its stream ends, so a change of metadata is a
 A run now counts an annotation when it notes where an epoch's times begin. Otherwise a feed would miss a PATCH that was the first change under a new owner with a slow clock.
 
 A trim that a retention makes has no time of its own, so a scan cannot find it. That is why a view may show a trim late.
+
+## What was measured
+
+At first a view's p99 was 186 ms, and 43 ms if no append had metadata. An inspection waited for a change of metadata that was not durable yet, and a busy chat sends its next append just as the last is hinted.
+The owner now keeps the metadata from before each batch that has changed it, and shows the durable one at once.
