@@ -159,6 +159,8 @@ pub struct WriterCount {
     /// Since when fewer writers would have done, and the most that have been needed lately.
     below: Option<(Duration, usize)>,
     average_strain: f64,
+    /// For how long the strain has been counted since the number of writers was set.
+    strain_counted_for: Duration,
     updated_at: Option<Duration>,
     /// A move is work too, and so are the cold loads that follow it. Before this time, the strain is put down to those.
     strain_counts_from: Duration,
@@ -214,9 +216,12 @@ impl WriterCount {
         let (since, most) = self.below.unwrap_or((now, enough));
         // The averages may still be falling in the first half of the wait.
         let most = if now - since < REMOVE_WRITERS_AFTER / 2 { enough } else { most.max(enough) };
-        let is_at_rest = now >= self.strain_counts_from.max(self.backlog_clears_at);
-        self.below = (is_at_rest && enough < self.wanted).then_some((since, most));
-        if self.below.is_some() && now - since >= REMOVE_WRITERS_AFTER {
+        // Moves alone do not restart the wait. Among many writers, one or another is replaced every minute.
+        let has_surplus = demand.writers.is_some_and(|writers| writers > self.wanted);
+        let is_settled = !has_surplus && now >= self.backlog_clears_at;
+        self.below = (is_settled && enough < self.wanted).then_some((since, most));
+        let knows_strain = self.strain_counted_for >= STRAIN_AVERAGE_WINDOW * 3;
+        if self.below.is_some() && knows_strain && now - since >= REMOVE_WRITERS_AFTER {
             self.removed = Some((now, self.wanted));
             // About half go at once at most, in case the demand understates the work.
             self.set(now, most.max(self.wanted / 2));
@@ -232,6 +237,7 @@ impl WriterCount {
         if now < self.strain_counts_from {
             return 0.0;
         }
+        self.strain_counted_for += elapsed;
         let weight = elapsed.div_duration_f64(STRAIN_AVERAGE_WINDOW).min(1.0);
         self.average_strain += (demand.strain - self.average_strain) * weight;
         let is_proven = self.average_strain > self.wanted as f64 || demand.overwhelms(self.wanted);
@@ -240,6 +246,7 @@ impl WriterCount {
 
     fn set(&mut self, now: Duration, wanted: usize) {
         (self.wanted, self.above, self.below) = (wanted, None, None);
+        self.strain_counted_for = Duration::ZERO;
         self.strain_counts_from = now + STRAIN_COUNTS_AFTER_MOVE;
     }
 }

@@ -82,6 +82,18 @@ fn writers_are_removed_after_minutes_and_by_halves() {
 }
 
 #[test]
+fn writers_are_removed_though_one_is_replaced_now_and_then_but_not_while_shards_never_rest() {
+    let moving = |_| Demand { latest: 14.0, average: 14.0, ..Demand::default() };
+    let mut scaler = Scaler::new(33);
+    for _ in 0..7 {
+        scaler.run(17, 14.0);
+        scaler.run_with(3, moving);
+    }
+    assert_eq!(scaler.count.wanted(), 16);
+    assert_eq!(Scaler::new(33).run_with(600, moving), 33);
+}
+
+#[test]
 fn noise_in_single_samples_keeps_no_writer() {
     let mut scaler = Scaler::new(13);
     for _ in 0..26 {
