@@ -17,6 +17,12 @@ pub const MIN_CALL_TIME: Duration = Duration::from_millis(1500);
 /// it answers, and the rest of the 10 s is for the client's retry elsewhere. A change that its owner
 /// refuses for this is sent again.
 pub const CHANGE_LEASE: Duration = Duration::from_secs(7);
+/// How long a producer's append waits in all, for an owner that is working off a backlog. Many proxies wait a minute.
+pub const LONGEST_RENEWED_WAIT: Duration = Duration::from_secs(50);
+/// Its deadline is renewed once it is this near. What is left otherwise suffices for a move of its shard.
+pub const RENEW_DEADLINE_WITHIN: Duration = Duration::from_secs(5);
+/// An owner counts as working for so long after a batch of its WAL has become durable.
+pub const WORKING_WAL_ADVANCES_WITHIN: Duration = Duration::from_secs(3);
 
 // The maintenance loop, which sends held calls and enforces deadlines.
 

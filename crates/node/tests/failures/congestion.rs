@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::Bodies;
-use freshet_core::stream::{Append, Op, Refusal};
+use freshet_core::stream::{Append, Op, ProducerId, Refusal, Stamp};
 use freshet_host::Event;
 use freshet_node::{Node, NodeConfig, Requester};
 use freshet_rig::short_store::{Limits, ShortStore};
@@ -83,6 +83,12 @@ impl Cluster {
         cluster
     }
 
+    fn random_append(&self) -> Append {
+        let words = (0..RECORD_BYTES / 8).map(|_| self.rig.host.random());
+        let record = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        Append { bodies: Bodies::one(&record).unwrap(), ..Append::default() }
+    }
+
     async fn load(&self, limits: Limits, seconds: u32) -> Outcome {
         self.load_from(impatient(Tenant::DEFAULT), limits, seconds).await
     }
@@ -93,10 +99,7 @@ impl Cluster {
         let before = self.store.traffic.lock().log_puts;
         let append = async |number: u32| {
             host.sleep(Duration::from_secs(1) * number / APPENDS_PER_S).await;
-            let record =
-                Vec::from_iter((0..RECORD_BYTES / 8).flat_map(|_| host.random().to_le_bytes()));
-            let op =
-                Op::Append(Append { bodies: Bodies::one(&record).unwrap(), ..Append::default() });
+            let op = Op::Append(self.random_append());
             let sent = host.now();
             match self.nodes[0]
                 .streams(client)
@@ -172,6 +175,27 @@ async fn patient_appends_wait_though_the_store_is_too_narrow_for_even_one_of_the
     let short = cluster.load_from(Requester::default(), bandwidth(0.8), 4).await;
     cluster.recovers().await;
     assert_eq!(short.refused, 0, "bug 445");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_producers_append_outwaits_a_backlog_of_over_ten_seconds() {
+    let cluster = Cluster::start(Floor::TwoObjects).await;
+    let host = &cluster.rig.host;
+    *cluster.store.limits.lock() = bandwidth(0.8);
+    let append = async |number: u32| {
+        host.sleep(Duration::from_secs(1) * number / APPENDS_PER_S).await;
+        let producer = ProducerId::new(&number.to_string()).unwrap();
+        let stamp = Some(Stamp { producer, epoch: 0, counter: 0 });
+        let op = Op::Append(Append { stamp, ..cluster.random_append() });
+        let sent = host.now();
+        let streams =
+            cluster.nodes[0].streams(Requester { arrived: Some(sent), ..Requester::default() });
+        let outcome = streams.call(name(number as usize % STREAMS), op).await;
+        assert!(outcome.is_ok(), "{outcome:?} after {:?}", host.now() - sent);
+        host.now() - sent
+    };
+    let longest = join_all((0..12 * APPENDS_PER_S).map(append)).await.into_iter().max();
+    assert!(longest > Some(Duration::from_secs(15)), "the backlog lasted only {longest:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -68,6 +68,8 @@ impl DeferredCalls {
     fn send(&self, routes: &RouteTable, queue: &mut CallQueue, index: usize) {
         let calls = &self.calls;
         let host = &calls.context.host;
+        let hash = queue.hash;
+        queue.update(index, |it| calls.renewer.renew(&calls.context, it, hash, host.now()));
         let pending = &queue.calls()[index];
         let Some(Deferral { shortage, refused_on }) = &pending.deferral else { return };
         let shortage = *shortage;
@@ -80,7 +82,6 @@ impl DeferredCalls {
                 .remove(index)
                 .complete(&calls.context, Err(Refusal::Overloaded(shortage)));
         }
-        let hash = queue.hash;
         match refused_on.filter(|_| queue.has_ordered_in_flight_after(index)) {
             Some(link) => queue.update(index, |it| calls.pacer.defer(it, hash, &link, shortage)),
             None => {

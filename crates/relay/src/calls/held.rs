@@ -42,6 +42,7 @@ impl HeldCalls {
         let now = calls.context.host.now();
         let mut reason = HoldReason::None;
         let has_tail_links = calls.pool.table.has_tail_links();
+        calls.renewer.observe(&calls.pool.table.links(), now);
         calls.recall_flights_in_trouble(now, self.isolation.is_isolated());
         let is_due = |call: &RelayedCall| {
             call.is_held() || has_tail_links && call.is_tail() || self.is_overdue(call, now)
@@ -79,6 +80,7 @@ impl HeldCalls {
         for _ in 0..queue.calls().len() {
             let mut pending = queue.calls_mut().pop_front().expect("each is put back at most once");
             let is_ordered = pending.is_ordered();
+            self.calls.renewer.renew(&self.calls.context, &mut pending, queue.hash, now);
             let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
                 // An overload tells the client to wait here, and an isolated node's should go elsewhere.
                 Some(deferral) if !self.isolation.is_isolated() => {

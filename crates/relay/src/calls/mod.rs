@@ -19,6 +19,7 @@ mod outcomes;
 mod pacer;
 mod pending;
 mod queue;
+mod renewal;
 mod route;
 mod route_table;
 mod table;

@@ -116,10 +116,7 @@ impl CallPacer {
         epoch: StreamEpoch,
         now: Instant,
     ) -> bool {
-        let Some(arrived) = place_in_catch_up(&pending.call, pending.patience, pending.arrived)
-        else {
-            return false;
-        };
+        let Some(arrived) = pending.arrived_from_patient_client() else { return false };
         if epoch < pending.call.epoch {
             return false;
         }

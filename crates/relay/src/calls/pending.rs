@@ -12,6 +12,7 @@ use freshet_membership::timing::relay::{CHANGE_LEASE, REFUSED_CALL_RETRIED_AFTER
 use freshet_peer::waits::{CallWait, CallWaits};
 use freshet_peer::wire::{Call, CallKind};
 
+use super::catch_up::place_in_catch_up;
 use super::group::{OrderGroup, OrderGroupId};
 use super::outcomes::OutcomeSender;
 use super::route::CallRoute;
@@ -175,6 +176,11 @@ impl RelayedCall {
         let end =
             StepEnd { at, waits: self.waits, owner: self.last_owner, stream: Some(self.hash) };
         self.outcome.send((outcome, self.tag), end);
+    }
+
+    /// When the call arrived, if it is a change that a patient client has sent by itself.
+    pub(super) fn arrived_from_patient_client(&self) -> Option<Instant> {
+        place_in_catch_up(&self.call, self.patience, self.arrived)
     }
 
     pub(super) fn is_change(&self) -> bool {

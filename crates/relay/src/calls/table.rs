@@ -26,6 +26,7 @@ use super::outcomes::{CallFuture, OutcomeBoard, OutcomeSender, OutcomesFuture, S
 use super::pacer::CallPacer;
 use super::pending::{CallOrigin, RelayedCall, deadline_at_owner};
 use super::queue::CallQueue;
+use super::renewal::DeadlineRenewer;
 use super::route::CallRoute;
 use super::route_table::RouteTable;
 use crate::peers::{PeerLink, PeerPool};
@@ -39,6 +40,7 @@ pub struct CallTable {
     pub pool: Arc<PeerPool>,
     pub hold_signal: Arc<HoldSignal>,
     pub(super) pacer: CallPacer,
+    pub(super) renewer: DeadlineRenewer,
     /// It is locked for reading by whoever adds a call or changes a queue, and for writing to recall calls.
     /// So nobody sees a stream whose calls are only partly recalled.
     routes: RwLock<RouteTable>,
@@ -81,6 +83,7 @@ impl CallTable {
     pub fn new(context: Arc<NodeContext>, pool: Arc<PeerPool>) -> Self {
         Self {
             pacer: CallPacer::new(context.admission.clone()),
+            renewer: DeadlineRenewer::default(),
             // A cluster that is made anew, or restored, uses the same node epochs again. Its streams must
             // not get the IDs, and so the offsets, of the earlier cluster's.
             next_serial: AtomicU64::new(context.host.random() >> 32),
