@@ -11,6 +11,10 @@ writers. So these need the whole, on 80 machines:
 1. What do the slowest 1% of the appends wait for: CPU, packets, the store, the database, moves, or a few slow machines?
 2. In creating the streams and after a kill of all, when have half, 90% and all of the machines finished, and why are the last ones last?
 3. After the new door, the new rule for writers, [thin links](thin-links.md) and the replacements in a restart: does the same job keep its promises, also through a power loss and a pause?
+4. With relief by wake-ups, replacements on prompt machines, and appends that outwait a backlog: do the promised times hold on machines that are uneven, and how many replacements are best?
+   Uneven machines, and the backlog of 250,000 appends a second, cannot be had on one.
+
+`chaos many-nodes` needs one machine of 32 free cores for its 80 processes, and ours was busy with builds. One such machine answers whether its three variants pass.
 
 A cluster of seven small machines first rehearses the scripts.
 
