@@ -25,6 +25,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
 - [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. A restart of all 80 still takes 20 s.
 - [A restart of all](a-restart-of-all.md): each writer's shards go to one replacement, so each WAL is read once and nothing moves afterwards.
+- [Outwaiting a backlog](outwaiting-a-backlog.md): a producer's append is not refused while its owner is working, since stock producers would drop it.
 - [Sending a change again](sending-again.md): a relay may repeat a change unless the stream's name has been deleted since.
 - [Writers follow the load](writers.md): only as many nodes own shards as the load needs, and the others stand by.
 - [One rule for writers](one-rule-for-writers.md): the fewest writers that are each under half full, with PUTs that follow the load. A small load has one.
