@@ -130,11 +130,8 @@ impl Coordinator {
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
         let heartbeats = self.failure_detector.heartbeats();
         let (now, stopped) = (self.context.host.now(), self.expected_nodes.stopped());
-        let replacements = stopped.announce_replacements(
-            map,
-            &heartbeats,
-            self.expected_nodes.most_replacements(),
-        );
+        let replacements =
+            stopped.announce_replacements(map, &heartbeats, self.expected_nodes.former_size());
         if !replacements.is_empty() {
             return Some(Command::ChangePlans(replacements));
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failover::expected_nodes;
 use freshet_core::cluster::failure_detector::cluster_size;
-use freshet_core::cluster::restart::StoppedNodes;
+use freshet_core::cluster::restart::{FormerSize, StoppedNodes};
 use freshet_core::cluster::writers::FAILOVER_SPREAD;
 use freshet_core::cluster::{ClusterMap, Heartbeats};
 use freshet_core::timing::{NEXT_RESTART_EXPECTED_WITHIN, RESTARTS_EXPECTED_WITHIN};
@@ -82,10 +82,9 @@ impl ExpectedNodes {
         }
     }
 
-    /// How many replacements each writer can have among the nodes that are expected back.
-    pub fn most_replacements(&self) -> usize {
-        let size = self.0.lock();
-        (size.nodes * 2 / 3).checked_div(size.writers).unwrap_or(0).max(1)
+    pub fn former_size(&self) -> FormerSize {
+        let ClusterSize { nodes, writers, .. } = *self.0.lock();
+        FormerSize { nodes, writers }
     }
 
     pub fn at(&self, now: Instant) -> usize {

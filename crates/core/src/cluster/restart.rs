@@ -13,15 +13,36 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::failure_detector::fit_nodes;
-use super::{ClusterMap, Heartbeats, Member, Plan, PlanChange, Shard};
+use super::{ClusterMap, Heartbeats, Member, Plan, PlanChange, Shard, wake_delay};
 use crate::NodeEpoch;
 
 /// A cluster with fewer requests a second waits for no replacement. One node can take them all, and hand its shards
 /// on at leisure.
 const FEWEST_OPS_PER_S_TO_WAIT: f64 = 1000.0;
-/// A writer has a replacement for each so many percent of its CPU. A replacement then takes the appends of the outage about twice
-/// as fast as they came, although their streams are cold.
-const BUSY_PERCENT_PER_REPLACEMENT: u8 = 40;
+/// A writer has a replacement for each so many percent of its CPU. The appends of the outage come all at once, their
+/// streams are cold, and a replacement must relay its own clients' backlog meanwhile.
+const BUSY_PERCENT_PER_REPLACEMENT: u8 = 20;
+/// Further replacements leave out one node in so many. So neither the last to start nor the worst machines are needed.
+const ONE_NODE_SPARED_IN: usize = 4;
+
+/// The size of a cluster before it stopped.
+#[derive(Clone, Copy, Debug)]
+pub struct FormerSize {
+    pub nodes: usize,
+    pub writers: usize,
+}
+
+impl FormerSize {
+    fn most_replacements(self) -> usize {
+        let wanted = self.nodes - self.nodes.div_ceil(ONE_NODE_SPARED_IN);
+        wanted.checked_div(self.writers).unwrap_or(0).max(1)
+    }
+
+    /// How many nodes no writer needs.
+    fn spare_nodes(self) -> usize {
+        self.nodes.saturating_sub(self.writers * self.most_replacements())
+    }
+}
 
 /// The members of a busy cluster that had fallen silent before this process started.
 #[derive(Clone, Debug, Default)]
@@ -66,7 +87,8 @@ impl StoppedNodes {
     }
 
     /// The plans that give sealed writers their replacements, among the fit nodes that have no shards. A writer
-    /// gets all of its replacements at once, and no more than `most_replacements`.
+    /// gets all of its replacements at once. [Late machines](wake_delay) are passed over as far as there are spare nodes.
+    /// Otherwise the promptest go first, and among equals those that were the quickest to join.
     ///
     /// | The first replacement is | Because |
     /// |---|---|
@@ -77,7 +99,7 @@ impl StoppedNodes {
         &self,
         map: &ClusterMap,
         heartbeats: &Heartbeats,
-        most_replacements: usize,
+        size: FormerSize,
     ) -> Vec<PlanChange> {
         let mut waiting = self.without_replacements(map);
         if waiting.is_empty() {
@@ -90,6 +112,11 @@ impl StoppedNodes {
         holders.iter().for_each(|node| *writers_in.entry(&member(node).zone).or_default() += 1);
         let fit = fit_nodes(map, heartbeats);
         let mut empty = Vec::from_iter(fit.difference(&holders).filter(|it| member(it).weight > 0));
+        empty.sort_by_key(|node| heartbeats.get(node).map(|it| it.report.wake_delay.grade()));
+        let late = wake_delay::late_among(heartbeats, fit.iter().copied());
+        for _ in 0..size.spare_nodes() {
+            empty.pop_if(|node| late.contains(node));
+        }
 
         let mut first_replacements = BTreeMap::new();
         for closeness in [Closeness::Address, Closeness::Zone, Closeness::EmptierZone] {
@@ -114,9 +141,12 @@ impl StoppedNodes {
         {
             let busy_percent = heartbeats.get(&writer).map_or(0, |it| it.report.busy_percent);
             let wanted = usize::from(busy_percent.div_ceil(BUSY_PERCENT_PER_REPLACEMENT))
-                .min(most_replacements);
-            let Some(left) = empty.len().checked_sub(wanted.saturating_sub(1)) else { continue };
-            let replacements = Vec::from_iter([first].into_iter().chain(empty.drain(left..)));
+                .min(size.most_replacements());
+            let further = wanted.saturating_sub(1);
+            if further > empty.len() {
+                continue;
+            }
+            let replacements = Vec::from_iter([first].into_iter().chain(empty.drain(..further)));
             let shards = map.shards_of(writer).zip(replacements.into_iter().cycle());
             changes.extend(
                 shards

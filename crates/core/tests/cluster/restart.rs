@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::restart::StoppedNodes;
-use freshet_core::cluster::{Command, Member, Shard};
+use freshet_core::cluster::restart::{FormerSize, StoppedNodes};
+use freshet_core::cluster::{Command, Member, Shard, WakeDelay};
 
 use crate::fleet::{Fleet, member};
 
@@ -20,8 +20,20 @@ fn join(fleet: &mut Fleet, addresses: &[&str]) {
 }
 
 /// The addresses of each former writer's replacements, or `-`, once the nodes at the `started` addresses have joined. The
-/// writers were one percent busy for each thousand requests a second.
+/// writers were one percent busy for each thousand requests a second, and had twice as many standbys.
 fn replacements(ops_per_s: f64, writers: &[&str], started: &[&str]) -> Vec<String> {
+    replacements_among(3 * writers.len(), ops_per_s, writers, started, &[])
+}
+
+/// The same for a cluster of so many `nodes`. The machines at some addresses have wake delays, in microseconds.
+fn replacements_among(
+    nodes: usize,
+    ops_per_s: f64,
+    writers: &[&str],
+    started: &[&str],
+    delays: &[(&str, u16)],
+) -> Vec<String> {
+    let size = FormerSize { nodes, writers: writers.len() };
     let mut fleet = Fleet { even_ops_per_s: ops_per_s, ..Fleet::default() };
     join(&mut fleet, writers);
     fleet.settle();
@@ -32,6 +44,11 @@ fn replacements(ops_per_s: f64, writers: &[&str], started: &[&str]) -> Vec<Strin
     }
     writers.iter().for_each(|&writer| fleet.map.apply(Command::Seal(writer)));
     join(&mut fleet, started);
+    for (node, member) in fleet.map.live() {
+        let delay = delays.iter().find(|(address, _)| *address == member.peer_address);
+        let delay = delay.map(|&(_, us)| (node, WakeDelay { recent_us: us, lasting_us: us }));
+        fleet.wake_delays.extend(delay);
+    }
     let mut heartbeats = fleet.heartbeats();
     heartbeats.append(&mut last_heartbeats);
 
@@ -39,9 +56,9 @@ fn replacements(ops_per_s: f64, writers: &[&str], started: &[&str]) -> Vec<Strin
     fleet.map.apply(Command::ChangePlans(stopped.announce_replacements(
         &fleet.map,
         &heartbeats,
-        2,
+        size,
     )));
-    assert_eq!(stopped.announce_replacements(&fleet.map, &heartbeats, 2), []);
+    assert_eq!(stopped.announce_replacements(&fleet.map, &heartbeats, size), []);
     let address = |&writer: &NodeEpoch| {
         let Some(replacement) = stopped.replacement_of(&fleet.map, writer) else {
             return "-".to_owned();
@@ -75,5 +92,19 @@ fn the_writers_of_a_quiet_cluster_need_no_replacements() {
 #[test]
 fn a_writer_without_cpu_for_a_backlog_waits_for_as_many_replacements_as_it_may_have() {
     assert_eq!(replacements(90e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1 c1", "-"]);
-    assert_eq!(replacements(35e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1", "b1"]);
+    assert_eq!(replacements(15e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1", "b1"]);
+}
+
+#[test]
+fn further_replacements_are_the_promptest_machines_and_then_the_first_to_join() {
+    let started = ["a1", "b1", "b2", "b3", "b4"];
+    assert_eq!(replacements_among(5, 90e3, &["a1"], &started, &[]), ["a1 b1 b2"]);
+    assert_eq!(replacements_among(5, 90e3, &["a1"], &started, &[("b1", 600)]), ["a1 b2 b3"]);
+}
+
+#[test]
+fn a_late_machine_replaces_its_own_writer_only_if_no_node_is_spare() {
+    let (started, late) = (["a1", "b1", "c1", "a2"], [("a1", 9000)]);
+    assert_eq!(replacements_among(4, 5e3, &started[..3], &started, &late), ["a2", "b1", "c1"]);
+    assert_eq!(replacements_among(3, 5e3, &started[..3], &started[..3], &late), started[..3]);
 }
