@@ -10,12 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_client::Token;
-use futures::future::OptionFuture;
 
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, Request, StatusCode};
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
@@ -165,8 +164,11 @@ struct Pool {
     idle: RefCell<Vec<Channel>>,
     /// How many requests hold a channel, or are waiting for a new one.
     leases: Cell<usize>,
-    /// Held while connecting, so that a burst opens only the connections that it needs.
+    /// Held while connecting, so that a burst opens only the connections that it needs. Nothing queues for it:
+    /// each waiter would be woken only by the one before it, and a busy worker needs a minute for thousands.
     connecting: Mutex<()>,
+    /// Wakes all requests that have waited for an attempt to connect, once that has ended.
+    attempt_ended: Notify,
     /// Whether a request has had to connect again, because the node had closed a connection.
     was_closed: Cell<bool>,
 }
@@ -178,6 +180,7 @@ impl Pool {
             idle: RefCell::default(),
             leases: Cell::new(0),
             connecting: Mutex::new(()),
+            attempt_ended: Notify::new(),
             was_closed: Cell::new(false),
         }
     }
@@ -247,15 +250,29 @@ impl Node {
     /// Fails if the node `was_answering` when the request began, and has been given up since. Such
     /// requests would otherwise take turns at waiting out a connection attempt.
     async fn new_channel(&self, pool: &Pool, was_answering: bool) -> Result<Channel, Setback> {
-        // An HTTP/1.1 connection serves only the request that opens it, so none waits for another.
-        let _turn =
-            OptionFuture::from((pool.http == Http::V2).then(|| pool.connecting.lock())).await;
-        if was_answering && !self.answering.get() {
-            return Err(Setback::Unsent);
+        loop {
+            if was_answering && !self.answering.get() {
+                return Err(Setback::Unsent);
+            }
+            if let Some(channel) = pool.idle_channel().await {
+                return Ok(channel);
+            }
+            // An HTTP/1.1 connection serves only the request that opens it, so none waits for another.
+            if pool.http == Http::V1 {
+                return self.connect(pool).await;
+            }
+            let Ok(_turn) = pool.connecting.try_lock() else {
+                pool.attempt_ended.notified().await;
+                continue;
+            };
+            let channel = self.connect(pool).await;
+            pool.attempt_ended.notify_waiters();
+            return channel;
         }
-        if let Some(channel) = pool.idle_channel().await {
-            return Ok(channel);
-        }
+    }
+
+    /// Opens a connection. Returns one of its channels, and adds the others to the `pool`.
+    async fn connect(&self, pool: &Pool) -> Result<Channel, Setback> {
         let Ok(Ok((mut channels, connection))) =
             timeout(CONNECT_TIMEOUT, channel::connect(&self.address, pool.http, &self.settings))
                 .await
