@@ -62,12 +62,7 @@ impl Consolidator {
         self: &Arc<Self>,
         work: BoxFuture<'static, ()>,
     ) -> impl Future<Output = ()> + use<> {
-        let task = Arc::new(SharedTask {
-            consolidator: self.clone(),
-            state: WorkState::Waiting(work).into(),
-            is_ready: false.into(),
-            own_task: AtomicWaker::new(),
-        });
+        let task = Arc::new(SharedTask::new(self, work));
         poll_fn(move |context| {
             task.own_task.register(context.waker());
             task.poll()
@@ -142,6 +137,15 @@ impl Consolidator {
 }
 
 impl SharedTask {
+    fn new(consolidator: &Arc<Consolidator>, work: BoxFuture<'static, ()>) -> Self {
+        Self {
+            consolidator: consolidator.clone(),
+            state: WorkState::Waiting(work).into(),
+            is_ready: false.into(),
+            own_task: AtomicWaker::new(),
+        }
+    }
+
     fn poll(self: &Arc<Self>) -> Poll<()> {
         let mut state = self.state.lock();
         let mut work = match std::mem::replace(&mut *state, WorkState::Running) {
@@ -184,7 +188,7 @@ impl Wake for SharedTask {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
+    use std::sync::{Weak, mpsc};
 
     use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
     use tokio::sync::oneshot;
@@ -273,6 +277,19 @@ mod tests {
         std::thread::sleep(LONGEST_SHARED_RUN);
         other.run(move || release.send(()).unwrap()).await;
         blocking.await;
+    }
+
+    #[test]
+    fn a_task_that_is_due_again_during_its_poll_is_woken_afterwards() {
+        let consolidator = Consolidator::new();
+        consolidator.shares_until.store(ALWAYS, Relaxed);
+        let task = Arc::new_cyclic(|task: &Weak<SharedTask>| {
+            let task = task.clone();
+            let work = poll_fn(move |_| task.upgrade().unwrap().poll());
+            SharedTask::new(&consolidator, work.boxed())
+        });
+        assert!(task.poll().is_pending());
+        assert!(consolidator.pop_ready().is_some());
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
