@@ -322,10 +322,16 @@ pub async fn plan_shard(node: &Node, shard_of: &StreamName, plan: Plan) {
     node.propose(Command::ChangePlans(vec![change])).await.unwrap();
 }
 
-/// Plans a move, and returns once the shard is closed and the upload of its last run is held.
-pub async fn hold_last_upload(faults: &Faults, new_owner: &Node, name: &StreamName) -> Hold {
+/// Plans a move, and returns once the shard is closed and the upload of its last run is held. The owner proposes the plan, and
+/// so acts on it before an ordinary checkpoint can take the last entries.
+pub async fn hold_last_upload(
+    owner: &Node,
+    faults: &Faults,
+    new_owner: &Node,
+    name: &StreamName,
+) -> Hold {
     let proof = faults.hold("list runs/");
-    plan_shard(new_owner, name, Plan::Move(new_owner.epoch().unwrap())).await;
+    plan_shard(owner, name, Plan::Move(new_owner.epoch().unwrap())).await;
     proof.caught(1).await;
     let upload = faults.hold("put runs/");
     drop(proof);

@@ -513,7 +513,7 @@ async fn a_closed_shard_waits_for_one_put_and_no_listing() {
     let rig = without_checkpoints();
     let ((owner, faults), new_owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
     let (name, epoch) = (write_a_record(&owner).await, owner.epoch());
-    let upload = hold_last_upload(&faults, &new_owner, &name).await;
+    let upload = hold_last_upload(&owner, &faults, &new_owner, &name).await;
     let _others = (faults.hold("list"), faults.hold("get claims/"));
     let puts = faults.calls("put runs/").len();
     drop(upload);
@@ -528,7 +528,7 @@ async fn a_move_whose_last_run_strays_from_its_proved_blank_loses_nothing_though
     let rig = without_checkpoints();
     let ((owner, faults), new_owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
     let name = write_a_record(&owner).await;
-    let upload = hold_last_upload(&faults, &new_owner, &name).await;
+    let upload = hold_last_upload(&owner, &faults, &new_owner, &name).await;
     faults.divert("runs/", empty_store());
     let _listings = faults.hold("list");
     drop(upload);

@@ -159,7 +159,7 @@ async fn a_shard_that_is_being_released_serves_no_read_that_would_be_logged_or_s
     create(&owner, &plain).await;
 
     let release = faults.hold_answers("sql commit command");
-    let upload = hold_last_upload(&faults, &new_owner, &plain).await;
+    let upload = hold_last_upload(&owner, &faults, &new_owner, &plain).await;
     let mut tail = owner.tail(expiring, Start::Oldest);
     assert!(rig.host.timeout(Duration::from_secs(1), tail.next()).await.is_none());
     // The old owner's relay must not hear of the release either.
