@@ -3,6 +3,8 @@
 //! `auth` checks a request's token, host and origin. `tenancy` keeps each subject's limits, revocations and usage.
 //! `inputs` refuses what a route would ignore. `handler` has what a request needs that is answered by a future.
 
+#![allow(rustdoc::private_intra_doc_links, reason = "only maintainers read these pages")]
+
 pub mod auth;
 pub mod error;
 pub mod handler;
