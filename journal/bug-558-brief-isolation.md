@@ -22,3 +22,8 @@ A seal's line in the log now says how many peers the node missed, and how many m
 **The cost.** If one link between two writers of four or more nodes is cut, the clients of one wait 3 s longer for the other's shards.
 
 **The test** is `one_silent_link_among_many_gets_a_writer_sealed_only_if_it_stays_silent`. That the 80 machines met just this case has not been shown.
+
+## A heartbeat that outlives its node
+
+An independent check killed one of three nodes while the database's packets were held for 6 s. The dead node's last heartbeat landed afterwards, so it looked alive and unreachable, and a healthy peer sealed itself in 3 rounds of 6. 0.3.0 did in 1 of 6.
+A node now seals for isolation only once it has been in contact with the database for longer than a heartbeat counts as recent. The test is `a_dead_nodes_heartbeat_that_lands_after_a_stall_of_the_database_gets_no_peer_sealed`.

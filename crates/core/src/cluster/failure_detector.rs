@@ -152,7 +152,11 @@ impl<'a> ClusterHealth<'a> {
         };
         let troubled = map.members.iter().filter(|(node, m)| m.sealed || is_troubled(node));
         let is_widespread = troubled.count() > (map.members.len() / 2).min(2);
-        let isolated = most_isolated(map, heartbeats, &observer.briefly_isolated);
+        // A heartbeat that was stuck while the database stalled looks recent, though its node may have died since.
+        let are_ages_true = observer.in_contact
+            > timing::recently_alive_within(map.members.len()) + heartbeat_interval(map);
+        let isolated =
+            most_isolated(map, heartbeats, &observer.briefly_isolated).filter(|_| are_ages_true);
         Self { map, heartbeats, observer, isolated, is_widespread }
     }
 

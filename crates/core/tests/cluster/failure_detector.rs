@@ -221,6 +221,17 @@ fn a_node_is_not_blamed_for_neighbours_that_died_between_the_rare_heartbeats_of_
 }
 
 #[test]
+fn a_dead_nodes_heartbeat_that_lands_after_a_stall_of_the_database_gets_no_peer_sealed() {
+    let mut scene = Scene::of(&[1; 3]);
+    scene.cannot_reach(3, 2);
+    scene.observer.in_contact = Duration::from_millis(400);
+    assert_eq!(scene.suspects(), []);
+    // Node 2 is alive if its heartbeat is still recent by then.
+    scene.observer.in_contact = Duration::from_millis(700);
+    assert_eq!(scene.suspects(), [(3, SealCause::Isolated)]);
+}
+
+#[test]
 fn the_first_peer_to_report_an_older_node_that_is_cut_off_is_not_blamed_for_it() {
     let mut scene = Scene::of(&[1; 4]);
     (2..=4).for_each(|node| scene.node(node).report.doubted.push(NodeEpoch(1)));
