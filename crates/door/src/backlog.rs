@@ -20,7 +20,7 @@ use freshet_host::Instant;
 use parking_lot::Mutex;
 
 use crate::RequestId;
-use crate::timing::BACKLOG_SKEW;
+use crate::timing::{BACKLOG_SKEW, REFUSE_BACKLOG_AFTER};
 use crate::values::ConnectionId;
 
 /// A request of a quiet client may pass the line for every so many places that have left it, and so many may in a row.
@@ -51,6 +51,8 @@ struct BacklogLine {
     front: Option<Instant>,
     /// The places that have joined up to this time may leave.
     horizon: Instant,
+    /// A storm refuses the undecoded requests that have joined up to this time.
+    refused_up_to: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -135,12 +137,14 @@ impl Backlogs {
         line.requests.pop_front_if(|it| it.joined == joined).or_else(|| line.undecoded.pop_front())
     }
 
-    /// The tenant's first place of undecoded requests, if `is_overdue` holds for the time at which it joined.
-    pub fn pop_undecoded_if(
-        &mut self,
-        tenant: Tenant,
-        is_overdue: impl Fn(Instant) -> bool,
-    ) -> Option<BacklogPlace> {
-        self.lines.get_mut(&tenant)?.undecoded.pop_front_if(|it| is_overdue(it.joined))
+    /// A place of undecoded requests that a storm refuses. Once the oldest has waited for too long, that is all of them.
+    /// The younger ones would otherwise fill the window, waiting for their refused predecessors.
+    pub fn pop_refused(&mut self, tenant: Tenant, now: Instant) -> Option<BacklogPlace> {
+        let line = self.lines.get_mut(&tenant)?;
+        let oldest = line.undecoded.front()?.joined;
+        if Some(oldest) > line.refused_up_to && now - oldest >= REFUSE_BACKLOG_AFTER {
+            line.refused_up_to = Some(now);
+        }
+        line.undecoded.pop_front_if(|it| Some(it.joined) <= line.refused_up_to)
     }
 }

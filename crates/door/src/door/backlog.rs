@@ -1,12 +1,11 @@
 //! How a connection joins its tenant's [backlog](crate::backlog), and leaves it.
 
 use freshet_admission::Tenant;
-use freshet_host::Instant;
 
 use super::{Door, PendingNews};
 use crate::backlog::{BacklogPlace, PlaceKind};
 use crate::connection::BacklogShare;
-use crate::timing::{NOTE_KEPT_AWAY_EVERY, REFUSE_BACKLOG_AFTER};
+use crate::timing::NOTE_KEPT_AWAY_EVERY;
 use crate::values::ConnectionId;
 use crate::{Notice, RequestId, priority};
 
@@ -105,12 +104,11 @@ impl Door {
         Some(tenant)
     }
 
-    /// The next place that is to leave the tenant's backlog. In a storm, a connection that has waited for too long is
-    /// refused, and its bytes need no room.
+    /// The next place that is to leave the tenant's backlog. If a storm refuses it, it needs no room.
     pub(crate) fn next_place(&mut self, tenant: Tenant, has_room: bool) -> Option<BacklogPlace> {
-        let (now, has_storm) = (self.now, self.storms.has_storm(tenant, self.now));
-        let is_overdue = |joined: Instant| has_storm && now - joined >= REFUSE_BACKLOG_AFTER;
-        let Some(place) = self.backlogs.pop_undecoded_if(tenant, is_overdue) else {
+        let has_storm = self.storms.has_storm(tenant, self.now);
+        let refused = has_storm.then(|| self.backlogs.pop_refused(tenant, self.now));
+        let Some(place) = refused.flatten() else {
             return has_room.then(|| self.backlogs.pop(tenant))?;
         };
         if self.connection(place.connection).is_some_and(|it| it.heeds_storms()) {
