@@ -15,7 +15,7 @@ a producer's order (unread sockets, small backlogs that passed, and refusals), a
 | A way round an empty queue? | None | It would be a second path. The queue takes about 2.5% of a node's CPU. |
 | Permits from the scheduler? | A budget for each turn: 256 small appends. The scheduler is only told that requests wait. | Its rounds are of 40 appends, and each turn reads and writes every ready socket. A claim would also wait behind one tenant's other handlers. |
 | A window of bytes or of calls? | Calls: 16,384 for each thread, for each tenant at each owner | A body takes the same memory wherever it waits. A window for all tenants could be filled by one with slow calls. |
-| A request behind a full window | Begins anyway after 8 s | It must get the relay's refusal within the promised 10 s. |
+| A request behind a full window | Begins anyway once its owner has served nothing for 8 s | It must get the relay's refusal within the promised 10 s. |
 | Does a wait for CPU count towards a call's deadline? | Only its first second | With 1.5 s left, a busy owner's answer comes too late, and the outcome is unknown. |
 | An append that its owner refuses for a gap | Goes back into its line, if an earlier append of its producer waits there | Its retry would land behind the producer's later appends. |
 
@@ -45,7 +45,7 @@ a call waits before it is decoded.
 over 64 requests in the queue once the pool was 5/8 full, and read such connections again one by one.
 
 With five appends in flight over a pool of connections, goodput fell from 43,000 a second to 4,400, and did not come back. Predecessors lay in unread sockets, while their successors filled the window and ended in 409.
-That is the old collapse, so the next commit removed it. It might do for producers that keep to one connection, if the queue could tell that they do.
+That is the old collapse, so the next commit removed it. [The backlog](the-backlog.md) has since replaced these refusals, and the measurements below are from before it.
 
 ## Measurements
 
@@ -72,3 +72,5 @@ Spacing the returns at the rate of service might mend the second.
 in no cache any more. Both want a smaller entry: it is about 1 KB now, of which `OpenRequest` is half.
 
 **The simulation** still has its own stand-in for the port, with the scheduler and without this queue. So its tests of bugs 61 and 62 say nothing about the door, and remain expected failures.
+Putting only this queue into the stand-in would not mend that. Its cancelled requests cost nothing, where a real one costs a third of an append, and what ends a storm is the framing's `GOAWAY`.
+It needs the whole door, with budgets for a core that is a hundred times slower, a charge for each decoded request, and clients that turn responses back into outcomes.

@@ -46,4 +46,4 @@ A debug build with the fixes of `8fe2d0d6` then repeated the shutdown, the slow 
 
 ## Not tried
 
-Proxies, the admin port under floods, identity providers, subscriptions, and ordinary handlers that take over 135 s. By reading, such a handler's connection counts as stalled, and is closed.
+Proxies, the admin port under floods, identity providers, subscriptions, and ordinary handlers that take over 135 s. By reading, such a handler's connection counts as stalled, and is closed. (It did. It now stays, and that and the slow reader have tests in `crates/door/tests/clients/lifetime.rs`.)
