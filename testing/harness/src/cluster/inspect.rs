@@ -35,6 +35,10 @@ impl Cluster {
         self.admin.get(&self.nodes[node].state().admin_url, "/stats").await
     }
 
+    pub async fn metrics<const N: usize>(&self, node: usize, names: [&str; N]) -> Result<[f64; N]> {
+        self.admin.metrics(&self.nodes[node].state().admin_url, names).await
+    }
+
     /// How often these nodes, since they started, have outlived an epoch and joined again.
     pub async fn rejoins(&self, nodes: &[usize]) -> Result<u64> {
         let mut rejoins = 0;

@@ -38,7 +38,7 @@ use self::report::Report;
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
 use self::storage::{
-    bulk, cold, feed_resume, idle, producers, replay, soak, sweep, views, warm_replay,
+    bulk, cold, feed_resume, first_screen, idle, producers, replay, soak, sweep, views, warm_replay,
 };
 pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
@@ -70,6 +70,8 @@ pub enum Bench {
     Replay(replay::ReplayOptions),
     /// Failovers, and then histories and listings that no node has cached
     Cold(cold::ColdOptions),
+    /// A returning user's history, listing or view, with nothing of it cached
+    FirstScreen(first_screen::FirstScreenOptions),
     /// The time and the memory that a sweep takes with millions of manifest rows
     Sweep(sweep::SweepOptions),
     /// Cached streams read again and again, at their owners and relayed
@@ -220,6 +222,7 @@ impl Bench {
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,
             Self::Cold(options) => cold::run(options).await,
+            Self::FirstScreen(options) => first_screen::run(options).await,
             Self::Sweep(options) => sweep::run(options).await,
             Self::WarmReplay(options) => warm_replay::run(options).await,
             Self::Producers(options) => producers::run(options).await,

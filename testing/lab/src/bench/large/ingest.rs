@@ -11,6 +11,8 @@ use super::load::LargeLoadOptions;
 use super::{LargeOptions, connect};
 use crate::bench::figures::{Figures, figures};
 
+const SHORTAGES: [&str; 4] = ["cpu", "memory", "log", "link"];
+
 pub async fn run(options: LargeOptions) -> Result<()> {
     options.run(1, measure).await
 }
@@ -24,6 +26,9 @@ async fn measure(cluster: &mut Cluster, load: LargeLoadOptions) -> Result<Figure
     let written = load.start(cluster, names).await?.await?;
     let after_writing = Usage::of(cluster).await?;
     let gauges = cluster.gauges(0).await?;
+    let refusals = SHORTAGES.map(|reason| format!("freshet_refusals_total{{reason=\"{reason}\"}}"));
+    let refusals = cluster.metrics(0, refusals.each_ref().map(String::as_str)).await?;
+    let [items] = cluster.metrics(0, ["freshet_batch_items_total"]).await?;
     written.replay(&client).await?;
     let after_replay = Usage::of(cluster).await?;
 
@@ -33,10 +38,13 @@ async fn measure(cluster: &mut Cluster, load: LargeLoadOptions) -> Result<Figure
         ("record_mb", megabytes.into()),
         ("ack_p50_ms", written.latencies.percentile_ms(50.0).into()),
         ("ack_p99_ms", written.latencies.percentile_ms(99.0).into()),
+        ("items_sent_per_record", (items / written.latencies.count() as f64).into()),
         ("runs_after_writing", gauges.runs.into()),
         ("uncheckpointed_mb_after_writing", (gauges.unchecked_bytes as f64 / 1e6).into()),
         ("peak_resident_mib", (peak_resident_bytes >> 20).into()),
     ]);
+    let refusals = SHORTAGES.into_iter().zip(refusals);
+    all.extend(refusals.map(|(reason, count)| (format!("refusals_for_{reason}"), count.into())));
     all.extend(after_writing.since(&before, "write", megabytes));
     all.extend(after_replay.since(&after_writing, "replay", megabytes));
     Ok(all)

@@ -6,6 +6,7 @@ pub mod bulk;
 mod churn;
 pub mod cold;
 pub mod feed_resume;
+pub mod first_screen;
 pub mod idle;
 pub mod probe;
 pub mod producers;

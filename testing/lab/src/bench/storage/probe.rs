@@ -26,9 +26,19 @@ pub async fn time(
     bar: &ProgressBar,
     call: impl AsyncFn(u64) -> Result<()>,
 ) -> Result<Latencies> {
+    time_every(EVERY, count, bar, call).await
+}
+
+/// The same, with this time between two calls.
+pub async fn time_every(
+    every: Duration,
+    count: u64,
+    bar: &ProgressBar,
+    call: impl AsyncFn(u64) -> Result<()>,
+) -> Result<Latencies> {
     let (start, call) = (Instant::now(), &call);
     let timed = FuturesUnordered::from_iter((0..count).map(|number| async move {
-        sleep_until(start + duration(number)).await;
+        sleep_until(start + every * number as u32).await;
         let began = Instant::now();
         call(number).await.map(|()| began.elapsed())
     }));

@@ -98,6 +98,7 @@ async fn replay_cold(rig: &mut Rig, long: Shelf, records: u64, bytes: u64) -> Re
     let (read, of_streams) =
         (after.bytes_out - before.bytes_out, of_streams(&after) - of_streams(&before));
     rig.note("replay_mb_per_s", bytes as f64 / 1e6 / took.as_secs_f64());
+    rig.note("replay_chunks", chunks.len());
     rig.note("replay_gets", after.get - before.get);
     rig.note("replay_share_from_stream_objects", of_streams as f64 / read as f64);
     Ok(())

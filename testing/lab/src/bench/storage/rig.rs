@@ -48,7 +48,7 @@ pub struct Rig {
     /// Decides the streams' contents, and which of them are sampled.
     pub seed: u64,
     pub nodes: usize,
-    calm_for: Duration,
+    pub(super) calm_for: Duration,
     figures: Figures,
 }
 
