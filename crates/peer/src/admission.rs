@@ -18,6 +18,9 @@ pub const SPECULATIVE: Priority = Priority::fraction(1, 7);
 /// The part of the node's memory for requests that may be in use for an item of a batch call to wait in that way.
 /// One such item keeps the memory of up to thousands of others. After a refused call, nearly every call has one.
 pub const SPECULATIVE_BATCH: Priority = Priority::fraction(1, 2);
+/// An item of this size shares a producer's call with only a few others, so [`SPECULATIVE`] bounds the memory of its call too.
+/// Such items fill the memory for requests whenever they come faster than the WAL takes them, and often overtake each other.
+pub const FEW_TO_A_CALL_BYTES: usize = 192 << 10;
 /// The priority of large calls and answers.
 pub const NORMAL: Priority = Priority::fraction(4, 7);
 /// Up to this size, a call or an answer gets memory before larger ones, so that long reads and

@@ -18,7 +18,7 @@ use freshet_core::stream::{
 use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
-use freshet_peer::admission::{SPECULATIVE, SPECULATIVE_BATCH};
+use freshet_peer::admission::{FEW_TO_A_CALL_BYTES, SPECULATIVE, SPECULATIVE_BATCH};
 use freshet_peer::waits::CallWait;
 use freshet_peer::wire::{Call, CallKind};
 use parking_lot::Mutex;
@@ -562,7 +562,8 @@ impl Sequencer {
         // Memory from an earlier wait is returned first, so that it does not count twice.
         responder.memory = None;
         let (class, requests) = (responder.class, self.context.admission.requests.memory());
-        if class.is_ordered && !requests.admits(class.tenant, SPECULATIVE_BATCH) {
+        let holds_up_many = class.is_ordered && bytes < FEW_TO_A_CALL_BYTES;
+        if holds_up_many && !requests.admits(class.tenant, SPECULATIVE_BATCH) {
             return false;
         }
         responder.memory = self.waiting_memory.try_take(class.tenant, bytes, SPECULATIVE);
