@@ -210,11 +210,17 @@ impl NodeConfig {
     pub fn wal_shape(&self, buckets: usize) -> WalShape {
         let slots_in =
             |time: Duration| (time.as_secs_f64() * f64::from(self.log_puts_per_s)) as u32;
-        let window = self.tuning.window;
-        let lookahead = u32::from(window) + slots_in(WAL_KEYS_AHEAD).clamp(16, 256);
+        let (window, lookahead) = (self.tuning.window, self.wal_lookahead(self.log_puts_per_s));
         let lap = slots_in(self.checkpoint_every.saturating_mul(5)).min(8192).max(lookahead);
         let has_two_objects = buckets == 1 && !self.log_single_copy;
         WalShape { window, ring_size: lookahead + lap, lookahead, buckets, has_two_objects }
+    }
+
+    /// For how many slots a writer has keys chosen, while it cuts so many batches a second.
+    pub fn wal_lookahead(&self, batches_per_s: u32) -> u32 {
+        let batches_per_s = f64::from(batches_per_s.max(self.log_puts_per_s));
+        let spare = (WAL_KEYS_AHEAD.as_secs_f64() * batches_per_s) as u32;
+        u32::from(self.tuning.window) + spare.clamp(16, 256)
     }
 
     pub fn tiers(&self) -> Tiers {

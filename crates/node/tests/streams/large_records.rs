@@ -9,7 +9,7 @@ use freshet_core::{Bodies, StreamName};
 use freshet_host::{Event, Host};
 use freshet_node::Node;
 use freshet_rig::faults::Faults;
-use freshet_rig::{Rig, append, create, impatient, name, plan_shard, read_all};
+use freshet_rig::{Rig, append, create, impatient, name, plan_shard, read_all, stamped};
 use futures::future::join_all;
 
 /// Less than any timeout, so that no held request has been sent again yet.
@@ -143,6 +143,68 @@ async fn a_large_batch_is_sent_again_only_once_it_has_had_time_to_transfer() {
     assert_eq!(writes(), before + 2, "only the two copies that make it durable");
     rig.host.sleep(Duration::from_millis(100)).await;
     assert_eq!(writes(), before + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_stuck_put_among_large_batches_holds_up_no_append() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+
+    let round_trip = Duration::from_millis(90);
+    faults.delay_writes(round_trip);
+    let key = rig.keys("log/").await.remove(24);
+    let stuck = faults.hold(format!("put {key}").leak());
+    let op = random_append(&rig.host, 1 << 20);
+    let append = async |number: u32| {
+        rig.host.sleep(Duration::from_millis(8) * number).await;
+        let sent = rig.host.now();
+        node.call(name(0), op.clone()).await.unwrap();
+        rig.host.now() - sent
+    };
+    let longest = join_all((0..90).map(append)).await.into_iter().max().unwrap();
+    stuck.caught(1).await;
+    assert!(longest < 2 * round_trip, "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_append_waits_for_its_predecessor_though_large_appends_fill_the_node() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 256 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    join_all([name(0), name(1)].iter().map(|name| create(&node, name))).await;
+    append(&node, &name(1), 0, "first").await;
+
+    let uploads = faults.hold("put log/");
+    let op = random_append(&rig.host, 1 << 20);
+    let others = join_all((0..18).map(|_| node.call(name(0), op.clone())));
+    let record = random_text(&rig.host, 256 << 10);
+    let early = node.ordered_calls().call(name(1), stamped(2, &record));
+    rig.host.sleep(A_MOMENT).await;
+    let late = node.ordered_calls().call(name(1), stamped(1, &record));
+    drop(uploads);
+    assert!(others.await.iter().all(Result::is_ok));
+    assert_eq!([late.await.err(), early.await.err()], [None, None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_cuts_more_batches_makes_its_keys_further_ahead() {
+    let mut rig = Rig::new();
+    (rig.config.log_puts_follow_load, rig.config.checkpoint_every) =
+        (true, Duration::from_secs(60));
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let record = "x".repeat(1 << 20);
+    let append = async |counter: u32| {
+        rig.host.sleep(Duration::from_millis(10) * counter).await;
+        append(&node, &name(0), counter.into(), &record).await
+    };
+    join_all((0..250).map(append)).await;
+    let puts = faults.calls("put log/").len();
+    let keys = rig.keys("log/").await.len();
+    // Each key has had a blank, so the other PUTs were those of slots.
+    assert!(keys - (puts - keys) > 200, "{keys} keys for {puts} PUTs");
 }
 
 #[tokio::test(start_paused = true)]

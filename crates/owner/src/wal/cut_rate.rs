@@ -32,6 +32,10 @@ impl CutRate {
         }
     }
 
+    pub fn per_s(&self) -> u32 {
+        self.per_s
+    }
+
     /// The mean time between two batches.
     pub fn interval(&self) -> Duration {
         WAL_MAX_INTERVAL / self.per_s

@@ -225,6 +225,7 @@ impl WalWriter<'_> {
         } else {
             0
         });
+        self.window.give_third_copies(!has_backpressure);
         WriterConditions { now, capacity, has_backpressure, hedge_after, pause, may_carry }
     }
 
@@ -321,7 +322,10 @@ impl WalWriter<'_> {
         }
         self.window.name_adoptions(rings.adoptions.lock().clone());
         let frame = encode(self.context, &batch);
-        let object = rings.step(|it| self.window.cut(it, frame, batch.is_empty(), rescue));
+        let object = rings.step(|protocol| {
+            protocol.set_lookahead(self.context.config.wal_lookahead(self.rate.per_s()));
+            self.window.cut(protocol, frame, batch.is_empty(), rescue)
+        });
         assert_eq!(object.cut.slot, batch.number, "a batch must go to the slot of its number");
         if !rings.read(WriterProtocol::has_room) {
             host.note(Event::WindowFull);

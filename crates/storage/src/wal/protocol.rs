@@ -24,7 +24,7 @@ use super::buckets::majority_of;
 /// bounds an object's size after a run of spoiled slots.
 const MOST_REQUIRED_COPIES: usize = 2;
 
-/// What is fixed for the life of a WAL.
+/// What is fixed for the life of a WAL, but for the lookahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct WalShape {
     pub window: u16,
@@ -120,6 +120,12 @@ impl WriterProtocol {
     pub fn may_hold_records(&self) -> bool {
         self.awaited_end > BatchNo(0)
             && self.awaited_end + u64::from(self.shape.window) > self.oldest_ring()
+    }
+
+    /// Sets for how many slots keys are chosen from now on. No rule depends on that, if it is more than the window.
+    pub fn set_lookahead(&mut self, slots: u32) {
+        assert!(slots > self.shape.window.into(), "no slot could ever be cut");
+        self.shape.lookahead = slots;
     }
 
     /// Fixes the key of one more slot, unless enough are chosen.

@@ -16,6 +16,9 @@ use super::protocol::WriterProtocol;
 /// of [`RESTING_SLOTS`] objects, and carried again only if no second copy has landed by then.
 const AMPLE_COPIES: u16 = 3;
 const RESTING_SLOTS: u16 = 2;
+/// An object with a third copy is at most so many times the limit on spare copies. By default that is less than three full
+/// batches, since a writer that cuts full ones needs its bandwidth for new batches.
+const THIRD_COPY_FACTOR: usize = 8;
 
 pub struct WalWindow {
     node: NodeEpoch,
@@ -23,6 +26,7 @@ pub struct WalWindow {
     version: ClusterVersion,
     carry_bytes: usize,
     carry_batches: usize,
+    gives_third_copies: bool,
     adoptions: Bytes,
     frames: BTreeMap<BatchNo, BatchFrame>,
 }
@@ -39,12 +43,25 @@ struct BatchFrame {
 impl WalWindow {
     pub fn new(node: NodeEpoch, version: ClusterVersion, carry_bytes: usize) -> Self {
         let (adoptions, frames) = Default::default();
-        Self { node, version, carry_bytes, carry_batches: usize::MAX, adoptions, frames }
+        Self {
+            node,
+            version,
+            carry_bytes,
+            carry_batches: usize::MAX,
+            gives_third_copies: false,
+            adoptions,
+            frames,
+        }
     }
 
     /// Sets how many earlier batches each object may carry from now on.
     pub fn limit_carry(&mut self, batches: usize) {
         self.carry_batches = batches;
+    }
+
+    /// Sets whether objects take [third copies](Self::third_copy) from now on.
+    pub fn give_third_copies(&mut self, gives: bool) {
+        self.gives_third_copies = gives;
     }
 
     /// Sets the encoded [adoptions](crate::markers::Adoptions) that each object names from now on.
@@ -62,6 +79,7 @@ impl WalWindow {
         rescue: bool,
     ) -> SlotObject {
         let mut carried = self.choose_carried(protocol, rescue);
+        carried.extend(self.third_copy(protocol, &carried, frame.len()));
         let is_all_carried = carried.len() == protocol.worth_carrying().count();
         let may_rest =
             if is_all_carried && !rescue { protocol.landed() } else { protocol.durable() };
@@ -76,6 +94,24 @@ impl WalWindow {
     pub fn landed(&mut self, protocol: &mut WriterProtocol, object: &SlotObject) {
         protocol.note_landed(&object.cut);
         self.frames = self.frames.split_off(&protocol.durable());
+    }
+
+    /// The batch before the last, if it fits into an object with the `carried` batches and a new one of `own_bytes`.
+    ///
+    /// That gives three objects to a batch that is too large for other spare copies. Any two of them make it durable, so
+    /// one PUT that fails holds up neither that batch nor the later ones.
+    fn third_copy(
+        &self,
+        protocol: &WriterProtocol,
+        carried: &BTreeSet<BatchNo>,
+        own_bytes: usize,
+    ) -> Option<BatchNo> {
+        let is_wanted =
+            self.gives_third_copies && self.carry_batches >= 2 && protocol.required_copies() == 2;
+        let batch = protocol.worth_carrying().find(|&batch| batch + 2 == protocol.next_slot())?;
+        let bytes = carried.iter().chain([&batch]).map(|it| self.frames[it].bytes.len());
+        let fits = own_bytes + bytes.sum::<usize>() < THIRD_COPY_FACTOR * self.carry_bytes;
+        (is_wanted && fits).then_some(batch)
     }
 
     /// Takes those batches before `end` out of `carried` that have [ample copies](AMPLE_COPIES).
