@@ -171,6 +171,8 @@ pub const REPORT_FAILING_AFTER: Duration = Duration::from_secs(10);
 pub const FORGET_FAILING_AFTER: Duration = Duration::from_secs(30);
 /// A shard whose newest run is older than this has no active streams, so nothing is prefetched.
 pub const SHARD_ACTIVE_WITHIN: Duration = Duration::from_secs(60);
+/// A stream keeps its share of the memory for read-ahead for one or two such periods after its last long read.
+pub const LONG_READER_PERIOD: Duration = Duration::from_secs(1);
 /// A stream that was written within this time is taken for one that is seldom replayed, such as a model's answer.
 pub const LONGEST_BURST: Duration = Duration::from_secs(120);
 

@@ -9,7 +9,7 @@ use freshet_core::{Seq, StreamName};
 use freshet_host::Event;
 use freshet_node::Node;
 use freshet_rig::faults::Faults;
-use freshet_rig::{Rig, append, create, impatient, name, read_all, stamped};
+use freshet_rig::{Rig, append, create, history_from, impatient, name, read_all, stamped};
 use futures::future::join_all;
 
 #[tokio::test(start_paused = true)]
@@ -140,4 +140,56 @@ async fn a_cold_stream_that_is_in_many_runs_is_loaded_with_one_get() {
     append(&node, &device, 10, "reading").await;
     assert_eq!(faults.calls("get runs/").len() - before, 1);
     assert_eq!(read_all(&node, &device).await.unwrap(), ["reading"; 11]);
+}
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// Waits until the node has let go of all but its filters, and then slows its reads down.
+async fn cool_down(rig: &Rig, node: &Node, faults: &Faults) {
+    rig.until("every stream to be cold", async || node.gauges().warm_streams == 0).await;
+    rig.host.sleep(rig.config.idle_after).await;
+    faults.delay_reads(ROUND_TRIP);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_replay_takes_one_round_trip_and_a_read_at_the_end_only_one_get() {
+    let mut rig = Rig::new();
+    (rig.config.idle_after, rig.config.tuning.compaction_fan_in) = (Duration::from_secs(20), 100);
+    let ((node, faults), chat) = (rig.start_faulty().await, name(0));
+    create(&node, &chat).await;
+    let turns = Vec::from_iter((0..10).map(|turn| format!("turn {turn}")));
+    for (counter, turn) in (0..).zip(&turns) {
+        for other in 1..10 {
+            create(&node, &name(10 * counter as usize + other)).await;
+        }
+        append(&node, &chat, counter, turn).await;
+        rig.until_trimmed().await;
+    }
+    for (first, most_gets) in [(0, 22), (10, 1)] {
+        cool_down(&rig, &node, &faults).await;
+        let (before, began) = (faults.calls("get runs/").len(), rig.host.now());
+        let read = history_from(&node, &chat, Start::At(Seq(first))).await;
+        assert_eq!(read, turns[first as usize..]);
+        assert!(rig.host.now() - began < 2 * ROUND_TRIP);
+        let gets = faults.calls("get runs/").len() - before;
+        assert!(gets <= most_gets && gets > most_gets / 2, "{gets}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_replay_reads_as_far_ahead_as_the_cache_has_room_for() {
+    let mut rig = Rig::new();
+    (rig.config.idle_after, rig.config.memory_bytes) = (Duration::from_secs(20), 256 << 20);
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let records = Vec::from_iter((0..96).map(|number| format!("{number:>8}").repeat(64 << 10)));
+    for (counter, record) in (0..).zip(&records) {
+        append(&node, &name(0), counter, record).await;
+    }
+    rig.until_trimmed().await;
+    cool_down(&rig, &node, &faults).await;
+    let began = rig.host.now();
+    assert!(read_all(&node, &name(0)).await.unwrap() == records);
+    let took = rig.host.now() - began;
+    assert!(took < 9 * ROUND_TRIP, "{took:?}");
 }

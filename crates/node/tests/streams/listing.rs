@@ -105,6 +105,33 @@ async fn cold_listings_of_many_users_wait_for_the_store_together() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn listings_that_find_most_of_their_blocks_cached_wait_for_the_others_together() {
+    let mut rig = Rig::new();
+    rig.config.tuning.sizes.directory_block_bytes = 1;
+    rig.config.idle_after = Duration::from_secs(20);
+    let (node, faults) = rig.start_faulty().await;
+    let names_of = |user: usize| {
+        let chats = (0..30).map(|chat| format!("chats/{chat:02}"));
+        let names = chats.chain((0..10).map(|note| format!("notes/{note}")));
+        Vec::from_iter(names.map(|it| StreamName::new(&format!("{user}/{it}")).unwrap()))
+    };
+    join_all((0..100).flat_map(names_of).map(async |name| create(&node, &name).await)).await;
+    rig.until_trimmed().await;
+    rig.host.sleep(2 * rig.config.idle_after).await;
+    join_all((0..100).map(async |user| list(&node, &format!("{user}/chats/"), 1000).await)).await;
+
+    let (round_trip, began) = (Duration::from_millis(100), rig.host.now());
+    faults.delay_reads(round_trip);
+    let check =
+        async |user| assert_eq!(list(&node, &format!("{user}/"), 1000).await.0, names_of(user));
+    let before = faults.calls("get runs/").len();
+    join_all((0..100).map(check)).await;
+    assert!(faults.calls("get runs/").len() - before >= 100, "the listings were not cold");
+    let took = rig.host.now() - began;
+    assert!(took < 4 * round_trip, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_page_ends_among_tombstones_and_the_next_goes_on_from_there() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];

@@ -42,6 +42,8 @@ pub(super) struct ColdStream {
     pub tenant: Tenant,
     /// Its shard, as it was when the stream was found to be cold.
     pub shard: OwnedShard,
+    /// Whether the first call will read records from all runs.
+    pub is_replayed: bool,
 }
 
 /// The result of a load for which a stream's calls have been waiting.
@@ -81,7 +83,7 @@ impl ColdLoader {
     /// Loads a head, starting again if the manifest changes under it. Returns `None` if the shard
     /// has been closed meanwhile, in which case its release refuses the waiting calls.
     pub async fn load_head(&self, stream: &mut ColdStream) -> Option<Loaded> {
-        let ColdStream { name, key: StreamKey { hash, .. }, tenant, shard } = stream;
+        let ColdStream { name, key: StreamKey { hash, .. }, tenant, shard, .. } = stream;
         let (hash, tenant) = (*hash, *tenant);
         self.context.host.note(Event::StreamLoaded);
         self.heads_in_flight.fetch_add(1, Relaxed);
@@ -110,6 +112,14 @@ impl ColdLoader {
         self.heads_in_flight.fetch_sub(1, Relaxed);
         self.note_wait(shard, began);
         loaded
+    }
+
+    /// Starts to fetch what a replay will need once the stream's head has come.
+    pub fn prefetch_replay(&self, tenant: Tenant, manifest: Arc<Manifest>, name: StreamName) {
+        let (run_reader, hash) = (self.context.run_reader.clone(), self.context.hash(&name));
+        self.context.admission.run_reads.spawn(tenant, async move {
+            run_reader.prefetch_replay(tenant, &manifest, &name, hash).await;
+        });
     }
 
     /// Counts a slow load as an outage, since the calls that have waited may have come in time to renew the TTL.

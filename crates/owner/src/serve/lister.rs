@@ -4,7 +4,9 @@
 //! Every owner is asked for every listing, and most have few of its names or none. So a listing is first planned from
 //! memory, and then waits for turns and takes memory by the blocks that it has to read.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use freshet_admission::{FairQueue, Flow, MemoryPermit, MemoryPool};
 use freshet_core::listing::MAX_LIMIT;
@@ -28,7 +30,9 @@ use crate::wal::WalBuffer;
 
 /// The number of listings that search the WAL and the filters at once. It is low, to leave the CPUs to streams.
 const PARALLEL_PLANS: u32 = 2;
-/// All listings together read one directory block at once for each so many bytes of the node's memory.
+/// The most cached blocks that are being read. They take only CPU, so a larger node reads no more at once.
+const PARALLEL_CACHED_BLOCKS: usize = 256;
+/// All listings together fetch one directory block at once for each so many bytes of the node's memory.
 const MEMORY_PER_BLOCK: usize = 512 << 10;
 /// The most is twice the GETs that the store is sent at once, since a listing keeps its part until its slowest
 /// block has come.
@@ -48,6 +52,7 @@ pub struct Lister {
     barrier: Arc<ReadBarrier>,
     waiting_memory: Arc<MemoryPool>,
     planning: FairQueue,
+    fetching: FairQueue,
     reading: FairQueue,
     parallel_blocks: usize,
 }
@@ -69,7 +74,8 @@ impl Lister {
             barrier: barrier.clone(),
             waiting_memory: waiting_memory.clone(),
             planning: FairQueue::new(PARALLEL_PLANS),
-            reading: FairQueue::new(parallel_blocks as u32),
+            fetching: FairQueue::new(parallel_blocks as u32),
+            reading: FairQueue::new(PARALLEL_CACHED_BLOCKS as u32),
             parallel_blocks,
         })
     }
@@ -114,10 +120,12 @@ impl Lister {
         let limit = request.limit.clamp(1, MAX_LIMIT);
         let is_ordered = view.is_some_and(|view| view.is_ordered);
         let mut part = PageBuilder::new(&request, view);
+        let scanned = if is_ordered { MAX_ORDERED } else { limit };
+        // A walk through many pages would otherwise wait for record blocks at each.
+        let prefetches_records =
+            view.is_some_and(|it| it.with_last) && request.names.after.is_some();
         loop {
-            let scan = self
-                .scan(&request, if is_ordered { MAX_ORDERED } else { limit }, &mut memory)
-                .await?;
+            let scan = self.scan(&request, scanned, prefetches_records, &mut memory).await?;
             match part.add(scan, self.context.host.wall()) {
                 Some(last) => request.names.after = Some(last),
                 None => break,
@@ -133,6 +141,7 @@ impl Lister {
         &self,
         request: &ListRequest,
         limit: usize,
+        prefetches_records: bool,
         memory: &mut MemoryPermit,
     ) -> Result<ListScan, Refusal> {
         let ListRequest { tenant, ref names, with_soft_deleted, .. } = *request;
@@ -152,7 +161,9 @@ impl Lister {
         let seed = self.context.identity.seed;
         let plans = parts.iter().map(|&(hashes, shard)| {
             let query = ListQuery { tenant, seed, hashes, names, limit };
-            (query.plan(&self.context.run_reader, &shard.manifest), query, shard)
+            let mut plan = query.plan(&self.context.run_reader, &shard.manifest);
+            plan.prefetches_records = prefetches_records;
+            (plan, query, shard)
         });
         let plans = Vec::from_iter(plans.filter(|(plan, ..)| plan.blocks > 0));
         let blocks: usize = plans.iter().map(|(plan, ..)| plan.blocks).sum();
@@ -170,23 +181,35 @@ impl Lister {
         self.grow(memory, from_wal.heads.len() * ListRequest::BYTES_PER_STREAM)?;
 
         let flow = Flow { class: (blocks > NARROW_BLOCKS).into(), ..tenant.into() };
-        let turns =
-            self.turns_for(blocks, plans.iter().map(|(plan, ..)| plan.uncached_blocks).sum());
-        let _reading = self.reading.acquire(flow, turns).await;
         let mut scan = ListScan::default();
         for plans in plans.chunks(PARALLEL_SHARDS) {
+            let count = |of: fn(&ListPlan) -> usize| plans.iter().map(|(plan, ..)| of(plan)).sum();
+            let (all, cached): (usize, _) = (count(|it| it.blocks), count(|it| it.cached_blocks));
             let scans = plans.iter().map(|(plan, query, shard)| self.scan_runs(query, plan, shard));
-            try_join_all(scans).await?.into_iter().for_each(|from_runs| scan.absorb(from_runs));
+            let scans = self.in_turn(flow, all.saturating_sub(cached), cached, try_join_all(scans));
+            scans.await?.into_iter().for_each(|from_runs| scan.absorb(from_runs));
         }
         scan.absorb(from_wal);
         Ok(scan)
     }
 
-    /// The part of `reading` that a listing of so many blocks takes. A cached block takes only CPU, so however large
-    /// the node is, only [`FEWEST_PARALLEL_BLOCKS`] of those are read at once. No listing takes over half of the turns.
-    fn turns_for(&self, blocks: usize, uncached_blocks: usize) -> u32 {
-        let cached = (blocks - uncached_blocks) * self.parallel_blocks / FEWEST_PARALLEL_BLOCKS;
-        (uncached_blocks + cached).min(self.parallel_blocks / 2) as u32
+    /// Runs a `scan` of so many `fetched` and `cached` blocks when its turns have come. It takes at most half of either kind.
+    ///
+    /// The scan has read the cached blocks by the time that it first waits for the store, and their turns end then.
+    async fn in_turn<T>(
+        &self,
+        flow: Flow,
+        fetched: usize,
+        cached: usize,
+        scan: impl Future<Output = T>,
+    ) -> T {
+        let turns = |blocks: usize, all: usize| blocks.clamp(1, all / 2) as u32;
+        let _fetching = self.fetching.acquire(flow, turns(fetched, self.parallel_blocks)).await;
+        let reading = self.reading.acquire(flow, turns(cached, PARALLEL_CACHED_BLOCKS)).await;
+        let mut scan = pin!(scan);
+        let first = futures::poll!(&mut scan);
+        drop(reading);
+        if let Poll::Ready(done) = first { done } else { scan.await }
     }
 
     /// Raises a listing's `memory` to `bytes`, or to what a whole page takes.

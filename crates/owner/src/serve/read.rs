@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
 use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
-use freshet_core::stream::{Answer, Info, Outcome, Read, Refusal, Selection, Shortage};
-use freshet_core::{BatchNo, Seq, Span};
+use freshet_core::stream::{Answer, Info, Op, Outcome, Read, Refusal, Selection, Shortage, Start};
+use freshet_core::{BatchNo, Offset, Seq, Span};
 use freshet_membership::context::NodeContext;
 use freshet_peer::waits::CallWait;
 use freshet_peer::wire::{Call, CallKind};
@@ -21,6 +21,9 @@ use super::stream::ResidentStream;
 use crate::responder::Responder;
 use crate::shards::{OwnedShard, OwnedShards};
 use crate::wal::WalBuffer;
+
+/// A read of so many of a stream's last records counts as a replay.
+const MANY_RECORDS: u64 = 16;
 
 pub(super) struct StreamReader {
     pub context: Arc<NodeContext>,
@@ -281,9 +284,22 @@ impl StreamReader {
 /// Whether the `records` are all of a stream's `stored` records, or many of the last. Those of a reader that is only
 /// catching up will not be read again.
 fn is_replay(records: Range<Seq>, stored: &Range<Seq>) -> bool {
-    const MANY_RECORDS: u64 = 16;
     records.end == stored.end
         && (records.start == stored.start || stored.end - records.start >= MANY_RECORDS)
+}
+
+/// The same for a call whose stream is not known yet. A position other than the first may be the stream's end.
+pub(super) fn is_likely_replay(kind: &CallKind) -> bool {
+    let (CallKind::Do(Op::Read(read)) | CallKind::Subscribe(read, _)) = kind else { return false };
+    let is_long =
+        read.paging.as_ref().and_then(|it| it.limit).is_none_or(|it| it.get() >= MANY_RECORDS);
+    is_long
+        && match read.from {
+            Start::Oldest => true,
+            Start::At(seq) | Start::Offset(Offset { seq, .. }) => seq == Seq(0),
+            Start::Last(count) => count >= MANY_RECORDS,
+            Start::Time(_) | Start::PeekAt(_) | Start::Snapshot => false,
+        }
 }
 
 /// The most bytes that a read may return, even if that leaves it no record. Only a prefetch has such a limit.

@@ -28,7 +28,7 @@ use super::cold_load::{ColdLoader, ColdStream, Loaded};
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, RelayOutage};
 use super::producer_cache::ProducerCache;
-use super::read::{RunRead, StreamReader};
+use super::read::{RunRead, StreamReader, is_likely_replay};
 use super::read_barrier::ReadBarrier;
 use super::record_ages::AgeLookup;
 use super::reorder::{MAX_WAITS_PER_APPEND, ReorderDeadlines};
@@ -289,7 +289,8 @@ impl StreamServer {
                 let Some(pending) = self.begin_wait_for_load(turn, pending) else { return };
                 let mut stream = ResidentStream::new(pending.call.name.clone(), key);
                 let (name, shard) = (stream.name.clone(), shard.clone());
-                turn.cold_streams.push(ColdStream { name, key, tenant, shard });
+                let is_replayed = is_likely_replay(&pending.call.kind);
+                turn.cold_streams.push(ColdStream { name, key, tenant, shard, is_replayed });
                 stream.awaiting_load = Some(Box::new([pending].into()));
                 *bytes += stream.bytes();
                 entry.insert(StripeEntry { key, last_used: now, tenant, stream });
@@ -385,12 +386,19 @@ impl StreamServer {
                 let mut found = Vec::with_capacity(own.len());
                 for mut stream in own {
                     let server = this.clone();
+                    let ColdStream { name, shard, is_replayed, .. } = &stream;
+                    let replayed = is_replayed.then(|| (shard.manifest.clone(), name.clone()));
                     let mut load = Box::pin(async move {
                         server.loader.load_head(&mut stream).await.map(|loaded| (stream, loaded))
                     });
                     match (&mut load).now_or_never() {
                         Some(loaded) => found.extend(loaded),
-                        None => this.resume_when_loaded(tenant, load),
+                        None => {
+                            this.resume_when_loaded(tenant, load);
+                            if let Some((manifest, name)) = replayed {
+                                this.loader.prefetch_replay(tenant, manifest, name);
+                            }
+                        }
                     }
                 }
                 this.resume_together(found);
@@ -430,7 +438,8 @@ impl StreamServer {
                 Some(ages) => Box::pin(this.loader.load_ages(tenant, &shard, stream, ages)).await,
                 None => this.loader.load_producers(tenant, &shard, stream, missing).await,
             };
-            this.resume_together(vec![(ColdStream { name, key, tenant, shard }, loaded)]);
+            let stream = ColdStream { name, key, tenant, shard, is_replayed: false };
+            this.resume_together(vec![(stream, loaded)]);
         });
     }
 

@@ -1,12 +1,13 @@
 //! Fetching blocks for readers: through the cache, and with one GET for neighbours.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_host::ThreadPool;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{self, BoxFuture};
 
 use super::cache::Fetch;
 use super::{BlockAddress, RunReader};
@@ -87,20 +88,34 @@ impl RunReader {
         priority: StorePriority,
         requesters: Requesters,
     ) -> BoxFuture<'static, Result<Arc<[Bytes]>, ReadError>> {
-        let range = group[0].range().start..group[group.len() - 1].range().end;
+        let fresh = self.recent_writes(group[0].object, range_of(&group));
+        self.fetch_from(future::ready(fresh), group, priority, requesters)
+    }
+
+    /// The same, with no GET if `stored` gives their bytes and those are sound.
+    pub(super) fn fetch_from(
+        &self,
+        stored: impl Future<Output = Option<Bytes>> + Send + 'static,
+        group: Vec<BlockAddress>,
+        priority: StorePriority,
+        requesters: Requesters,
+    ) -> BoxFuture<'static, Result<Arc<[Bytes]>, ReadError>> {
         let raw_bytes: u64 = group.iter().map(|address| u64::from(address.block.raw_bytes)).sum();
         let pool =
             if raw_bytes > REQUEST_POOL_BYTES { ThreadPool::Compute } else { ThreadPool::Requests };
         let bucket = self.bucket.with_priority(priority).on_behalf_of(requesters);
-        let fresh = self.recent_writes(group[0].object, range.clone());
         let fetch = async move {
             let origin = group[0].block.range().start;
             let open = |bytes: Bytes| group.iter().map(|a| a.open(&bytes, origin)).collect();
-            match fresh.and_then(open) {
+            match stored.await.and_then(open) {
                 Some(blocks) => Ok(blocks),
-                None => bucket.read(&group[0].key, range, open).await,
+                None => bucket.read(&group[0].key, range_of(&group), open).await,
             }
         };
         self.bucket.host().spawn(pool, fetch).boxed()
     }
+}
+
+fn range_of(adjacent: &[BlockAddress]) -> Range<u64> {
+    adjacent[0].range().start..adjacent[adjacent.len() - 1].range().end
 }

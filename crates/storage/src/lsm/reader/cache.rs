@@ -74,6 +74,10 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
         self.entries.weight()
     }
 
+    pub fn limit(&self) -> usize {
+        self.entries.capacity() as usize
+    }
+
     pub fn set_limit(&self, bytes: usize) {
         self.entries.set_capacity(bytes as u64);
     }

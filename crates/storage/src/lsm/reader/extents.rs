@@ -19,6 +19,8 @@ pub(crate) struct ExtentQuery<'a> {
     pub since: Timestamp,
     /// The most extents to find, not counting those that are too old.
     pub limit: usize,
+    /// Whether the records in each table are likely to be read next.
+    pub is_replay: bool,
 }
 
 /// The one table of a run in which the wanted extents begin, if the run has any.
@@ -151,6 +153,10 @@ impl RunReader {
         }
         let start = index.blocks.partition_point(|(key, _)| query.may_start_at(key));
         let mut rest = &index.blocks[start.saturating_sub(1)..];
+        let own = index.number_of_block(query.stream.name.as_str(), query.stream.hash);
+        if let Some(own) = own.filter(|_| query.is_replay) {
+            self.prefetch_stretch_if_cold(tenant, table, &index, own);
+        }
         loop {
             // About as many blocks at once as a full answer takes.
             let ahead = rest.iter().take_while(|(key, _)| !query.ends_before(key));

@@ -1,6 +1,7 @@
 //! Finding the directory blocks of a run that may hold the heads of a range of names.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use freshet_admission::Tenant;
 use freshet_core::listing::NameRange;
@@ -19,7 +20,9 @@ pub(super) struct HeadBlocks<'a> {
     names: &'a NameRange,
     /// The tables whose indexes have not been looked at.
     unopened: VecDeque<&'a Table>,
-    found: VecDeque<(&'a Table, BlockRef)>,
+    found: VecDeque<(&'a Table, Arc<Index>, usize)>,
+    /// Whether the blocks' [stretches](super::stretches) are fetched too.
+    pub with_stretches: bool,
 }
 
 impl<'a> HeadBlocks<'a> {
@@ -30,7 +33,7 @@ impl<'a> HeadBlocks<'a> {
         names: &'a NameRange,
     ) -> Self {
         let unopened = tables_with_heads(run, names).map(|at| &run.tables()[at]).collect();
-        Self { run_reader, tenant, names, unopened, found: VecDeque::new() }
+        Self { run_reader, tenant, names, unopened, found: VecDeque::new(), with_stretches: false }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -49,12 +52,18 @@ impl<'a> HeadBlocks<'a> {
             }
             let index = index.await?;
             if index.may_have_stems(&self.names.stem_hashes()) {
-                self.found
-                    .extend(blocks_with_heads(&index, self.names).map(|block| (table, block)));
+                let numbers = with_heads(&index.blocks, self.names, |(first, _)| first);
+                self.found.extend(numbers.map(|number| (table, index.clone(), number)));
             }
         }
         let taken = self.found.drain(..count.min(self.found.len()));
-        Ok(taken.map(|(table, block)| BlockAddress::in_directory(table, block)).collect())
+        let address = |(table, index, number): (_, Arc<Index>, _)| {
+            if self.with_stretches {
+                self.run_reader.prefetch_stretch(self.tenant, table, &index, number);
+            }
+            BlockAddress::in_directory(table, index.blocks[number].1)
+        };
+        Ok(taken.map(address).collect())
     }
 }
 

@@ -90,6 +90,10 @@ pub struct ListPlan {
     pub blocks: usize,
     /// How many of those it is known to need a GET for.
     pub uncached_blocks: usize,
+    /// How many are known to need none.
+    pub cached_blocks: usize,
+    /// Whether to fetch the streams' records into the cache too, since they will be read next.
+    pub prefetches_records: bool,
 }
 
 impl ListQuery<'_> {
@@ -108,8 +112,10 @@ impl ListQuery<'_> {
                     Some(index) => {
                         for block in blocks_with_heads(&index, self.names).take(most - blocks) {
                             blocks += 1;
-                            plan.uncached_blocks +=
-                                usize::from(!run_reader.has_block(table, block));
+                            match run_reader.has_block(table, block) {
+                                true => plan.cached_blocks += 1,
+                                false => plan.uncached_blocks += 1,
+                            }
                         }
                     }
                     None => blocks = most,
@@ -138,16 +144,23 @@ impl ListQuery<'_> {
         run_reader: &RunReader,
         plan: &ListPlan,
     ) -> Result<ListScan, ReadError> {
-        let runs = try_join_all(plan.runs.iter().map(|run| self.of_run(run_reader, run))).await?;
+        let scans = plan.runs.iter().map(|run| self.of_run(run_reader, plan, run));
+        let runs = try_join_all(scans).await?;
         let mut sum = ListScan::default();
         runs.into_iter().for_each(|newer| sum.absorb(newer));
         Ok(sum)
     }
 
     /// Tombstones, and the names that a split has left behind, use up the quota like any other row.
-    async fn of_run(&self, run_reader: &RunReader, run: &Run) -> Result<ListScan, ReadError> {
+    async fn of_run(
+        &self,
+        run_reader: &RunReader,
+        plan: &ListPlan,
+        run: &Run,
+    ) -> Result<ListScan, ReadError> {
         let mut rows_left = self.quota_of(run);
         let mut blocks = HeadBlocks::new(run_reader, self.tenant, run, self.names);
+        blocks.with_stretches = plan.prefetches_records;
         let mut heads = BTreeMap::new();
         let mut last = None;
         let mut count = self.first_round_blocks(run);

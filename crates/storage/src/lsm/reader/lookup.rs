@@ -109,7 +109,7 @@ impl RunReader {
     }
 
     /// The tables that may have a row with this key, newest first, each with its index if that is in memory.
-    fn candidates<'a>(
+    pub(super) fn candidates<'a>(
         &'a self,
         manifest: &'a Manifest,
         key: &'a str,

@@ -10,6 +10,7 @@ mod filters;
 mod head_blocks;
 mod histories;
 mod list_scan;
+mod long_readers;
 mod lookup;
 mod opened_blocks;
 mod prefetch;
@@ -18,6 +19,7 @@ mod recent_writes;
 mod record_reader;
 mod segment_budget;
 mod segments;
+mod stretches;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -38,6 +40,7 @@ pub use self::change_scan::{ChangePage, ChangeQuery};
 pub(super) use self::extents::{ExtentQuery, ExtentTable, FoundExtents};
 pub use self::histories::HistoryKey;
 pub use self::list_scan::{ListPlan, ListQuery, ListScan};
+use self::long_readers::LongReaders;
 pub use self::lookup::HeadRows;
 use self::opened_blocks::OpenedBlocks;
 use self::read_memory::ReadMemory;
@@ -54,7 +57,7 @@ const SEARCHES_AT_ONCE: u32 = 384;
 #[derive(Clone, Copy, Debug)]
 pub struct CacheSizes {
     pub index_bytes: usize,
-    /// The cache of blocks begins with this limit, and read-ahead is sized by it.
+    /// The cache of blocks begins with this limit.
     pub block_bytes: usize,
     /// For objects that this node has just written, which compactions and readers want next.
     pub fresh_bytes: usize,
@@ -73,6 +76,7 @@ pub struct RunReader {
     indexes: Cache<Arc<Index>>,
     blocks: Arc<Cache<Bytes>>,
     histories: Cache<Bytes>,
+    long_readers: Mutex<LongReaders>,
     opened_blocks: OpenedBlocks,
     recent_writes: Mutex<RecentWrites>,
     /// A block has been asked for, or an object written, since the last rest.
@@ -88,7 +92,7 @@ impl RunReader {
         let (indexes, blocks) =
             (Cache::new(sizes.index_bytes, 1), Cache::new(sizes.block_bytes, 4).into());
         let read_memory = ReadMemory::new(sizes.reading_bytes);
-        let (recent_writes, in_use) = Default::default();
+        let (long_readers, recent_writes, in_use) = Default::default();
         Self {
             bucket,
             sizes,
@@ -97,6 +101,7 @@ impl RunReader {
             indexes,
             blocks,
             histories: Cache::new(history_part(sizes.block_bytes), 4),
+            long_readers,
             opened_blocks: OpenedBlocks::new(sizes.block_bytes),
             recent_writes,
             in_use,

@@ -9,6 +9,7 @@ use freshet_core::stream::Selection;
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
+use super::cache::Fetch;
 use super::read_memory::BlockReservation;
 use super::{BlockAddress, ExtentQuery, ExtentTable, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
@@ -16,6 +17,8 @@ use crate::{ReadError, StorePriority};
 
 /// Enough in flight to keep 600 MB/s coming from a store whose slower GETs take 200 ms.
 const READ_AHEAD_BYTES: usize = 128 << 20;
+/// The cache's limit divided by this is what all long reads together fetch ahead. More could be evicted before its use.
+const READ_AHEAD_DIVISOR: usize = 3;
 /// The most extents that a read locates in one table, and the most that a long one reads ahead.
 const MOST_EXTENTS: usize = 128;
 /// A stream that was written a little at a time has a block in many runs.
@@ -57,10 +60,8 @@ impl<'a> RecordReader<'a> {
 
         // Finding its first block waiting shows that a reader is working through the stream.
         let in_stride = addresses.first().is_some_and(|first| run_reader.is_cached(first));
-        let fetches = run_reader.blocks(self.tenant, &addresses, StorePriority::Replay);
-        let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
-        let most_ahead = if is_long(now) { MOST_EXTENTS } else { MOST_BLOCKS };
-        let ahead = prefix(later, ahead.min(run_reader.sizes.block_bytes / 4)).min(most_ahead);
+        let fetches = self.fetch(run_reader, now, &addresses);
+        let ahead = self.count_ahead(run_reader, now, later, in_stride);
         if ahead > 0 {
             // The cache keeps these fetches going.
             run_reader.blocks(self.tenant, &self.addresses(&later[..ahead]), StorePriority::Replay);
@@ -110,13 +111,48 @@ impl<'a> RecordReader<'a> {
         self.charge_for_blocks(run_reader, &needed);
         let addresses = self.addresses(&needed);
         let _memory = self.wait_for_memory(run_reader, &needed, &addresses).await?;
-        let fetches = run_reader.blocks(self.tenant, &addresses, StorePriority::Replay);
+        let fetches = self.fetch(run_reader, &needed, &addresses);
         let mut spans = Vec::new();
         for ((_, extent), block) in needed.iter().zip(try_join_all(fetches).await?) {
             spans.append(&mut reach.wanted_spans(extent, &block)?);
         }
         let spans = selection.enough(spans, self.bytes);
         loss.filter(|_| spans.is_empty()).map_or(Ok(spans), Err)
+    }
+
+    /// Starts fetching the blocks at `addresses`, which hold the `extents`.
+    fn fetch(
+        &self,
+        run_reader: &RunReader,
+        extents: &[Located],
+        addresses: &[BlockAddress],
+    ) -> Vec<Fetch<Bytes>> {
+        for ((table, extent), address) in extents.iter().zip(addresses) {
+            if extent.object.is_none() && !run_reader.is_cached(address) {
+                let stream = (self.name, self.hash);
+                run_reader.expect_from_stretch(self.tenant, table, stream, extent.block);
+            }
+        }
+        run_reader.blocks(self.tenant, addresses, StorePriority::Replay)
+    }
+
+    /// How many of the `later` extents to fetch beside those that are read `now`.
+    fn count_ahead(
+        &self,
+        run_reader: &RunReader,
+        now: &[Located],
+        later: &[Located],
+        in_stride: bool,
+    ) -> usize {
+        let budget = run_reader.blocks.limit() / READ_AHEAD_DIVISOR;
+        let most = if is_long(now) { MOST_EXTENTS } else { MOST_BLOCKS };
+        let mut bytes = self.bytes;
+        if in_stride && !later.is_empty() {
+            let time = run_reader.bucket.host().now();
+            let readers = run_reader.long_readers.lock().note(self.hash, time);
+            bytes = bytes.max(READ_AHEAD_BYTES.min(budget / readers));
+        }
+        prefix(later, bytes.min(budget)).min(most)
     }
 
     /// Charges the runs of these tables for a GET each, if this is a replay.
@@ -218,6 +254,7 @@ impl<'a> RecordReader<'a> {
             records: self.records.clone(),
             since: self.since,
             limit: MOST_EXTENTS,
+            is_replay: self.is_replay,
         };
         let tables =
             Vec::from_iter(self.manifest.runs.iter().filter_map(|run| query.table_in(run)));

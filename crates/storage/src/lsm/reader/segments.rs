@@ -109,9 +109,13 @@ impl RunReader {
         !range.is_empty() && self.blocks.get(place_of_segment(table.object, &range)).is_some()
     }
 
-    /// The range of the table with the blocks that begin in the same aligned stretch as `block`.
+    pub(super) fn largest_segment_bytes(&self) -> usize {
+        self.segment_bytes.min(self.sizes.block_bytes / FEWEST_CACHED_SEGMENTS)
+    }
+
+    /// The range of the table with the blocks that begin in the same aligned part of it as `block`.
     fn segment_of(&self, index: &Index, block: BlockRef) -> Range<u64> {
-        let bytes = self.segment_bytes.min(self.sizes.block_bytes / FEWEST_CACHED_SEGMENTS).max(1);
+        let bytes = self.largest_segment_bytes().max(1);
         let number = |block: &BlockRef| block.offset as usize / bytes;
         let start = index.blocks.partition_point(|(_, it)| number(it) < number(&block));
         let end = index.blocks.partition_point(|(_, it)| number(it) <= number(&block));
@@ -151,7 +155,6 @@ impl RunReader {
         self.fetch_segment(&mut loader, tenant, address, range)
     }
 
-    /// Starts fetching this range of the object that has the block at `address`.
     fn fetch_segment(
         &self,
         loader: &mut Loader<Bytes>,
@@ -160,11 +163,23 @@ impl RunReader {
         range: Range<u64>,
     ) -> Option<Fetch<Bytes>> {
         let place = place_of_segment(address.object, &range);
+        // Whoever asks first, loads may come to wait for it.
+        self.fetch_stored(loader, tenant, address, place, range, StorePriority::Load)
+    }
+
+    /// Starts fetching this range of the object that has the block at `address`, to be cached in `place` as it is stored.
+    pub(super) fn fetch_stored(
+        &self,
+        loader: &mut Loader<Bytes>,
+        tenant: Tenant,
+        address: &BlockAddress,
+        place: CacheKey,
+        range: Range<u64>,
+        priority: StorePriority,
+    ) -> Option<Fetch<Bytes>> {
         let bytes = u32::try_from(range.end - range.start).ok()?;
         let requesters = Requesters::new(tenant);
-        // Whoever asks first, loads may come to wait for it.
-        let bucket =
-            self.bucket.with_priority(StorePriority::Load).on_behalf_of(requesters.clone());
+        let bucket = self.bucket.with_priority(priority).on_behalf_of(requesters.clone());
         // Each block is checked when it is opened, so a damaged one fails no lookup in another.
         let key = address.key.clone();
         let read = async move { bucket.read(&key, range, Some).await };

@@ -1,5 +1,8 @@
 //! A table's index: all of it that stays in memory, at a few bytes for each stream.
 
+use std::ops::Range;
+
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec::{self, DecodeError};
 use freshet_core::{NameHash, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,9 @@ pub struct Index {
     /// Whether most of the table's head rows need no older run, so that a lookup does not fetch those
     /// at once.
     pub(crate) has_whole_heads: bool,
+    /// Each block's *stretch*: the part of the table that holds the records of its rows. A table that was written before
+    /// the cluster had version 3 states none.
+    pub(crate) stretches: Vec<Range<u32>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -32,11 +38,15 @@ impl Index {
     /// The only directory block that can have a row with this key, whose hash in the filter is
     /// `hash`.
     pub fn block_of(&self, key: &str, hash: NameHash) -> Option<BlockRef> {
+        Some(self.blocks[self.number_of_block(key, hash)?].1)
+    }
+
+    /// The same block's place in [`Self::blocks`].
+    pub(crate) fn number_of_block(&self, key: &str, hash: NameHash) -> Option<usize> {
         if !self.filter.may_contain(hash) {
             return None;
         }
-        let after = self.blocks.partition_point(|(first, _)| **first <= *key);
-        Some(self.blocks[after.checked_sub(1)?].1)
+        self.blocks.partition_point(|(first, _)| **first <= *key).checked_sub(1)
     }
 
     /// Whether the table may have the head of a name that begins with the stems of these hashes, shortest first.
@@ -44,7 +54,7 @@ impl Index {
         stems.iter().take(self.stem_depth.into()).rev().all(|&stem| self.filter.may_contain(stem))
     }
 
-    pub(super) fn encode(&self) -> Vec<u8> {
+    pub(super) fn encode(&self, version: ClusterVersion) -> Vec<u8> {
         let stored = StoredIndex {
             filter: self.filter.stored.clone(),
             blocks: self.blocks.iter().map(|(first, block)| (&**first, *block)).collect(),
@@ -55,6 +65,9 @@ impl Index {
             &(stored, self.has_whole_heads, self.filter.bits, self.stem_depth),
             &mut bytes,
         );
+        if version >= ClusterVersion::V3 {
+            codec::encode(&self.stretches, &mut bytes);
+        }
         bytes
     }
 
@@ -62,12 +75,13 @@ impl Index {
         let StoredIndex { filter, blocks, changed } = codec::take(&mut bytes)?;
         // Up to version 9, an index ends here.
         let (has_whole_heads, bits, stem_depth) =
-            if bytes.is_empty() { (false, Filter::MOST_BITS, 0) } else { codec::decode(bytes)? };
-        if changed.len() != blocks.len() {
+            if bytes.is_empty() { (false, Filter::MOST_BITS, 0) } else { codec::take(&mut bytes)? };
+        let stretches: Vec<_> = if bytes.is_empty() { Vec::new() } else { codec::decode(bytes)? };
+        if changed.len() != blocks.len() || ![0, blocks.len()].contains(&stretches.len()) {
             return Err(DecodeError::Malformed);
         }
         let blocks = blocks.into_iter().map(|(first, block)| (first.into(), block)).collect();
         let filter = Filter::from_stored(filter, bits)?;
-        Ok(Self { filter, stem_depth, blocks, changed, has_whole_heads })
+        Ok(Self { filter, stem_depth, blocks, changed, has_whole_heads, stretches })
     }
 }
