@@ -200,7 +200,7 @@ async fn a_writer_that_cuts_more_batches_makes_its_keys_further_ahead() {
         rig.host.sleep(Duration::from_millis(10) * counter).await;
         append(&node, &name(0), counter.into(), &record).await
     };
-    join_all((0..250).map(append)).await;
+    join_all((0..80).map(append)).await;
     let puts = faults.calls("put log/").len();
     let keys = rig.keys("log/").await.len();
     // Each key has had a blank, so the other PUTs were those of slots.

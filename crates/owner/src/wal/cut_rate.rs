@@ -7,6 +7,9 @@ use freshet_host::Instant;
 use freshet_membership::config::NodeConfig;
 use freshet_membership::timing::owner::{QUICK_STORE_BASELINE, WAL_MAX_INTERVAL};
 
+/// So many bytes of entries are enough to judge the load by, however soon they have come.
+const ENOUGH_BYTES: usize = 32 << 20;
+
 pub(super) struct CutRate {
     usual_per_s: u32,
     follows_load: bool,
@@ -46,10 +49,10 @@ impl CutRate {
         self.bytes += bytes;
     }
 
-    /// Sets the rate anew, about once a second. `baseline` is the latency of the store's quicker PUTs.
+    /// Sets the rate anew, at least about once a second. `baseline` is the latency of the store's quicker PUTs.
     pub fn adjust(&mut self, now: Instant, baseline: Duration, writers: impl FnOnce() -> usize) {
         let elapsed = now - self.counted_since;
-        if !self.follows_load || elapsed < WAL_MAX_INTERVAL {
+        if !self.follows_load || elapsed < WAL_MAX_INTERVAL && self.bytes < ENOUGH_BYTES {
             return;
         }
         let per_s = |count: usize| count as f64 / elapsed.as_secs_f64();
