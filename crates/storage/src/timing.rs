@@ -61,7 +61,10 @@ pub const WAL_READS_IN_FLIGHT: Duration = Duration::from_millis(600);
 const _: () = assert!(WAL_READS_IN_FLIGHT.as_millis() < ATTEMPT_TIMEOUT.as_millis());
 /// How long one of those reads is given before it is repeated, however slow the others are.
 pub const LONGEST_WAL_READ_PATIENCE: Duration = Duration::from_millis(2500);
-/// How often one that is overdue is compared with the others.
+/// How long the fetch of a large object of a WAL is given before another object with its batches is fetched too. The
+/// largest usual one takes under half as long.
+pub const WAL_FETCH_PATIENCE: Duration = Duration::from_secs(1);
+/// How often a read that is overdue is compared with the others.
 pub const WAL_STRAGGLER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the stop of a damaged WAL's shards waits for its gap report to be saved.
 pub const GAP_REPORT_PATIENCE: Duration = Duration::from_secs(3);

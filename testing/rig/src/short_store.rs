@@ -30,6 +30,8 @@ pub struct Limits {
     pub requests_per_s: Option<u32>,
     /// How long the GETs of one in eight WAL objects are stuck before they are served.
     pub log_gets_stuck_for: Option<Duration>,
+    /// A GET of over 2 MiB gets no answer if its WAL key's index is a multiple of this.
+    pub large_log_gets_stuck_at: Option<usize>,
     /// What each request takes beyond the usual, however few there are.
     pub extra_latency: Duration,
     /// How long the uploads of runs are stuck before they are served.
@@ -157,7 +159,15 @@ impl Store for ShortStore {
             {
                 self.host.sleep(stuck_for).await;
             }
-            self.traffic.lock().log_bytes_read += found.as_ref().map_or(0, |it| it.body.len());
+            let bytes = found.as_ref().map_or(0, |it| it.body.len());
+            let every = self.limits.lock().large_log_gets_stuck_at.filter(|_| bytes > 2 << 20);
+            if every
+                .zip(WalKeys::parse_key(key))
+                .is_some_and(|(every, (_, key))| (key.index as usize).is_multiple_of(every))
+            {
+                std::future::pending::<()>().await;
+            }
+            self.traffic.lock().log_bytes_read += bytes;
         }
         self.serve(found.as_ref().map_or(0, |it| it.body.len())).await;
         found

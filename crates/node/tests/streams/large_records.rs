@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::Plan;
-use freshet_core::stream::{Append, Op};
-use freshet_core::{Bodies, StreamName};
+use freshet_core::stream::{Answer, Append, Op};
+use freshet_core::{Bodies, Seq, StreamName};
 use freshet_host::{Event, Host};
 use freshet_node::Node;
 use freshet_rig::faults::Faults;
+use freshet_rig::short_store::ShortStore;
 use freshet_rig::{Rig, append, create, impatient, name, plan_shard, read_all, stamped};
 use futures::future::join_all;
 
@@ -205,6 +206,42 @@ async fn a_writer_that_cuts_more_batches_makes_its_keys_further_ahead() {
     let keys = rig.keys("log/").await.len();
     // Each key has had a blank, so the other PUTs were those of slots.
     assert!(keys - (puts - keys) > 200, "{keys} keys for {puts} PUTs");
+}
+
+/// Kills a node whose WAL has 120 MB, in batches of 3 MB that each have three objects. Returns the bytes that its successor
+/// has read of the WAL once it serves all records. The large reads of every `stuck`th key get no answer.
+async fn recover_large_batches(stuck: Option<usize>) -> usize {
+    let mut rig = Rig::new();
+    (rig.config.checkpoint_every, rig.config.memory_bytes) = (Duration::from_secs(3600), 8 << 30);
+    rig.config.tuning.checkpoint_bytes = 1 << 30;
+    let store = ShortStore::install(&mut rig);
+    let dead = rig.start(1).await.remove(0);
+    create(&dead, &name(0)).await;
+    let op = random_append(&rig.host, 1_000_000);
+    let append = async |number: u32| {
+        rig.host.sleep(Duration::from_millis(7) * number).await;
+        dead.call(name(0), op.clone()).await.unwrap();
+    };
+    join_all((0..120).map(append)).await;
+    drop(dead);
+
+    store.limits.lock().large_log_gets_stuck_at = stuck;
+    let (node, began) = (rig.start(1).await.remove(0), rig.host.now());
+    let found = node.call(name(0), Op::Inspect).await;
+    assert!(matches!(found, Ok(Answer::Found(info)) if info.next == Seq(120)));
+    assert!(rig.host.now() - began < Duration::from_secs(8));
+    store.traffic.lock().log_bytes_read
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_fetches_few_of_a_large_batchs_copies() {
+    let read = recover_large_batches(None).await;
+    assert!(read < 340_000_000, "{read}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_takes_another_copy_in_place_of_one_that_never_comes() {
+    recover_large_batches(Some(7)).await;
 }
 
 #[tokio::test(start_paused = true)]

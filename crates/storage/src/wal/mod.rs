@@ -21,6 +21,7 @@ mod log_stores;
 mod notice;
 mod object;
 mod old_logs;
+mod oversized;
 mod progress;
 mod protocol;
 mod reader;

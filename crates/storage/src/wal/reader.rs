@@ -3,11 +3,11 @@
 //!
 //! Nothing says how large a slot's object is, so a first read asks only for as many bytes as the
 //! budget has for each of the slots that are read together. That is usually the whole object. A larger
-//! one states its length, and is fetched when there is room. Of each batch one copy is kept.
+//! one states its length and its batches, and is fetched when there is room, unless others bring those. Of each batch one copy is kept.
 //!
 //! There are no rounds: a key is fenced as soon as it has been read, so a slow request holds up no other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,6 +27,7 @@ use super::end_copy::EndCopy;
 use super::known_log::KnownLog;
 use super::listing::WalListing;
 use super::object::decode_batch;
+use super::oversized::{OversizedObject, OversizedObjects};
 use super::ring_search::survey_all_rings;
 use super::sealer::{Awaited, KeyAction, KeyFinding, KeyRequest, ReadPurpose, Sealer, WalEnding};
 use super::visit::{KeyAnswer, SMALLEST_READ, SlotKey};
@@ -72,8 +73,8 @@ pub struct WalReader {
     visits_begun: u64,
     /// By bucket, and by whether the objects are oversized.
     paces: BTreeMap<(usize, bool), Arc<ReadPace>>,
-    /// The objects that did not fit in a first read, with their lengths.
-    oversized: BTreeMap<Place, u64>,
+    /// By bucket.
+    oversized: Vec<OversizedObjects>,
     /// The tags of the keys that were open when they were last read.
     tags: BTreeMap<Place, Tag>,
     batches: BTreeMap<BatchNo, BufferedBatch>,
@@ -107,6 +108,9 @@ struct Visit {
     kind: VisitKind,
     /// The most that it reads.
     bytes: u64,
+    /// The batches that a fetch should bring.
+    covers: Vec<BatchNo>,
+    began: Instant,
     task: Task<()>,
 }
 
@@ -167,7 +171,7 @@ impl WalReader {
             answer_sender,
             visits_begun: 0,
             paces: BTreeMap::new(),
-            oversized: BTreeMap::new(),
+            oversized: buckets.all().map(|_| OversizedObjects::default()).collect(),
             tags: BTreeMap::new(),
             batches: BTreeMap::new(),
             held_bytes: 0,
@@ -319,6 +323,15 @@ impl WalReader {
                 self.absorb_ready();
                 return true;
             }
+            // Another object can make up for a fetch that turns out late.
+            None if self.has_oversized() => {
+                let Some(answer) =
+                    host.timeout(timing::WAL_FETCH_PATIENCE / 4, self.answers.recv()).await
+                else {
+                    return true;
+                };
+                answer
+            }
             None => self.answers.recv().await,
         };
         let Some(answer) = answer else { return self.look_beyond_end().await };
@@ -461,7 +474,7 @@ impl WalReader {
     fn abandon(&mut self, slot: BatchNo) {
         let unanswered = FuturesUnordered::new();
         for place in (0..self.buckets.count()).map(|bucket| (slot, bucket)) {
-            self.oversized.remove(&place);
+            self.oversized[place.1].0.remove(&slot);
             self.tags.remove(&place);
             if let Some(visit) = self.visits.remove(&place) {
                 unanswered.push(visit.task);
@@ -477,8 +490,8 @@ impl WalReader {
         let is_reading = |bucket: &usize| {
             let visits = self.visits.range(window.clone());
             let reads = visits.filter(|(_, visit)| visit.kind != VisitKind::Fence);
-            let places = reads.map(|(place, _)| place);
-            places.chain(self.oversized.keys()).any(|place| place.1 == *bucket)
+            reads.map(|(place, _)| place).any(|place| place.1 == *bucket)
+                || !self.oversized[*bucket].0.is_empty()
         };
         let done = (0..self.buckets.count()).filter(|bucket| !is_reading(bucket));
         self.has_fenced && self.next() == end && done.count() >= self.buckets.recovery_quorum()
@@ -516,35 +529,74 @@ impl WalReader {
                 KeyAction::Read => VisitKind::FirstRead,
                 KeyAction::Fence => VisitKind::Fence,
             };
-            self.begin_visit((slot, bucket), kind, bytes);
+            self.begin_visit((slot, bucket), kind, bytes, Vec::new());
         }
     }
 
-    /// Fetches oversized objects in order, as many as there is room for. A bucket without room fetches one
-    /// at a time, of those that the next batch depends on.
     fn begin_fetches(&mut self) {
-        if self.oversized.is_empty() {
-            return;
-        }
-        for (bucket, mut room) in self.rooms().into_iter().enumerate() {
-            let is_fetch =
-                |(place, it): (&Place, &Visit)| place.1 == bucket && it.kind == VisitKind::Fetch;
-            let mut is_stuck = !self.sealer.has_next() && !self.visits.iter().any(is_fetch);
-            let queue = self.oversized.iter().filter(|(place, _)| place.1 == bucket);
-            for (place, bytes) in Vec::from_iter(queue.map(|(&place, &bytes)| (place, bytes))) {
-                if bytes <= room || is_stuck && self.sealer.is_decisive(place.0) {
-                    self.oversized.remove(&place);
-                    self.begin_visit(place, VisitKind::Fetch, bytes);
-                    is_stuck = false;
-                } else if !is_stuck {
-                    break;
-                }
-                room = room.saturating_sub(bytes);
-            }
+        if self.has_oversized() {
+            self.rooms()
+                .into_iter()
+                .enumerate()
+                .for_each(|(bucket, room)| self.fetch_from(bucket, room));
         }
     }
 
-    fn begin_visit(&mut self, place @ (slot, bucket): Place, kind: VisitKind, bytes: u64) {
+    fn has_oversized(&self) -> bool {
+        self.oversized.iter().any(|objects| !objects.0.is_empty())
+    }
+
+    /// Fetches the [oversized objects](super::oversized) that are needed, in order, as many as there is `room` for. A bucket
+    /// without room fetches one at a time, of those that the next batch depends on.
+    fn fetch_from(&mut self, bucket: usize, mut room: u64) {
+        let (next, now) = (self.next(), self.buckets.host().now());
+        let fetches = self.visits.iter().filter(|(place, _)| place.1 == bucket).map(|(_, it)| it);
+        let fetches = fetches.filter(|visit| visit.kind == VisitKind::Fetch);
+        let mut is_stuck = !self.sealer.has_next() && fetches.clone().next().is_none();
+        let prompt = fetches.filter(|visit| now - visit.began < timing::WAL_FETCH_PATIENCE);
+        let mut expected = BTreeSet::from_iter(prompt.flat_map(|visit| &visit.covers).copied());
+        expected.extend(self.batches.keys().filter(|&&batch| batch > next));
+        expected.extend(self.sealer.has_next().then_some(next));
+        // Where no object is known to have the next batch, the WAL's end or a gap may depend on any answer.
+        let may_skip = expected.contains(&next) || self.oversized[bucket].cover(next);
+
+        let mut slots = VecDeque::from_iter(self.oversized[bucket].0.keys().copied());
+        while let Some(&slot) = slots.front() {
+            let objects = &self.oversized[bucket];
+            let chosen = match may_skip {
+                true => objects.choose_for(slot, next, &expected),
+                false => objects.0.contains_key(&slot).then_some(slot),
+            };
+            let Some(chosen) = chosen else {
+                slots.pop_front();
+                continue;
+            };
+            let OversizedObject { bytes, covers } = objects.0[&chosen].clone();
+            // Later batches may have taken all the room while the next one's fetch was late.
+            let is_urgent = !expected.contains(&next)
+                && covers.contains(&next)
+                && bytes <= self.read_allowance() / 8;
+            if bytes <= room || is_urgent || is_stuck && self.sealer.is_decisive(chosen) {
+                self.oversized[bucket].0.remove(&chosen);
+                expected.extend(&covers);
+                self.begin_visit((chosen, bucket), VisitKind::Fetch, bytes, covers);
+                is_stuck = false;
+            } else if is_stuck {
+                slots.pop_front();
+            } else {
+                break;
+            }
+            room = room.saturating_sub(bytes);
+        }
+    }
+
+    fn begin_visit(
+        &mut self,
+        place @ (slot, bucket): Place,
+        kind: VisitKind,
+        bytes: u64,
+        covers: Vec<BatchNo>,
+    ) {
         let kind_of_pace = (bucket, kind == VisitKind::Fetch);
         let bucket = self.buckets.all().nth(bucket).expect("the sealer counts the same buckets");
         let pace = (slot < self.sealer.end()).then(|| {
@@ -565,7 +617,8 @@ impl WalReader {
             _ = answers.send((place, number, answer));
         };
         let task = self.buckets.host().spawn(ThreadPool::Compute, visit);
-        self.visits.insert(place, Visit { number, kind, bytes, task });
+        let began = self.buckets.host().now();
+        self.visits.insert(place, Visit { number, kind, bytes, covers, began, task });
         self.visits_begun += 1;
         self.has_fenced |= kind == VisitKind::Fence;
     }
@@ -597,8 +650,8 @@ impl WalReader {
                 | KeyAnswer::Replaced
         );
         let finding = match answer {
-            KeyAnswer::Oversized(bytes) => {
-                self.oversized.insert(place, bytes);
+            KeyAnswer::Oversized(object) => {
+                self.oversized[bucket].0.insert(slot, object);
                 return;
             }
             KeyAnswer::Object { durable, stated, rings, frames, bytes } => {

@@ -9,7 +9,8 @@ use freshet_core::cluster::Rings;
 use freshet_host::{Backoff, Event};
 use futures::future::select;
 
-use super::object::{Contents, Preamble, fence_body};
+use super::object::{Contents, Preamble, WalHeader, fence_body};
+use super::oversized::OversizedObject;
 use super::sealer::ReadPurpose;
 use super::{WalBucket, earlier};
 use crate::keys::WalKeys;
@@ -31,8 +32,8 @@ pub(super) enum KeyAnswer {
         /// The length of the whole object.
         bytes: u64,
     },
-    /// The slot's object has this length, which is more than was read.
-    Oversized(u64),
+    /// The slot's object is longer than what was read.
+    Oversized(OversizedObject),
     Fence,
     /// This fence has replaced what the caller had read, so it has reached the same bucket as that read.
     Replaced,
@@ -206,7 +207,14 @@ impl SlotKey {
                 bytes: size,
             },
             // Only the read has broken off.
-            Contents::Torn if length.is_some_and(|it| it <= size) => KeyAnswer::Oversized(size),
+            Contents::Torn if length.is_some_and(|it| it <= size) => {
+                let batches = WalHeader::parse(&body).into_iter().flat_map(|it| it.batches);
+                let window = u64::from(self.log.window);
+                let is_usable =
+                    |batch: &BatchNo| *batch <= self.slot && self.slot - *batch < window;
+                let covers = batches.map(|(batch, _)| batch).filter(is_usable).collect();
+                KeyAnswer::Oversized(OversizedObject { bytes: size, covers })
+            }
             // The writer of such a WAL never replaced an object.
             Contents::Torn if self.is_earlier => KeyAnswer::Fence,
             Contents::Torn | Contents::Open => KeyAnswer::Open(tag),
