@@ -70,7 +70,7 @@ pub enum Bench {
     Replay(replay::ReplayOptions),
     /// Failovers, and then histories and listings that no node has cached
     Cold(cold::ColdOptions),
-    /// A returning user's history, listing or view, with nothing of it cached
+    /// A returning user's history or listing, with nothing of it cached
     FirstScreen(first_screen::FirstScreenOptions),
     /// The time and the memory that a sweep takes with millions of manifest rows
     Sweep(sweep::SweepOptions),

@@ -5,8 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use freshet_client::{
-    Annotate, Answer, Append, Bodies, Client, ConditionalItem, ContentType, Expiry, Item, Meta, Op,
-    Seq, Start, StreamName, View,
+    Answer, Append, Bodies, Client, ContentType, Expiry, Item, Op, Seq, Start, StreamName,
 };
 use freshet_load::{Content, Latencies, Sizes, scattered_name};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,8 +17,6 @@ use super::{RigOptions, probe};
 
 const ITEMS_PER_BATCH: u64 = 2_000;
 const BATCHES_IN_FLIGHT: usize = 16;
-const PAGE_STREAMS: usize = 1000;
-const LATEST_STREAMS: usize = 50;
 
 #[derive(Args, Debug)]
 pub struct FirstScreenOptions {
@@ -45,16 +42,12 @@ pub struct FirstScreenOptions {
     rig: RigOptions,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+#[derive(Clone, Copy, Debug, ValueEnum)]
 enum Screen {
     /// All records of one stream
     Read,
     /// A listing of a user's streams
     List,
-    /// The 50 that have changed last, with their metadata
-    Latest,
-    /// All of them with their last records, page by page
-    LastValues,
 }
 
 #[derive(Clone, Copy)]
@@ -63,7 +56,6 @@ struct Users {
     users: u64,
     streams: u64,
     turns: u64,
-    has_meta: bool,
 }
 
 pub async fn run(options: FirstScreenOptions) -> Result<()> {
@@ -71,16 +63,14 @@ pub async fn run(options: FirstScreenOptions) -> Result<()> {
     ensure!(samples <= users, "each request needs a user of its own");
     rig.own.node_flags.push("--checkpoint-every=3s".to_owned());
     rig.run(async |rig| {
-        let has_meta = screens.contains(&Screen::Latest);
-        let all = Users { seed: rig.seed, users, streams, turns, has_meta };
+        let all = Users { seed: rig.seed, users, streams, turns };
         all.fill(rig).await?;
         for screen in screens {
             // By then the idle nodes have let go of all but their filters.
             rig.settle().await?;
             sleep(rig.calm_for * 2).await;
             let (gauges, before) = (rig.gauges().await?, rig.stats().await?);
-            let name =
-                screen.to_possible_value().expect("none is hidden").get_name().replace('-', "_");
+            let name = format!("{screen:?}").to_lowercase();
             let latencies = all.time(&rig.client, screen, samples, rate).await?;
             let after = rig.stats().await?;
             rig.note(format!("{name}_runs_per_shard"), gauges.runs as f64 / gauges.shards as f64);
@@ -108,10 +98,6 @@ impl Users {
         Content::new(self.seed, user * self.streams + stream, Sizes::Messages).record(turn)
     }
 
-    fn meta(name: &StreamName) -> Meta {
-        format!(r#"{{"title":"About {name}"}}"#).parse().expect("a small object")
-    }
-
     async fn fill(self, rig: &mut Rig) -> Result<()> {
         let (bar, count) = (progress("Writing turns", self.turns), self.users * self.streams);
         for turn in 0..self.turns {
@@ -120,7 +106,7 @@ impl Users {
                     (rig.client.clone(), first..count.min(first + ITEMS_PER_BATCH));
                 tokio::spawn(async move {
                     let items = Vec::from_iter(numbers.map(|number| self.append(number, turn)));
-                    for answer in client.batch_with_conditions(items).await {
+                    for answer in client.batch(items).await {
                         let expected = Some(Seq(turn)..Seq(turn + 1));
                         let is_right =
                             matches!(&answer, Ok(Answer::Appended(it)) if it.records == expected);
@@ -142,18 +128,16 @@ impl Users {
         Ok(())
     }
 
-    fn append(self, number: u64, turn: u64) -> ConditionalItem {
+    fn append(self, number: u64, turn: u64) -> Item {
         let (user, stream) = (number / self.streams, number % self.streams);
         let name = Self::name(user, stream);
-        let meta = (self.has_meta && turn == 0).then(|| Self::meta(&name));
         let op = Op::Append(Append {
             content_type: ContentType::JSON,
             bodies: Bodies::one(&self.record(user, stream, turn)).expect("it is small"),
             or_create: Some(Expiry::Never),
             ..Append::default()
         });
-        let annotate = meta.map(|meta| Box::new(Annotate { meta: Some(meta), snapshot: None }));
-        ConditionalItem { annotate, ..Item { name, op }.into() }
+        Item { name, op }
     }
 
     async fn time(
@@ -168,8 +152,6 @@ impl Users {
         probe::time_every(every, samples, &bar, async |user| match screen {
             Screen::Read => self.read(client, user).await,
             Screen::List => self.list(client, user).await,
-            Screen::Latest => self.latest(client, user).await,
-            Screen::LastValues => self.last_values(client, user).await,
         })
         .await
     }
@@ -191,37 +173,5 @@ impl Users {
         let expected = (0..self.streams).map(|stream| (Self::name(user, stream), Seq(self.turns)));
         ensure!(listed.into_iter().eq(expected), "the listing of {prefix} is wrong");
         Ok(())
-    }
-
-    async fn latest(self, client: &Client, user: u64) -> Result<()> {
-        let view = View { with_meta: true, is_ordered: true, ..View::default() };
-        let prefix = Self::prefix(user);
-        let streams = client.view(&prefix, None, LATEST_STREAMS, view).await?.streams;
-        let is_right = streams.len() == LATEST_STREAMS.min(self.streams as usize)
-            && streams.is_sorted_by(|a, b| a.listed.changed_ms >= b.listed.changed_ms)
-            && streams.iter().all(|it| {
-                it.listed.next == Seq(self.turns) && it.meta == Some(Self::meta(&it.listed.name))
-            });
-        ensure!(is_right, "the view of {prefix} is wrong");
-        Ok(())
-    }
-
-    async fn last_values(self, client: &Client, user: u64) -> Result<()> {
-        let (prefix, view) = (Self::prefix(user), View { with_last: true, ..View::default() });
-        let (mut after, mut stream) = (None, 0);
-        loop {
-            let page = client.view(&prefix, after, PAGE_STREAMS, view).await?;
-            for found in page.streams {
-                let (name, last) =
-                    (Self::name(user, stream), self.record(user, stream, self.turns - 1));
-                ensure!(found.listed.name == name && found.last == Some(last), "{name} is wrong");
-                stream += 1;
-            }
-            after = page.next_after;
-            if after.is_none() {
-                ensure!(stream == self.streams, "the view of {prefix} has {stream} streams");
-                return Ok(());
-            }
-        }
     }
 }
