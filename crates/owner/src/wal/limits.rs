@@ -145,7 +145,8 @@ impl WalLimits {
     }
 
     pub fn is_open_batch_full(&self) -> bool {
-        self.open.0.entry_bytes.load(Relaxed) >= FULL_BATCH_BYTES
+        let factor = if self.full_batches.load(Relaxed) > 0 { 2 } else { 1 };
+        self.open.0.entry_bytes.load(Relaxed) >= factor * FULL_BATCH_BYTES
     }
 
     /// Whether the open batch has too many answers, with those that a lane has not counted yet.
