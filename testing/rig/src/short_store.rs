@@ -25,8 +25,6 @@ pub struct ShortStore {
 pub struct Limits {
     /// The bandwidth, shared equally by all transfers, abandoned ones too.
     pub bytes_per_s: Option<f64>,
-    /// The bandwidth of each request, however many there are.
-    pub request_bytes_per_s: Option<f64>,
     pub log_puts_per_s: Option<u32>,
     /// The store then serves one request at a time, abandoned ones too, and has no other latency.
     pub requests_per_s: Option<u32>,
@@ -96,9 +94,8 @@ impl ShortStore {
         });
         let _ = transferred.await;
         let latency = Duration::from_millis(30) + self.host.part_of(Duration::from_millis(120));
-        let Limits { extra_latency, request_bytes_per_s, .. } = *self.limits.lock();
-        let transfer = request_bytes_per_s.map_or(0.0, |per_s| bytes as f64 / per_s);
-        self.host.sleep(latency + extra_latency + Duration::from_secs_f64(transfer)).await;
+        let extra = self.limits.lock().extra_latency;
+        self.host.sleep(latency + extra).await;
     }
 
     async fn wait_for_partition(&self, key: &str) {

@@ -7,7 +7,7 @@ use freshet_core::cluster::Plan;
 use freshet_core::stream::{Answer, Append, Op};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_host::{Event, Host};
-use freshet_node::{Node, NodeConfig};
+use freshet_node::Node;
 use freshet_rig::faults::Faults;
 use freshet_rig::short_store::ShortStore;
 use freshet_rig::{Rig, append, create, impatient, name, plan_shard, read_all, stamped};
@@ -265,48 +265,4 @@ async fn a_recovery_writes_the_checkpoints_of_a_long_log_in_parallel() {
     assert_eq!(faults.calls("put runs/").len(), records.len());
     drop(uploads);
     assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
-}
-
-/// Offers records of 1 MB to a node whose store gives each request 80 MB/s, with at most 400 unacknowledged. Returns the
-/// MB/s that it took after the first two seconds, and the latencies of small appends meanwhile, in rising order.
-async fn offer_megabytes(mb_per_s: u32, seconds: u32) -> (u32, Vec<Duration>) {
-    let mut rig = Rig::new();
-    let memory_bytes = 8 << 30;
-    rig.config = NodeConfig { memory_bytes, log_puts_follow_load: true, ..NodeConfig::default() };
-    ShortStore::install(&mut rig).limits.lock().request_bytes_per_s = Some(80e6);
-    let (host, node) = (&rig.host, &rig.start(1).await[0]);
-    join_all((0..=16).map(async |stream| create(node, &name(stream)).await)).await;
-
-    let (large, second) = (random_append(host, 1_000_000), Duration::from_secs(1));
-    let timed = host.now() + 2 * second..host.now() + (2 + seconds) * second;
-    let unacknowledged = tokio::sync::Semaphore::new(400);
-    let append_large = async |number: u32| {
-        host.sleep(second * number / mb_per_s).await;
-        let _room = unacknowledged.acquire().await;
-        if host.now() < timed.end {
-            node.call(name(number as usize % 16), large.clone()).await.unwrap();
-        }
-        timed.contains(&host.now())
-    };
-    let append_small = async |number: u32| {
-        host.sleep(2 * second + second * number / 100).await;
-        let sent = host.now();
-        node.call(name(16), random_append(host, 96)).await.unwrap();
-        host.now() - sent
-    };
-    let (taken, mut latencies) = tokio::join!(
-        join_all((0..(2 + seconds) * mb_per_s).map(append_large)),
-        join_all((0..seconds * 100).map(append_small))
-    );
-    latencies.sort();
-    (taken.into_iter().filter(|&is_timed| is_timed).count() as u32 / seconds, latencies)
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "a measurement, which takes 15 GB"]
-async fn capacity_and_small_appends_on_a_simulated_clock() {
-    for (offered, seconds) in [(1000, 5), (300, 12)] {
-        let (taken, latencies) = offer_megabytes(offered, seconds).await;
-        println!("{taken} of {offered} MB/s; p99 {:?}", latencies[latencies.len() * 99 / 100]);
-    }
 }

@@ -145,8 +145,7 @@ impl WalLimits {
     }
 
     pub fn is_open_batch_full(&self) -> bool {
-        let factor = if self.full_batches.load(Relaxed) > 0 { 2 } else { 1 };
-        self.open.0.entry_bytes.load(Relaxed) >= factor * FULL_BATCH_BYTES
+        self.open.0.entry_bytes.load(Relaxed) >= FULL_BATCH_BYTES
     }
 
     /// Whether the open batch has too many answers, with those that a lane has not counted yet.
