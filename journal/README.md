@@ -47,7 +47,12 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [Gathering runs](gathering-runs.md): runs are compacted once cold replays have paid for it, and caches get the memory that other shares cannot use.
 - [Stream objects](stream-objects.md): a stream gets an object of its own once one compaction holds 256 KiB of it.
 - [A year of history](a-year-of-history.md): small streams get objects too, once rewriting them has cost as much, and tiers merge 20 runs.
-- [Large records](large-records.md): checkpoints go in parallel parts, and a WAL batch has a largest size. Small appends beside them are still slow.
+- [Large records](large-records.md): checkpoints go in parallel parts, and a WAL batch has a largest size.
+- [Large records beyond capacity](large-beyond-capacity.md): a large append may wait for its predecessor however full the node is, and is not uploaded again.
+- [Small appends beside large records](small-beside-large.md): a large batch gets a third copy, and a recovery fetches only one of them.
+- [A cold read in one round trip](cold-reads-in-one-round.md): an index says where each directory block's records lie, so a replay fetches both beside the head.
+- [Read-ahead from a shared budget](shared-read-ahead.md): long replays divide a third of the block cache among them.
+- [Listings kept their turns](listings-kept-their-turns.md): the turns for cached blocks end when a listing first waits for the store.
 - [Forks](forks.md): a source keeps a named reference for each fork, and drops it only on the word of the fork's owner.
 - [Paging](paging.md): every source of records gives them from the page's near end until there are enough, and one function cuts the page.
 - [Claims of streams](stream-claims.md): a claim's holder is a producer whose epoch only the owner begins, and a conditional append borrows a producer to learn its outcome.
