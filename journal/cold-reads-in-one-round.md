@@ -23,21 +23,21 @@ A GET takes 30 to 150 ms, evenly. The slowest of `n` has a median of `30 + 120 Ã
 | Guess the records' place from the directory block's | 1, if it guesses right | | One busy stream shifts all later records |
 | **The index states where each directory block's records lie** | 1 | 146, computed | Chosen |
 
-That range is the block's *stretch*. It adds 8 bytes of memory for about 200 rows, and a field at the end of the index, which waits for the cluster's version 3.
-A stretch is fetched in place of a record block, so a replay takes as many GETs as before. It brings more bytes: 326 KB for that read, against 229.
+That range is the block's *swath*. It adds 8 bytes of memory for about 200 rows, and a field at the end of the index, which waits for the cluster's version 3.
+A swath is fetched in place of a record block, so a replay takes as many GETs as before. It brings more bytes: 326 KB for that read, against 229.
 
 ## When it guesses
 
 The head is not known yet, so the request decides: a read from the first record, or of the last 16 or more. A saved offset may be the stream's end, and after a failover every tail asks for one.
-Those fetch only the head. A stream that is warm has its stretches fetched beside its directories.
+Those fetch only the head. A stream that is warm has its swaths fetched beside its directories.
 
-Nothing is guessed once 192 directories are being searched, or while the store is congested, and a stretch of over 256 KiB is left alone. A stretch that fails or is damaged costs the block a GET of its own.
+Nothing is guessed once 192 directories are being searched, or while the store is congested, and a swath of over 256 KiB is left alone. A swath that fails or is damaged costs the block a GET of its own.
 Replays still [charge the runs](gathering-runs.md) for both GETs.
 
 **A first design had a race.** The prefetch was to put the record blocks into the cache once it had read the rows. But the read wakes on the same last directory block, and would often have been first.
-The read now looks for the stretch itself.
+The read now looks for the swath itself.
 
 ## Views
 
-A walk through `include=last` needs a new record block of some shard on nearly every page, and waited for it each time. From the second page on, a listing fetches the stretches of the directory blocks that it reads ahead.
+A walk through `include=last` needs a new record block of some shard on nearly every page, and waited for it each time. From the second page on, a listing fetches the swaths of the directory blocks that it reads ahead.
 What that gains by itself was not measured. A first page does not, since it would fetch the records of every run, and needs only the newest's.

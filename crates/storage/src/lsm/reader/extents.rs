@@ -155,7 +155,7 @@ impl RunReader {
         let mut rest = &index.blocks[start.saturating_sub(1)..];
         let own = index.number_of_block(query.stream.name.as_str(), query.stream.hash);
         if let Some(own) = own.filter(|_| query.is_replay) {
-            self.prefetch_stretch_if_cold(tenant, table, &index, own);
+            self.prefetch_swath_if_cold(tenant, table, &index, own);
         }
         loop {
             // About as many blocks at once as a full answer takes.

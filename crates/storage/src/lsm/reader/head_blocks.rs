@@ -21,8 +21,8 @@ pub(super) struct HeadBlocks<'a> {
     /// The tables whose indexes have not been looked at.
     unopened: VecDeque<&'a Table>,
     found: VecDeque<(&'a Table, Arc<Index>, usize)>,
-    /// Whether the blocks' [stretches](super::stretches) are fetched too.
-    pub with_stretches: bool,
+    /// Whether the blocks' [swaths](super::swaths) are fetched too.
+    pub with_swaths: bool,
 }
 
 impl<'a> HeadBlocks<'a> {
@@ -33,7 +33,7 @@ impl<'a> HeadBlocks<'a> {
         names: &'a NameRange,
     ) -> Self {
         let unopened = tables_with_heads(run, names).map(|at| &run.tables()[at]).collect();
-        Self { run_reader, tenant, names, unopened, found: VecDeque::new(), with_stretches: false }
+        Self { run_reader, tenant, names, unopened, found: VecDeque::new(), with_swaths: false }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -58,8 +58,8 @@ impl<'a> HeadBlocks<'a> {
         }
         let taken = self.found.drain(..count.min(self.found.len()));
         let address = |(table, index, number): (_, Arc<Index>, _)| {
-            if self.with_stretches {
-                self.run_reader.prefetch_stretch(self.tenant, table, &index, number);
+            if self.with_swaths {
+                self.run_reader.prefetch_swath(self.tenant, table, &index, number);
             }
             BlockAddress::in_directory(table, index.blocks[number].1)
         };

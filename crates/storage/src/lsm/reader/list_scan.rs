@@ -160,7 +160,7 @@ impl ListQuery<'_> {
     ) -> Result<ListScan, ReadError> {
         let mut rows_left = self.quota_of(run);
         let mut blocks = HeadBlocks::new(run_reader, self.tenant, run, self.names);
-        blocks.with_stretches = plan.prefetches_records;
+        blocks.with_swaths = plan.prefetches_records;
         let mut heads = BTreeMap::new();
         let mut last = None;
         let mut count = self.first_round_blocks(run);

@@ -19,7 +19,7 @@ mod recent_writes;
 mod record_reader;
 mod segment_budget;
 mod segments;
-mod stretches;
+mod swaths;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

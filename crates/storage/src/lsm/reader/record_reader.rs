@@ -130,7 +130,7 @@ impl<'a> RecordReader<'a> {
         for ((table, extent), address) in extents.iter().zip(addresses) {
             if extent.object.is_none() && !run_reader.is_cached(address) {
                 let stream = (self.name, self.hash);
-                run_reader.expect_from_stretch(self.tenant, table, stream, extent.block);
+                run_reader.expect_from_swath(self.tenant, table, stream, extent.block);
             }
         }
         run_reader.blocks(self.tenant, addresses, StorePriority::Replay)

@@ -21,9 +21,9 @@ pub struct Index {
     /// Whether most of the table's head rows need no older run, so that a lookup does not fetch those
     /// at once.
     pub(crate) has_whole_heads: bool,
-    /// Each block's *stretch*: the part of the table that holds the records of its rows. A table that was written before
+    /// Each block's *swath*: the part of the table that holds the records of its rows. A table that was written before
     /// the cluster had version 3 states none.
-    pub(crate) stretches: Vec<Range<u32>>,
+    pub(crate) swaths: Vec<Range<u32>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,7 +66,7 @@ impl Index {
             &mut bytes,
         );
         if version >= ClusterVersion::V3 {
-            codec::encode(&self.stretches, &mut bytes);
+            codec::encode(&self.swaths, &mut bytes);
         }
         bytes
     }
@@ -76,12 +76,12 @@ impl Index {
         // Up to version 9, an index ends here.
         let (has_whole_heads, bits, stem_depth) =
             if bytes.is_empty() { (false, Filter::MOST_BITS, 0) } else { codec::take(&mut bytes)? };
-        let stretches: Vec<_> = if bytes.is_empty() { Vec::new() } else { codec::decode(bytes)? };
-        if changed.len() != blocks.len() || ![0, blocks.len()].contains(&stretches.len()) {
+        let swaths: Vec<_> = if bytes.is_empty() { Vec::new() } else { codec::decode(bytes)? };
+        if changed.len() != blocks.len() || ![0, blocks.len()].contains(&swaths.len()) {
             return Err(DecodeError::Malformed);
         }
         let blocks = blocks.into_iter().map(|(first, block)| (first.into(), block)).collect();
         let filter = Filter::from_stored(filter, bits)?;
-        Ok(Self { filter, stem_depth, blocks, changed, has_whole_heads, stretches })
+        Ok(Self { filter, stem_depth, blocks, changed, has_whole_heads, swaths })
     }
 }

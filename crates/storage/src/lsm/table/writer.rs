@@ -322,7 +322,7 @@ struct DirectoryPacker<'a> {
     blocks: Vec<(Box<str>, BlockRef)>,
     /// The time of the latest change in each block.
     changed: Vec<Timestamp>,
-    stretches: Vec<Range<u32>>,
+    swaths: Vec<Range<u32>>,
     open: DirectoryBlockWriter,
     /// The last key of the last block that was closed.
     previous_key: String,
@@ -330,9 +330,9 @@ struct DirectoryPacker<'a> {
 
 impl<'a> DirectoryPacker<'a> {
     fn new(block_bytes: usize, time: Timestamp, table: &'a mut Vec<u8>) -> Self {
-        let (blocks, changed, stretches, previous_key) = Default::default();
+        let (blocks, changed, swaths, previous_key) = Default::default();
         let open = DirectoryBlockWriter::new(time);
-        Self { block_bytes, table, blocks, changed, stretches, open, previous_key }
+        Self { block_bytes, table, blocks, changed, swaths, open, previous_key }
     }
 
     /// Adds the row of a stream that has last `changed` at this time.
@@ -340,15 +340,15 @@ impl<'a> DirectoryPacker<'a> {
         if self.open.is_empty() {
             self.blocks.push((separator(&self.previous_key, row.key).into(), BlockRef::default()));
             self.changed.push(changed);
-            self.stretches.push(0..0);
+            self.swaths.push(0..0);
         }
         let latest = self.changed.last_mut().expect("the block's first row added its entry");
         *latest = changed.max(*latest);
         // A table's records lie in the order of their rows.
-        let stretch = self.stretches.last_mut().expect("the block's first row added its entry");
+        let swath = self.swaths.last_mut().expect("the block's first row added its entry");
         for Extent { block, .. } in row.extents.iter().filter(|extent| extent.object.is_none()) {
-            let start = if stretch.end == 0 { block.offset } else { stretch.start };
-            *stretch = start..block.offset + block.stored_bytes;
+            let start = if swath.end == 0 { block.offset } else { swath.start };
+            *swath = start..block.offset + block.stored_bytes;
         }
         self.open.add(row);
         if self.open.unpacked_bytes() >= self.block_bytes {
@@ -361,8 +361,8 @@ impl<'a> DirectoryPacker<'a> {
         if !self.open.is_empty() {
             self.close_block();
         }
-        let Self { blocks, changed, stretches, .. } = self;
-        Index { filter, stem_depth, blocks, changed, has_whole_heads, stretches }
+        let Self { blocks, changed, swaths, .. } = self;
+        Index { filter, stem_depth, blocks, changed, has_whole_heads, swaths }
     }
 
     fn close_block(&mut self) {
