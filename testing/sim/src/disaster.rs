@@ -18,6 +18,9 @@ use crate::tally::{self, Fault};
 use crate::world::executor::{self, sleep};
 use crate::world::{Machine, Place, dice, whole_preamble, with_flipped_bit};
 
+/// How often, ten times a second, a loss of the database waits for a balanced cluster.
+const BALANCE_ATTEMPTS: u32 = 600;
+
 /// Loses or corrupts some objects.
 pub fn damage(cluster: &Cluster) {
     cluster.audit.suspend_all();
@@ -101,11 +104,31 @@ pub fn restore(cluster: &Cluster, backup: MemoryBackup) -> MemoryBackup {
     latest
 }
 
+/// Whether the nodes agree on the map, and hold all of its shards between them.
+fn has_adopted_all(cluster: &Cluster) -> bool {
+    let servers = cluster.servers();
+    let Some(map) = servers.first().map(|server| server.node.map()) else { return false };
+    let mut held = 0;
+    for node in servers.iter().map(|server| &server.node) {
+        let owned = node.epoch().map_or(0, |epoch| map.shards_of(epoch).count());
+        if node.map().position != map.position || node.gauges().shards != owned {
+            return false;
+        }
+        held += owned;
+    }
+    held == map.shards().len()
+}
+
 /// Loses the database for good, and runs `freshet rebuild` until one run gets to its end. The old nodes
 /// only find the database unreachable meanwhile, so they go on acknowledging appends.
 pub async fn lose_and_rebuild(cluster: &Cluster) -> Result<(), String> {
     // Until every shard has been adopted once, the bucket does not describe a cluster.
-    while !cluster.servers().iter().any(|server| server.node.is_balanced()) {
+    for attempt in 0.. {
+        let is_balanced = cluster.servers().iter().any(|server| server.node.is_balanced());
+        // The mishaps go on meanwhile, and can seal nodes faster than shards are moved for balance.
+        if is_balanced || attempt >= BALANCE_ATTEMPTS && has_adopted_all(cluster) {
+            break;
+        }
         sleep(Duration::from_millis(100)).await;
     }
     tracing::info!(target: "nemesis", "the database is lost");
