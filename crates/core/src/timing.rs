@@ -179,16 +179,16 @@ pub const LONGEST_DISMISSAL_PAUSE: Duration = Duration::from_secs(120);
 /// Machines with shorter wake delays count as equally good.
 pub const PROMPT_WAKE_DELAY_US: u16 = 250;
 
-/// A shorter wake delay is no reason to give up work. This one adds about 20 ms to a writer's PUTs.
-pub const HARMLESS_WAKE_DELAY_US: u16 = 1000;
+/// A shorter wake delay is no reason to give up work. This one adds about 15 ms to a writer's PUTs.
+pub const HARMLESS_WAKE_DELAY_US: u16 = 1500;
 
 /// The time constants of the two averages in a [`WakeDelay`](crate::cluster::WakeDelay).
 pub const RECENT_WAKE_DELAY_WINDOW: Duration = Duration::from_secs(2);
 pub const LASTING_WAKE_DELAY_WINDOW: Duration = Duration::from_secs(20);
 
 /// How long a writer whose wake delay is twice the limit keeps its shards. By then its appends have lost about as
-/// much time as a move costs them. A smaller excess is borne for longer in proportion, and a larger one for half as long at least.
-pub const REPLACE_LATE_WRITER_AFTER: Duration = Duration::from_secs(4);
+/// much time as a move costs them. A smaller excess is borne for longer in proportion, and a larger one for a third as long at least.
+pub const REPLACE_LATE_WRITER_AFTER: Duration = Duration::from_secs(8);
 
 /// How long a node must have had room before it takes back one more part of its weight.
 pub const REGAIN_WEIGHT_EVERY: Duration = Duration::from_secs(20);

@@ -134,8 +134,7 @@ impl GaugeRegistry {
         let count = IntCounter::new("wake_ups_total", help).expect(VALID_METRIC);
         count.inc_by(wake_ups.count);
         self.0.register(Box::new(count)).expect(VALID_METRIC);
-        let help =
-            "How late they were in all. A mean of over a millisecond shows a crowded machine.";
+        let help = "How late they were in all. A mean of over 1.5 ms shows a crowded machine.";
         let delay = Counter::new("wake_delay_seconds_total", help).expect(VALID_METRIC);
         delay.inc_by(wake_ups.delay.as_secs_f64());
         self.0.register(Box::new(delay)).expect(VALID_METRIC);

@@ -174,7 +174,7 @@ impl Relief {
             let kept = ((WEIGHT_PARTS - self.waived_parts) * 2 / 3).clamp(1, most);
             (self.waived_parts, self.strained_for) = (WEIGHT_PARTS - kept, Duration::ZERO);
         }
-        let excess = (standing.lateness - 1.0).min(2.0);
+        let excess = (standing.lateness - 1.0).min(3.0);
         self.late_for_s = (self.late_for_s + excess * elapsed.as_secs_f64()).max(0.0);
         if self.late_for_s >= REPLACE_LATE_WRITER_AFTER.as_secs_f64() {
             self.waived_parts = self.waived_parts.max(WEIGHT_PARTS - REPLACED_PARTS);

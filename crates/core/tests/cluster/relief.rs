@@ -187,7 +187,7 @@ fn a_starved_writer_is_replaced_in_one_step_and_one_with_peaks_is_left_alone() {
     assert_eq!(waived_after_twenty_seconds([80, 85, 89, 82, 82, 86, 83, 91]), None);
 }
 
-const LATE: [u64; 2] = [3000, 4000];
+const LATE: [u64; 2] = [6000, 8000];
 
 #[test]
 fn late_writers_give_their_places_to_the_promptest_standbys_within_seconds() {
@@ -210,7 +210,7 @@ fn late_writers_give_their_places_to_the_promptest_standbys_within_seconds() {
 
 #[test]
 fn nothing_moves_and_no_client_is_dismissed_while_all_machines_are_late_or_owning_makes_them_so() {
-    for (writers, delays) in [(1, LATE), (3, LATE), (1, [100, 4000]), (3, [100, 4000])] {
+    for (writers, delays) in [(1, LATE), (3, LATE), (1, [100, 8000]), (3, [100, 8000])] {
         let mut machines = Machines::new(12, writers);
         machines.run(30);
         machines.delays = machines.fleet.fit().into_iter().map(|node| (node, delays)).collect();
@@ -220,10 +220,18 @@ fn nothing_moves_and_no_client_is_dismissed_while_all_machines_are_late_or_ownin
 }
 
 #[test]
+fn a_writer_that_is_a_little_late_is_replaced_only_if_that_lasts() {
+    let mut machines = Machines::new(8, 3);
+    machines.delays.insert(machines.a_writer(), [2000, 2500]);
+    assert_eq!(machines.run(10), 0.0);
+    assert!(machines.run(10) > 0.0);
+}
+
+#[test]
 fn a_late_writer_keeps_its_shards_if_no_standby_is_clearly_better() {
     let mut machines = Machines::new(8, 3);
     let standbys = &machines.fleet.fit() - &machines.fleet.map.owners();
-    machines.delays.extend(standbys.into_iter().map(|node| (node, [2000, 4000])));
+    machines.delays.extend(standbys.into_iter().map(|node| (node, [4000, 8000])));
     machines.delays.insert(machines.a_writer(), LATE);
     assert_eq!(machines.run(300), 0.0);
 }

@@ -234,7 +234,7 @@ async fn a_writer_whose_machine_turns_late_hands_all_its_shards_to_a_prompt_stan
     let mut late = Vec::from_iter(delays.keys().filter(|it| !writers.contains(it)).copied());
     let prompt = late.pop().unwrap();
     late.push(writers.pop_first().unwrap());
-    late.iter().for_each(|node| *delays[node].lock() = Duration::from_millis(4));
+    late.iter().for_each(|node| *delays[node].lock() = Duration::from_millis(8));
     let longest = load(&rig, &nodes[0], 200, 5).await;
     writers.insert(prompt);
     assert_eq!(nodes[0].map().owners(), writers);
