@@ -29,6 +29,8 @@ const MOVING_TRAFFIC_DIVISOR: u64 = 24;
 /// Shards with this many requests a second in all may always move together, since so few delayed
 /// requests do not matter.
 const MIN_MOVING_OPS_PER_S: u64 = 100;
+/// A standby can take one in this many of a writer's full load at once. With more, its cold loads queue for seconds.
+const COLD_LOAD_DIVISOR: u64 = 4;
 /// A WAL may have so many new owners that they read this many bytes of entries together, whatever its writer's load.
 /// With the copies in its objects, that takes a store of 10 MB/s six seconds.
 const REPLAYED_BYTES_IN_ALL: u64 = 16 << 20;
@@ -194,8 +196,8 @@ pub fn can_wait(
 
 /// Takes out the changes to the shards of overloaded writers, which must be neither put off nor paced:
 /// all streams of such a node are slow until it is relieved. It has half as much traffic again as both
-/// its share among the `writers` and the `writer_load`, or is so slow that a standby takes its place. A draining node
-/// has no share, and keeps its pace.
+/// its share among the `writers` and the `writer_load`, or a standby takes its place and can load all of its streams
+/// at once. A draining node has no share, and keeps its pace.
 pub fn take_urgent(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
@@ -212,9 +214,12 @@ pub fn take_urgent(
     let is_urgent = |change: &mut PlanChange| {
         let Some(owner) = map.shard_of(change.range.start).owner() else { return false };
         let weight = weight_of(&owner);
-        let is_replaced = waiver::is_slow(heartbeats, owner) && !writers.contains(&owner);
+        let traffic = owners_traffic(map, heartbeats, change);
+        let is_replaced = waiver::is_slow(heartbeats, owner)
+            && !writers.contains(&owner)
+            && traffic * COLD_LOAD_DIVISOR <= writer_load.get().into();
         let limit = (total * weight / weights).max(writer_load.get().into()) * 3 / 2;
-        weight > 0 && (is_replaced || owners_traffic(map, heartbeats, change) > limit)
+        weight > 0 && (is_replaced || traffic > limit)
     };
     changes.extract_if(.., is_urgent).collect()
 }

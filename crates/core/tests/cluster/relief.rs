@@ -1,11 +1,13 @@
 //! A model cluster in which each node's threads are as busy as its shards and its speed make them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 use std::time::Duration;
 
-use freshet_core::cluster::placement::choose_owners;
+use freshet_core::cluster::placement::{choose_owners, take_urgent};
 use freshet_core::cluster::relief::{CLIENT_GROUPS, Relief, Standing};
 use freshet_core::cluster::wake_delay::WakeDelayMeter;
+use freshet_core::cluster::writers;
 use freshet_core::{NameHash, NodeEpoch};
 
 use crate::fleet::Fleet;
@@ -250,4 +252,21 @@ fn a_late_standby_dismisses_clients_and_gets_no_shard_in_a_failover() {
     let chosen = choose_owners(&fleet.map, &fleet.heartbeats(), &fit, 1, fleet.map.shards_of(dead));
     assert_eq!(chosen.len(), fleet.map.shards_of(dead).count());
     assert!(chosen.iter().all(|it| !late.contains(&it.node)), "{chosen:?}");
+}
+
+#[test]
+fn a_replaced_writers_shards_move_all_at_once_only_if_their_load_is_small() {
+    for (ops_per_s, are_urgent) in [(8_000.0, true), (28_000.0, false)] {
+        let mut machines = Machines::new(8, 3);
+        let slow = machines.a_writer();
+        let fleet = &mut machines.fleet;
+        fleet.even_ops_per_s = ops_per_s * 3.0;
+        fleet.settle();
+        fleet.waived_parts.insert(slow, 5);
+        let (heartbeats, mut changes) = (fleet.heartbeats(), fleet.plan_changes());
+        let writers = writers::choose(&fleet.map, &heartbeats, &fleet.fit(), 3);
+        let load = NonZero::new(40_000).unwrap();
+        let urgent = take_urgent(&fleet.map, &heartbeats, &writers, load, &mut changes);
+        assert_eq!((changes.is_empty(), !urgent.is_empty()), (are_urgent, are_urgent));
+    }
 }
