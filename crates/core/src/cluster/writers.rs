@@ -271,14 +271,14 @@ pub fn fewest(map: &ClusterMap, min_writers: usize) -> usize {
 /// | The cluster's calls a second | A writer's batches a second |
 /// |---|---|
 /// | Up to 4,200 | 21, with which a delivery's p99 is a quarter of a second on S3 |
-/// | From 10,000 | 50, beyond which a batch buys little time. More than three writers share one for every 550 calls, from 150 to 450, and keep 25 each. |
+/// | From 10,000 | 50, beyond which a batch buys little time. More than three writers share one for every 600 calls, from 150 to 420, and keep 25 each. |
 /// | Any | At least one for every 750 of its calls, up to 100. At S3's price, a million calls then cost two thirds of a cent. |
 /// | Any | Within that limit, also one for every megabyte, since each append waits for its batch's transfer. That costs half a cent a gigabyte. |
 pub fn batches_per_s(writers: usize, calls_per_s: f64, bytes_per_s: f64) -> u32 {
     let writers = writers.max(1) as f64;
     // Large records make large batches, which are slow to upload. So each kilobyte counts as a call.
     let cluster_load = calls_per_s.max(bytes_per_s / 1024.0) * writers;
-    let share = ((cluster_load / 550.0).clamp(150.0, 450.0) / writers).clamp(25.0, 50.0);
+    let share = ((cluster_load / 600.0).clamp(150.0, 420.0) / writers).clamp(25.0, 50.0);
     let least = (calls_per_s / 750.0).max(bytes_per_s / 1e6);
     (cluster_load / 200.0).clamp(21.0, share).max(least).min(100.0).round() as u32
 }
