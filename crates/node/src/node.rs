@@ -259,11 +259,12 @@ impl Node {
         self.supervisor.owner().map(|owner| owner.epoch)
     }
 
-    /// Whether a load balancer should send requests here.
+    /// Whether a load balancer should send requests here. It should not while every change is refused after a long pause.
     pub fn is_ready(&self) -> bool {
         self.supervisor.controller().is_some_and(|it| !it.has_started_before_cluster())
             && !self.supervisor.status.borrow().is_draining
             && !self.supervisor.context.pause_detector.was_just_paused()
+            && !self.may_have_held(self.host().now())
             && !self.supervisor.relay.isolation.is_isolated()
     }
 

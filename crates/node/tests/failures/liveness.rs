@@ -528,3 +528,13 @@ async fn an_idle_cluster_stops_probing_a_slow_store() {
     rig.host.sleep(Duration::from_secs(20)).await;
     assert_eq!(faults.calls("put probes/").len(), before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_woken_node_is_not_ready_while_it_refuses_what_may_have_waited_out_its_pause() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    tokio::time::advance(Duration::from_secs(20)).await;
+    assert!(node.may_have_held(rig.host.now()));
+    rig.until("readiness", async || node.is_ready()).await;
+    assert!(!node.may_have_held(rig.host.now()));
+}
