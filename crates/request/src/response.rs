@@ -7,6 +7,7 @@ pub use freshet_door::ResponseBody;
 use freshet_door::framing::{Name, ResponseHead};
 use freshet_door::priority::SMALL_BODY_BYTES;
 use freshet_door::{Door, RequestId};
+use freshet_node::Node;
 use http::{HeaderName, HeaderValue, Response, StatusCode};
 
 /// A content security policy that keeps a browser from running a body as a page of this origin. Clients choose both
@@ -22,12 +23,17 @@ struct Draft {
     body: ResponseBody,
     /// For the log: why the cluster could not serve the request, or one of its items.
     refusal: Option<&'static str>,
+    kept_alive_by: Option<Box<Node>>,
 }
 
 impl ResponseBuilder {
     pub fn new(status: StatusCode) -> Self {
-        let draft =
-            Draft { head: ResponseHead::new(status), body: ResponseBody::default(), refusal: None };
+        let draft = Draft {
+            head: ResponseHead::new(status),
+            body: ResponseBody::default(),
+            refusal: None,
+            kept_alive_by: None,
+        };
         Self(draft.into()).static_header(Name::XContentTypeOptions, "nosniff")
     }
 
@@ -89,6 +95,17 @@ impl ResponseBuilder {
     pub fn content(mut self, content: ResponseBody) -> Self {
         self.0.body = content;
         self.static_header(Name::ContentSecurityPolicy, SANDBOX)
+    }
+
+    /// Has an empty line sent whenever a streaming body of lines has been silent. If the node is not ready then, the
+    /// response ends instead.
+    pub fn kept_alive_by(mut self, node: &Node) -> Self {
+        self.0.kept_alive_by = Some(node.clone().into());
+        self
+    }
+
+    pub(crate) fn take_keep_alive(&mut self) -> Option<Node> {
+        self.0.kept_alive_by.take().map(|node| *node)
     }
 
     /// Asks proxies to pass each piece of a live response on at once. As they come, nginx holds pieces

@@ -281,6 +281,10 @@ impl BatchCall {
                 let now = TailBeginning::Now(node.moment());
                 let beginning = as_of.map_or(now, TailBeginning::Earlier);
                 let has_views = !views.is_empty();
+                let mut response = response(encoding.media_type(json::LINES_MEDIA_TYPE));
+                if has_views && follows.is_empty() {
+                    response = response.kept_alive_by(node);
+                }
                 let tails = |it| tail::frames(it, has_views, beginning, encoding, node, context);
                 let frames = if has_views {
                     let open = |view| node.streams(context.requester()).live_view(view);
@@ -291,7 +295,6 @@ impl BatchCall {
                     tails(follows)
                 };
                 let frames = frames.take_until(access.invalidated()).boxed();
-                let mut response = response(encoding.media_type(json::LINES_MEDIA_TYPE));
                 // The tail's end may close its connection, and only the head can announce that.
                 if !context.is_multiplexed() {
                     response = response.static_header(Name::Connection, "close");

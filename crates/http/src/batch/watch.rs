@@ -6,7 +6,6 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_host::{Task, ThreadPool};
@@ -14,14 +13,11 @@ use freshet_node::{LiveView, Node};
 use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use tokio::time::sleep;
 
-use super::encoding::BatchEncoding;
 use super::json;
 use crate::handler::{EvictableMemory, RequestContext};
-use crate::timing::{KEEP_ALIVE_TICK, TAIL_KEEP_ALIVE_INTERVAL};
 
-/// The response's body. `tails` has their frames, with its own keep-alives, and ends only if the response must.
+/// The response's body. `tails` has their frames, with the only keep-alives, and ends only if the response must.
 pub fn frames(
     views: Vec<LiveView>,
     tails: Option<BoxStream<'static, Bytes>>,
@@ -65,7 +61,6 @@ impl WatchResponse {
     async fn next_frame(mut self: Box<Self>) -> Option<(Bytes, Box<Self>)> {
         let Self { views, tails } = &mut *self;
         let context = views.context.clone();
-        let silence = tails.is_none().then(|| sleep(until_keep_alive(views.node.host().uptime())));
         if tails.is_none() && views.views.iter().all(|view| matches!(view, ViewState::Ended)) {
             return None;
         }
@@ -75,19 +70,9 @@ impl WatchResponse {
             () = context.shutdown(), if !has_tails => return None,
             Some(frame) = OptionFuture::from(tails.as_mut().map(StreamExt::next)) => frame?,
             line = poll_fn(|context| views.poll_line(context)) => line,
-            Some(()) = OptionFuture::from(silence) => {
-                // A node that is cut off from the owners would otherwise let a stale view pass for a quiet one.
-                views.node.is_ready().then(|| Bytes::from_static(BatchEncoding::Json.keep_alive()))?
-            }
         };
         Some((frame, self))
     }
-}
-
-/// The keep-alives of many responses fall on the same ticks, so that they share the door's turns and its writes.
-fn until_keep_alive(uptime: Duration) -> Duration {
-    let past_tick = (uptime + TAIL_KEEP_ALIVE_INTERVAL).as_nanos() % KEEP_ALIVE_TICK.as_nanos();
-    TAIL_KEEP_ALIVE_INTERVAL - Duration::from_nanos(past_tick as u64)
 }
 
 impl WatchedViews {

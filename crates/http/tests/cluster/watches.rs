@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_core::cluster::Plan;
-use freshet_host::Event;
+use freshet_host::{Event, Network};
 use freshet_node::Node;
+use freshet_rig::faults::Faults;
 use freshet_rig::{Rig, owns, plan_shard, soon};
 use futures::future::join_all;
 use http_body_util::BodyExt;
@@ -241,4 +242,25 @@ async fn a_feed_gives_changes_of_metadata_from_the_wal_and_from_runs_if_it_is_as
             "{plain}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_ends_its_watches_and_does_not_keep_them_alive() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    let black_hole = rig.intercept(&owner, "owner");
+    rig.config.weight = 0;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let relay = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let mut near = black_hole.accept().await.unwrap();
+    let mut far = black_hole.connect("owner").await.unwrap();
+    let mut body =
+        post(&relay, "/v1/watch", json!({"views": [{"prefix": "a/"}]})).await.into_body();
+    tokio::select! {
+        biased;
+        first = body.frame() => assert!(first.unwrap().unwrap().into_data().unwrap().starts_with(b"{")),
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link broke"),
+    }
+    let _database = faults.hold("sql");
+    assert!(timeout(Duration::from_secs(6), body.frame()).await.unwrap().is_none());
 }

@@ -2,6 +2,7 @@
 //! uses are charged to its tenant, and the request's [`Upload`]. The [door](freshet_door) polls the handler.
 
 mod context;
+mod keep_alive;
 mod live;
 mod metering;
 mod upload;
@@ -17,6 +18,7 @@ use futures::{FutureExt, StreamExt};
 use http::StatusCode;
 
 pub use self::context::RequestContext;
+use self::keep_alive::KeptAliveLines;
 pub use self::metering::{CountedConnection, RequestMeter};
 pub use self::upload::{ReceivedBody, Upload};
 use crate::auth::Authentication;
@@ -57,7 +59,8 @@ pub fn hand_over<F>(
 
 /// Charges the response's body to its subject's account. A 401 goes without its body while too many of those lie
 /// unread: they cannot be refused, and would keep others waiting for evictions.
-fn meter(response: ResponseBuilder, context: Arc<RequestContext>) -> HandlerResponse {
+fn meter(mut response: ResponseBuilder, context: Arc<RequestContext>) -> HandlerResponse {
+    let kept_alive_by = response.take_keep_alive();
     let (head, body) = response.into_parts();
     let lacks_room = head.status == StatusCode::UNAUTHORIZED
         && !context
@@ -72,9 +75,11 @@ fn meter(response: ResponseBuilder, context: Arc<RequestContext>) -> HandlerResp
                 None => frames,
             };
             context.stop_counting_as_request();
-            ResponseBody::Streaming(
-                frames.inspect(move |frame| context.note_sent(frame.len())).boxed(),
-            )
+            let frames = frames.inspect(move |frame| context.note_sent(frame.len())).boxed();
+            ResponseBody::Streaming(match kept_alive_by {
+                Some(node) => KeptAliveLines::new(frames, node).boxed(),
+                None => frames,
+            })
         }
         whole => {
             context.note_sent(whole.size().unwrap_or(0));
