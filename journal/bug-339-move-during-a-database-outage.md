@@ -1,6 +1,6 @@
 # Bug 339: moving shards are closed for a whole outage of the database
 
-**Open.** No record is lost.
+**Open.** No record is lost. [A shorter move](a-shorter-move.md) has narrowed it, and found more that a baton needs.
 
 **How it showed.** Found by the review of `72a49042`. The database went silent during a drain, and the moving streams took no appends or reads until it was back. No node had failed.
 

@@ -55,6 +55,9 @@ The writer's CPU was then only half full, so the long waits are probably those o
 
 No seed failed of 140 fresh ones of `--suite peak`, or of 12 of `mass`, where 2 of the same 12 had failed before. Nor did any of 1,000 of `one-writer`, with the first version of the rule.
 
+Since `4898a23a` the least is 21 batches a second. Side by side with `e2e107db`, in release builds, 1,000 appends a second gave 241, 242 and 242 ms for $312 to $315, against 250, 246 and 247 ms for $297 to $300.
+On a crowded machine, development builds gave 263 to 267 against 263 to 273. [Many writers share more](late-machines.md#fewer-writers-with-more-batches) than the table above says.
+
 ## What we got wrong
 
 | First version | What showed it | Now |

@@ -29,6 +29,8 @@ With over a thousand old ones for each new one in a commit, each takes a LIST an
 
 ## Handoffs
 
+The trial listing below has since become [the proof of a blank](a-shorter-move.md).
+
 A handoff's shards are closed while its last checkpoint is written. If the listing took over 0.5 s, that checkpoint was only read back, and its commit trimmed the WAL. A stray one lost its records.
 A rebuild's checkpoints were always proved, and so is a failover's, since [its shards are served meanwhile](serving-before-the-checkpoint.md). These options were weighed on paper:
 
