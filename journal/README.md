@@ -600,7 +600,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 391](bug-391-ignored-aws-settings.md): a profile's endpoint for S3 counts, and every request names its bucket.
 - [Bug 392](bug-392-neighbours-wait-for-a-standby.md): only Freshet's own waits show that the standby is down.
 - [Bug 393](bug-393-sealed-for-joining-nodes.md): a node that is still joining accuses no peer, and no peer is blamed for failing to reach it.
-- [Bug 394](bug-394-restart-of-eighty-nodes.md): open, untraced, and without a test.
+- [Bug 394](bug-394-restart-of-eighty-nodes.md): requests queued in the load generator after a restart of all.
 - [Bug 395](bug-395-wals-left-in-log-buckets.md): `adopt-copy` refuses a copy that needs a WAL in log buckets.
 - [Bug 396](bug-396-new-names-called-erased.md): a restore fails if only the new names have been erased.
 - [Bug 397](bug-397-restore-expired-streams-in-use.md): a TTL counts from a whole restore.

@@ -32,7 +32,8 @@ The writer's recovery waits for its replacement. That is what makes the rule sta
 | Let small clusters wait always | A quiet cluster would wait 2 s for nothing whenever a node stays away. Under 1,000 requests a second nobody waits. |
 | One replacement, always | The least reading and no moves. But a replacement has only its writer's slack for the backlog. [On 80 machines](where-the-time-goes.md) the writers' threads were 78% busy, and 78 new owners needed 4 s for it. |
 | Spread over four times the writers, as before | The quickest backlog, but each WAL is read up to eight times. Going back to 23 writers took 105 handoffs and 90 s, at up to 7,400 PUTs a second. |
-| **A replacement for each 40% of the writer's CPU, as far as there were standbys** | Chosen. A writer at its intended load has one. |
+| A replacement for each 40% of the writer's CPU, among two thirds of the nodes | The first choice. It was too few, and [took the wrong machines](#which-machines-and-how-many). |
+| **A replacement for each 20% of the writer's CPU, among the promptest three quarters of the nodes** | Chosen. |
 
 **The cost.** If a busy cluster's nodes do not all come back, the shards of the missing ones wait 2 s after the last join, or 5 s in all. No node is ready meanwhile, or a balancer would give the first all clients.
 At first it was 3 s, and the recoveries began only then. One small simulated node that replaces thirty took 8.2 to 10.0 s to serve a read of every stream, and failed its test in one seed.
@@ -58,6 +59,33 @@ A node serves its shards 2.3 s after its own start: 1.0 s to join, 0.3 s until i
 **What stands in the way** is the order in which 560,000 waiting requests are served. `Server-Timing` explains only 4 s of a typical wait of 9 s, of which about 3 s is `queue`, so we believe that the rest passes in sockets
 that have not been read. Successors on other connections then give up, with up to 78,000 answers of 409 a second. With 2 GiB the queue is full too, and its `Retry-After` leaves the nodes half idle beside the backlog.
 The profile is flat, and the core of the generator and the store was up to 93% busy.
+
+### The floor of four nodes
+
+A later look separated the generator's part. These runs had 8 GiB, and no client connected before all four nodes listened. Other programs kept the machine's load average between 60 and 120.
+
+| The longest wait, from the kill | `e2e107db` | `e739a4de`'s changes on `9f5ad791` |
+|---|---|---|
+| A producer's five appends take any connections, and so reach different nodes | 20.7 s | 18.7 s |
+| Each producer keeps to one connection | 12.9 s | 16.2 s |
+
+In the best run the nodes took 170,000 appends a second, with no 409. The clients send all 600,000 waiting appends at once, and no node can tell their ages. So the floor is the outage of 8.3 s and 3.5 s for the backlog, which is over the 10 s.
+With scattered appends the nodes took 100,000 a second, and successors that had waited in vain for a predecessor in another node's queue went to the end of a queue again. That is not fixed.
+
+## Which machines, and how many
+
+[On 80 machines](where-the-time-goes.md) three of 36 replacements were starved, and the last stream took 43 s. The further replacements had been taken from the end of a list in the order of joining.
+So they were the 28 nodes that had been the slowest to start. They are now ranked by [their wake delays](late-machines.md), and then by that order from the front. A late machine does not even replace its own former writer, if a node is spare.
+
+| Writers; replacements | All shards served, from the start | The last stream | The last tail | Records dropped | Afterwards |
+|---|---|---|---|---|---|
+| 11; 11, by a variable in the build | 3.8 s | 16 s | 16 s | 0 | |
+| 11; 34 | 4.0 s | 7.0 s | 7 s | 0 | Back on 11 writers within a minute. Streams were away for up to 1.7 s in those moves. |
+| 33; 33 | 3.1 s | 6.1 s | 5 s | 0 | No moves but relief's |
+
+Each row is one run, on the same machines. **What counts is the number of nodes that share the backlog,** and about 30 were enough for 250,000 appends a second. Tails and stock producers then wait for their own backoff of up to 5 s, so more would gain a second at most.
+The hosts withheld 0.26 cores from the 34 replacements on average, and 0.80 from the other nodes. We did not run the old order on these machines, so the ranking's gain by itself is not measured.
+In the first row some appends waited for over 9.5 s, and were saved by [the renewal of their deadlines](outwaiting-a-backlog.md).
 
 ## Cold streams
 
@@ -89,7 +117,7 @@ All refusals that the logs name were under `log/`. A new ring also reads its key
 ## Tails
 
 The review's tails were 30 to 55 s late. That did not recur. On 80 machines all had [caught up after 11 s](where-the-time-goes.md), and on nine processes with 12,000 tails the delivery p99 stayed within a second of the
-acknowledgements'. So the cause is not known, and subscriptions are still made one by one. A load's JSON now has `tail_lag_ms` for each second.
+acknowledgements'. The likely cause was [a queue in the load generator](bug-394-restart-of-eighty-nodes.md). Subscriptions are still made one by one. A load's JSON now has `tail_lag_ms` for each second.
 
 ## Not done
 
