@@ -36,6 +36,7 @@ A *trial* is an attempt to break a change, and a *review* is a reading of it. Ea
 - [A checkpointer without claims](a-checkpointer-without-claims.md): each of LangGraph's writes has a counter and a condition, so a step waits for one append and a stale worker stores nothing.
 - [Metadata, snapshots and views](annotations.md): annotations are an entry of their own beside the write, and an ordered view is a scan of heads.
 - [Keys are producers](keys.md): a key is a producer that appends once, with a digest for its epoch, and a row that compaction drops after a day.
+- [The undo](undo.md): a deletion stays a tombstone, and the name's head lists the streams that are still stored. It lists every user of deletion.
 - [Parked changes](parking.md): a retry is a generation of its own, so workers need no code for it.
 - [A stream's state is a sum](heads-are-sums.md): a run holds only what its part of the log added, so recovery loads no stream.
 - [Whole heads](whole-heads.md): the owner adds a stream's whole head to its row in each checkpoint, so a lookup or a new owner needs only the newest rows.

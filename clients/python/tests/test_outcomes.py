@@ -419,6 +419,16 @@ class Plain(TestCase):
         with fails_with("rolled_back"):
             list(self.client.feed("", live=False))
 
+    def test_a_feed_gives_a_stream_again_once_for_each_deletion_that_is_undone(self):
+        stream = {"stream": "a", "id": "1.0", "closed": False, "deleted": False}
+        write = {**stream, "first": 0, **end_at(1), "records": [1], "timestamps_ms": [5]}
+        back, later = ({**write, "undeleted_ms": ms} for ms in (7, 9))
+        deletion = {**stream, **end_at(0), "deleted": True}
+        lines = [{"change": it} for it in (write, deletion, back, back, deletion, back, later)]
+        self.network.plan.append(answer(200, *lines, {"position": "end", "up_to_date": True}))
+        given = [(it.undeleted_ms, len(it.records)) for it in self.client.feed("", live=False)]
+        self.assertEqual(given, [(None, 1), (None, 0), (7, 1), (None, 0), (7, 1), (9, 1)])
+
     def test_a_feed_fails_if_a_deleted_stream_comes_back_and_grows(self):
         self.client.create("undeleted")
         stream = {"stream": "undeleted", "id": self.client.info("undeleted").id, "closed": False}

@@ -18,6 +18,8 @@ export interface Change<T = unknown> {
   nextOffset: string;
   closed: boolean;
   deleted: boolean;
+  /** When the stream's deletion was undone, if the change begins with that. Its records then begin anew. */
+  undeletedMs?: number;
   records: StreamRecord<T>[];
 }
 
@@ -48,14 +50,15 @@ export interface FeedOptions extends ChangeOptions {
 }
 
 interface FeedLine {
-  change?: Omit<Change, "records" | "nextOffset"> & Partial<PageRecords> & { keys?: string[] };
+  change?: Omit<Change, "records" | "nextOffset"> &
+    Partial<PageRecords> & { keys?: string[]; undeleted_ms?: number };
   position?: string;
   up_to_date?: boolean;
   warning?: { code: string; message: string };
   error?: ErrorFields;
 }
 
-interface SeenChange extends Pick<Change, "id" | "next" | "closed"> {
+interface SeenChange extends Pick<Change, "id" | "next" | "closed" | "undeletedMs"> {
   /** The timestamp of the record before `next`, or `Infinity` if the feed has not given that record. */
   lastMs: number;
 }
@@ -94,9 +97,21 @@ export class RepeatFilter {
       this.#older = this.#recent;
       this.#recent = new Map();
     }
-    this.#recent.set(stream, { id, next, closed, lastMs });
+    const undeletedMs = change.undeletedMs ?? (seen?.id === id ? seen.undeletedMs : undefined);
+    this.#recent.set(stream, { id, next, closed, lastMs, ...(undeletedMs && { undeletedMs }) });
     if (deleted) this.#recent.set(deletion, seen?.id === id ? seen : { id, next, closed, lastMs });
     return change;
+  }
+
+  /** Forgets what was given of a stream that has come back, unless the change only repeats that. */
+  noteUndeletion({ stream, id, undeletedMs }: Change): void {
+    if (undeletedMs === undefined) return;
+    const deletion = `${id}\n${stream}`;
+    if (!this.#get(deletion) && this.#get(stream)?.undeletedMs === undeletedMs) return;
+    for (const generation of [this.#recent, this.#older]) {
+      generation.delete(deletion);
+      generation.delete(stream);
+    }
   }
 
   hasNews({ stream, id, next, closed, deleted }: Omit<Change, "records" | "nextOffset">): boolean {
@@ -149,7 +164,8 @@ export async function* feedEvents<T>(
     if (line.change) {
       const decoded = decodeChange<T>(line.change);
       if (keys) addKeys(decoded, line.change.keys);
-      // A repeat can have records that were first joined into the deletion. But a deleted ID never lives again.
+      filter.noteUndeletion(decoded);
+      // A repeat can have records that were first joined into the deletion. But only an undeletion brings an ID back.
       if (filter.outgrowsDeletion(decoded) && (await exists(cluster, decoded))) {
         throw rolledBack(decoded.stream);
       }
@@ -193,5 +209,6 @@ function addKeys({ records }: Change, keys: string[] = []): void {
 function decodeChange<T>(fields: NonNullable<FeedLine["change"]>): Change<T> {
   const { stream, id, next, closed, deleted } = fields;
   const records = fields.first === undefined ? [] : decodeRecords<T>(stream, fields as PageRecords);
-  return { stream, id, next, nextOffset: fields.next_offset!, closed, deleted, records };
+  const change = { stream, id, next, nextOffset: fields.next_offset!, closed, deleted, records };
+  return fields.undeleted_ms ? { ...change, undeletedMs: fields.undeleted_ms } : change;
 }

@@ -671,6 +671,26 @@ const cases = {
     await assert.rejects(values(client.feed("", { live: false })), { code: "rolled_back" });
   },
 
+  async "a feed gives a stream again once for each deletion that is undone"({ client, plan }) {
+    const write = {
+      stream: "a",
+      id: "1.0",
+      first: 0,
+      ...endAt(1),
+      records: [1],
+      timestamps_ms: [5],
+    };
+    const back = (time) => ({ change: { ...write, undeleted_ms: time } });
+    const deletion = { change: { stream: "a", id: "1.0", next: 0, deleted: true } };
+    const lines = [{ change: write }, deletion, back(7), back(7), deletion, back(7), back(9)];
+    plan.push(faults.lines(...lines, { position: "end", up_to_date: true }));
+    const given = [];
+    for await (const it of client.feed("", { live: false })) {
+      given.push(it.deleted ? "deleted" : [it.undeletedMs, it.records.length]);
+    }
+    assert.deepEqual(given, [[undefined, 1], "deleted", [7, 1], "deleted", [7, 1], [9, 1]]);
+  },
+
   async "a feed fails if a deleted stream comes back and grows"({ client, plan }) {
     await client.create("undeleted");
     const { id } = await client.info("undeleted");

@@ -1,11 +1,13 @@
 //! The client, from which every call starts.
 
 use freshet_core::StreamName;
+use freshet_core::Timestamp;
 use freshet_core::batch::{ConditionalItem, Item};
 use freshet_core::erasure::{ErasedPage, RestoredFork};
 use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, GroupName, GroupStatus};
 use freshet_core::listing::{ListPage, ListedStream};
 use freshet_core::stream::{Answer, Chunk, Start};
+use freshet_core::undo::{DeletedPage, Deletion, UndeletedPage};
 use freshet_core::view::View;
 use futures::stream::BoxStream;
 
@@ -159,6 +161,25 @@ impl Client {
         after: Option<StreamName>,
     ) -> Result<ErasedPage, Error> {
         erasure::erase_page(&self.cluster, prefix, after).await
+    }
+
+    /// One page of the streams under `prefix` that were deleted at the time `since` or later, and can be brought back.
+    pub async fn deleted(
+        &self,
+        prefix: &str,
+        after: Option<StreamName>,
+        since: Timestamp,
+    ) -> Result<DeletedPage, Error> {
+        erasure::deleted(&self.cluster, prefix, after, since).await
+    }
+
+    /// Undoes up to 1,000 deletions of streams under `prefix`, at most one of each name. It may be repeated.
+    pub async fn undelete(
+        &self,
+        prefix: &str,
+        deletions: &[Deletion],
+    ) -> Result<UndeletedPage, Error> {
+        erasure::undelete(&self.cluster, prefix, deletions).await
     }
 
     /// Makes each of these streams go with any later erasure of its ancestor's name, as a restore must. It

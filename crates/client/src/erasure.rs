@@ -1,10 +1,11 @@
-//! Showing a stream's source and forks, and erasing streams together with their forks.
+//! Showing a stream's source and forks, erasing streams together with their forks, and undoing deletions.
 
 use bytes::Bytes;
-use freshet_core::StreamName;
 use freshet_core::batch::Routes;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ForksPage, RestoredFork};
 use freshet_core::listing::MAX_LIMIT;
+use freshet_core::undo::{DeletedPage, Deletion, UndeletedPage};
+use freshet_core::{StreamName, Timestamp, rfc3339};
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -102,6 +103,27 @@ pub async fn link_restored_forks(
         linked.await.map_err(|failure| failure.error)?;
     }
     Ok(())
+}
+
+pub async fn deleted(
+    cluster: &ClusterHandle,
+    prefix: &str,
+    after: Option<StreamName>,
+    since: Timestamp,
+) -> Result<DeletedPage, Error> {
+    let (after, since) = (after.as_ref().map_or("", StreamName::as_str), rfc3339::write(since));
+    get(cluster, "/v1/deleted", &[("prefix", prefix), ("after", after), ("since", &since)]).await
+}
+
+pub async fn undelete(
+    cluster: &ClusterHandle,
+    prefix: &str,
+    deletions: &[Deletion],
+) -> Result<UndeletedPage, Error> {
+    let body = serde_json::to_vec(deletions).expect("they are plain data").into();
+    let path = format!("/v1/undelete?prefix={}", utf8_percent_encode(prefix, NON_ALPHANUMERIC));
+    let answer = cluster.call_any(Resend::Always, Method::POST, &path, body).await;
+    answer.map_err(|failure| if failure.in_doubt { Error::UNKNOWN } else { failure.error })
 }
 
 pub async fn routes(cluster: &ClusterHandle) -> Result<Routes, Error> {

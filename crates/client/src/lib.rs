@@ -69,6 +69,7 @@ pub use freshet_core::stream::{
     ContentType, Create, Expiry, Info, Meta, OffsetTerm, Op, Page, Paging, ProducerId, Read,
     Refusal, Retention, Settings, SnapshotMark, Stamp, Start,
 };
+pub use freshet_core::undo::{DeletedPage, DeletedStream, Deletion, UndeletedPage};
 pub use freshet_core::view::View;
 pub use freshet_core::{
     BadHeaders, BadOffset, Bodies, Headers, MarkedOffset, Offset, OffsetMark, Record, Seq, Span,

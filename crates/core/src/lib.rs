@@ -14,6 +14,7 @@ pub mod listing;
 pub mod stand_in;
 pub mod stream;
 pub mod timing;
+pub mod undo;
 pub mod view;
 
 pub use freshet_values::*;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::{ListedStream, MAX_LIMIT, Stem};
 use crate::stream::Meta;
+use crate::undo::DeletedStream;
 use crate::{Span, StreamId, StreamName, Timestamp};
 
 /// The most streams under a prefix that can be ordered by their last change. Each is read for that.
@@ -24,6 +25,8 @@ pub struct View {
     pub is_ordered: bool,
     /// Only the streams that have changed at this time or later.
     pub since: Timestamp,
+    /// In place of the streams, the names whose deletions since that time can be [undone](StreamDetails::deleted).
+    pub of_deleted: bool,
 }
 
 impl View {
@@ -117,6 +120,7 @@ fn rank(stream: &ListedStream) -> (Reverse<Timestamp>, &StreamName) {
 pub struct StreamDetails {
     pub id: StreamId,
     pub meta: Option<Meta>,
+    pub deleted: Vec<DeletedStream>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

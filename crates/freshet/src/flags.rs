@@ -212,6 +212,10 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_RECLAIM_WITHIN", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = period)]
     reclaim_within: Duration,
+    /// How long `freshet undelete` can bring a deleted stream back, or 0s. At most half of --reclaim-within [default: 12h, or that half]
+    #[arg(long, env = "FRESHET_KEEP_DELETED", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration)]
+    keep_deleted: Option<Duration>,
     /// How long the change feed, while it is in use, remembers that a stream was deleted
     #[arg(long, env = "FRESHET_FEED_RETENTION", value_name = "TIME", default_value = "7d")]
     #[arg(value_parser = period)]
@@ -274,6 +278,10 @@ impl ServeFlags {
         // A first start has no `freshet-data/` yet. An empty one is most likely a volume's mount point.
         let may_have_lost_data =
             self.locations.sql.is_some() || std::fs::symlink_metadata(LOCAL_FOLDER).is_ok();
+        ensure!(
+            self.keep_deleted <= Some(self.reclaim_within / 2),
+            "give a --keep-deleted of at most half of --reclaim-within"
+        );
         Ok(NodeConfig {
             url,
             peer_address,
@@ -293,6 +301,7 @@ impl ServeFlags {
             checkpoint_every: self.checkpoint_every,
             stream_object_bytes: self.stream_object_size.0.try_into()?,
             reclaim_within: self.reclaim_within,
+            keep_deleted: self.keep_deleted.unwrap_or(NodeConfig::default().keep_deleted),
             feed_retention: self.feed_retention,
             sweep_every: self.sweep_every,
             idle_after: self.idle_after,

@@ -139,6 +139,7 @@ enum ParsedRequest {
     Batch(batch::BatchCall),
     List(streams::ListStreamsRequest),
     Erasure(streams::ErasureRequest),
+    Undo(streams::UndoRequest),
     Subscription(SubscriptionRequest),
     OpenApi,
     Preflight,
@@ -156,6 +157,7 @@ impl ParsedRequest {
             Self::List(_) => RouteInputs::LIST,
             Self::Erasure(EraseRoots { .. } | LinkForks) => RouteInputs::BODY,
             Self::Erasure(_) => RouteInputs::ERASURE,
+            Self::Undo(_) => RouteInputs::UNDO,
             Self::Batch(_) | Self::Subscription(_) => match *head.method() {
                 Method::POST | Method::PUT => RouteInputs::BODY,
                 _ => RouteInputs::NONE,
@@ -218,7 +220,14 @@ fn route(head: &Head, access: &Access, is_encrypted: bool) -> Result<ParsedReque
         "/v1/forks" if matches!(*head.method(), Method::GET | Method::POST) => {
             streams::ErasureRequest::parse_forks(head, access).map(ParsedRequest::Erasure)
         }
-        "/v1/streams" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
+        "/v1/deleted" if head.method() == Method::GET => {
+            streams::UndoRequest::parse_list(head, access).map(ParsedRequest::Undo)
+        }
+        "/v1/undelete" if head.method() == Method::POST => {
+            streams::UndoRequest::parse_undelete(head, access).map(ParsedRequest::Undo)
+        }
+        "/v1/undelete" => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
+        "/v1/streams" | "/v1/deleted" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
         "/v1/erase" if head.method() == Method::POST => {
             streams::ErasureRequest::parse_erase(head, access).map(ParsedRequest::Erasure)
         }
@@ -493,6 +502,9 @@ impl ClientRouter {
                     Box::pin(parsed.respond(upload, node, &context)).await
                 }
                 Ok(ParsedRequest::Erasure(parsed)) => {
+                    Box::pin(parsed.respond(upload, access, node, &context)).await
+                }
+                Ok(ParsedRequest::Undo(parsed)) => {
                     Box::pin(parsed.respond(upload, access, node, &context)).await
                 }
                 Ok(ParsedRequest::Subscription(parsed)) => {

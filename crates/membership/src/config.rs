@@ -73,6 +73,8 @@ pub struct NodeConfig {
     pub stream_object_bytes: usize,
     /// The time within which deleted, trimmed or expired records leave the bucket.
     pub reclaim_within: Duration,
+    /// The time for which a deletion can be undone, unless that is [too long](Self::time_to_undelete).
+    pub keep_deleted: Duration,
     /// The time for which the names of deleted streams are kept while a change feed is in use.
     pub feed_retention: Duration,
     /// The interval between sweeps of the bucket for orphaned objects.
@@ -168,6 +170,7 @@ impl Default for NodeConfig {
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
             stream_object_bytes: 256 << 10,
             reclaim_within: DEFAULT_RECLAIM_WITHIN,
+            keep_deleted: DEFAULT_RECLAIM_WITHIN / 2,
             feed_retention: DEFAULT_FEED_RETENTION,
             sweep_every: DEFAULT_SWEEP_INTERVAL,
             idle_after: DEFAULT_IDLE_AFTER,
@@ -230,6 +233,11 @@ impl NodeConfig {
             lowest_bytes: self.tuning.lowest_tier_bytes,
             reclaim_within: self.reclaim_within,
         }
+    }
+
+    /// Half of the time within which deleted records must go is left for finding and dropping them.
+    pub fn time_to_undelete(&self) -> Duration {
+        self.keep_deleted.min(self.reclaim_within / 2)
     }
 
     pub fn spill_policy(&self) -> SpillPolicy {

@@ -30,6 +30,7 @@ kinds! {
     FeedStatus = "feed_status",
     List = "list",
     Erase = "erase",
+    Undelete = "undelete",
     Forks = "forks",
     Subscription = "subscription",
     Map = "map",

@@ -222,6 +222,7 @@ impl Supervisor {
         let run_fork_ref_task = move |task| match task {
             ForkRefTask::Settle(check) => relay.settle_fork_ref(check),
             ForkRefTask::Restore(fork, lineage) => relay.restore_fork_ref(fork, lineage),
+            ForkRefTask::ReleaseKept(name) => relay.release_kept(name),
             ForkRefTask::Link(name, id, ancestors) => relay.restore_links(name, id, ancestors),
             ForkRefTask::NameAncestor(name, id, ancestor) => {
                 relay.name_ancestor(name, id, ancestor)

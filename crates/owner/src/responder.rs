@@ -119,6 +119,9 @@ fn fork_reply_bytes(reply: &ForkReply) -> usize {
         ForkReply::Originals(ends) => size_of_val(&ends[..]),
         ForkReply::NeedsOnly(ranges) => size_of_val(ranges.get(1..).unwrap_or_default()),
         ForkReply::Vacant(_)
+        | ForkReply::Roots { .. }
+        | ForkReply::Undeleted
+        | ForkReply::KeptReleased
         | ForkReply::Alive
         | ForkReply::Aborted
         | ForkReply::RefDropped

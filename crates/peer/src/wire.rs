@@ -13,7 +13,7 @@ use freshet_core::stream::{
 use freshet_core::view::{StreamDetails, View};
 use freshet_core::{
     BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, SaltRange, Salted, Salts,
-    Span, StreamEpoch, StreamId, StreamName, StreamTag,
+    Span, StreamEpoch, StreamId, StreamName, StreamTag, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +100,7 @@ pub struct ListRequest {
     pub names: NameRange,
     /// The most streams in the whole page, of which this owner's are only a part.
     pub limit: usize,
-    /// Whether to list also the streams that are deleted, but stored for their forks.
+    /// Whether to list also the streams that are deleted, but stored for their forks or kept.
     pub with_soft_deleted: bool,
 }
 
@@ -180,11 +180,15 @@ impl Call {
             CallKind::Fork(step)
                 if matches!(
                     **step,
-                    ForkStep::ListOriginals { .. } | ForkStep::NameAncestor { .. }
+                    ForkStep::ListOriginals { .. }
+                        | ForkStep::NameAncestor { .. }
+                        | ForkStep::Undelete { .. }
+                        | ForkStep::ReleaseKept
                 ) =>
             {
                 true
             }
+            CallKind::Do(Op::Delete) if self.terms.deleted_by().is_some() => true,
             _ => self.terms.saved_head().is_some() || self.uses_v3_feature(),
         }
     }
@@ -313,14 +317,15 @@ pub enum PeerResponse {
     Unheard(u32),
     /// An [`Answer`](Self::Answer), and the salts that its outcome's bytes leave out. Only a cluster of version 3 has any.
     SaltedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts),
-    /// A [`Feed`](Self::Feed), the salts of each of its changes, and its [durable prefix](FeedResponse::durable).
-    SaltedFeed(u64, FeedResponse, Vec<Salts>, BatchNo),
+    /// A [`Feed`](Self::Feed), the salts of each of its changes with the time of any undone deletion, and its
+    /// [durable prefix](FeedResponse::durable).
+    SaltedFeed(u64, FeedResponse, Vec<(Salts, Option<Timestamp>)>, BatchNo),
     /// A [`List`](Self::List) for a view, and its [details](ListResponse::view).
     View(u64, ListResponse, ViewDetails),
     /// A [`SaltedAnswer`](Self::SaltedAnswer) to an inspection, and the annotations that it has found.
     AnnotatedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts, Box<Annotations>),
     /// A [`SaltedFeed`](Self::SaltedFeed), and the metadata of each of its changes.
-    FeedWithMeta(u64, FeedResponse, Vec<Salts>, BatchNo, Vec<Option<Meta>>),
+    FeedWithMeta(u64, FeedResponse, Vec<(Salts, Option<Timestamp>)>, BatchNo, Vec<Option<Meta>>),
 }
 
 impl PeerResponse {
@@ -339,11 +344,13 @@ impl PeerResponse {
     pub fn feed(serial: u64, result: Result<FeedResponse, Refusal>) -> Self {
         let Ok(response) = result else { return Self::Feed(serial, result) };
         let FeedResponse { ref changes, durable, .. } = response;
-        let salts = || changes.iter().map(|change| change.salts.clone()).collect();
+        let salts = || changes.iter().map(|it| (it.salts.clone(), it.undeleted)).collect();
         if changes.iter().any(|change| change.meta.is_some()) {
             let (salts, metas) = (salts(), changes.iter().map(|it| it.meta.clone()).collect());
             Self::FeedWithMeta(serial, response, salts, durable, metas)
-        } else if durable > BatchNo(0) || changes.iter().any(|change| !change.salts.is_empty()) {
+        } else if durable > BatchNo(0)
+            || changes.iter().any(|it| !it.salts.is_empty() || it.undeleted.is_some())
+        {
             let salts = salts();
             Self::SaltedFeed(serial, response, salts, durable)
         } else {
@@ -373,7 +380,11 @@ impl PeerResponse {
             }
             Self::SaltedFeed(serial, mut response, salts, durable) => {
                 response.durable = durable;
-                response.changes.iter_mut().zip(salts).for_each(|(it, salts)| it.salts = salts);
+                response
+                    .changes
+                    .iter_mut()
+                    .zip(salts)
+                    .for_each(|(it, own)| (it.salts, it.undeleted) = own);
                 Self::Feed(serial, Ok(response))
             }
             Self::FeedWithMeta(serial, mut response, salts, durable, metas) => {

@@ -29,6 +29,7 @@ pub mod streams;
 mod stripes;
 mod tails;
 pub mod timeline;
+mod undo;
 mod view;
 
 use std::convert::Infallible;
@@ -36,7 +37,7 @@ use std::sync::{Arc, Weak};
 
 use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
-use freshet_core::stream::fork::{AncestorNames, ForkRefCheck, Lineage};
+use freshet_core::stream::fork::{AncestorNames, ForkRefCheck, ForkStep, Lineage};
 use freshet_core::{NodeEpoch, StreamId, StreamName};
 use freshet_host::{Network, Task, ThreadPool};
 use freshet_membership::context::NodeContext;
@@ -160,6 +161,12 @@ impl Relay {
     ) -> BoxFuture<'static, Result<(), Refusal>> {
         let (calls, requester) = (self.calls.clone(), Tenant::DEFAULT.into());
         Box::pin(async move { forks::name_ancestor(&calls, requester, name, id, ancestor).await })
+    }
+
+    /// Ends the time for which the name's deleted streams can be brought back.
+    pub fn release_kept(&self, name: StreamName) -> BoxFuture<'static, Result<(), Refusal>> {
+        let call = self.calls.submit(Tenant::DEFAULT, name, ForkStep::ReleaseKept.into());
+        Box::pin(async move { call.await.map(drop) })
     }
 
     /// Makes a fork's ancestors keep the records of its lineage again, if a loss has undone that.

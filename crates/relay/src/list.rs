@@ -120,7 +120,7 @@ impl ListClient {
         self.until_deadline(requester, page).await
     }
 
-    /// A page of all streams that may still be stored: also those that are soft-deleted or have expired.
+    /// A page of all streams that may still be stored: also those that are soft-deleted, are kept or have expired.
     pub async fn list_stored(
         &self,
         requester: Requester,
@@ -278,7 +278,8 @@ impl ListClient {
         match self.calls.submit(tenant, name.clone(), CallKind::Do(Op::Inspect)).await {
             Ok(Answer::Found(mut info)) => {
                 let mut activity = *info.activity.take().unwrap_or_default();
-                let details = StreamDetails { id: info.id, meta: activity.annotations.meta.take() };
+                let meta = activity.annotations.meta.take();
+                let details = StreamDetails { id: info.id, meta, deleted: Vec::new() };
                 Ok(Some((ListedStream::new(name, info, activity), details)))
             }
             Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(None),

@@ -15,8 +15,9 @@ use freshet_core::feed::{
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
+use freshet_core::undo::{DeletedPage, Deletion, UndeletedPage};
 use freshet_core::view::{PageOfView, View, ViewError, ViewQuery};
-use freshet_core::{Offset, StreamId, StreamName, StreamTag};
+use freshet_core::{Offset, StreamId, StreamName, StreamTag, Timestamp};
 use freshet_membership::refusals::RefusedStreams;
 use freshet_peer::admission::Requester;
 use freshet_peer::wire::CallKind;
@@ -149,6 +150,16 @@ impl<'a> Streams<'a> {
         Ok(LiveView::new(view_hints.clone(), lists.clone(), self.requester.tenant, query))
     }
 
+    /// A page of the streams with these `names` that were deleted at the time `since` or later, and can be brought back.
+    pub async fn deleted(self, names: NameRange, since: Timestamp) -> Result<DeletedPage, Refusal> {
+        crate::undo::list_deleted(&self.relay.lists, self.requester, names, since).await
+    }
+
+    /// Undoes these deletions, and no later ones. After any error, it is safe to call this again.
+    pub async fn undelete(self, deletions: Vec<Deletion>) -> Result<UndeletedPage, Refusal> {
+        crate::undo::undelete(&self.relay.calls, self.for_steps().requester, deletions).await
+    }
+
     /// Like [`Self::list`], but without the shards that are stopped or quarantined, for which that fails.
     pub async fn list_served(
         self,
@@ -209,7 +220,7 @@ impl<'a> Streams<'a> {
     }
 
     /// A page of the streams whose names begin with `prefix` and sort after `after`, those that are
-    /// soft-deleted included. Nothing is deleted.
+    /// soft-deleted or kept included. Nothing is deleted.
     pub async fn plan_erasure(
         self,
         prefix: &str,

@@ -117,6 +117,7 @@ impl RouteInputs {
         parameters: &["prefix", "after", "limit", "include", "depth", "order", "since"],
         ..Self::NONE
     };
+    pub const UNDO: Self = Self { parameters: &["prefix", "after", "since"], ..Self::BODY };
     pub const ERASURE: Self = Self { parameters: &["stream", "prefix", "after"], ..Self::NONE };
 
     pub fn of_stream(head: &Head) -> Self {

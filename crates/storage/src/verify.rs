@@ -66,8 +66,13 @@ pub async fn shard(
     let streams = stream::try_unfold(scan, |mut scan| async move {
         let Some(stream) = scan.next().await? else { return Ok(None) };
         let mut sources = Vec::new();
-        while let Some(page) = scan.next_extents().await? {
+        while let Some(page) = scan.next_own_extents().await? {
             sources.extend(page.sources.into_iter().filter(|_| !page.is_superseded));
+        }
+        // A kept stream may lack records, since none comes back after a loss. But those that it has must be readable.
+        while let Some(page) = scan.next_extents().await? {
+            let loads = load(run_reader.bucket(), page.hash, page.stream, page.sources);
+            loads.try_for_each(async |_| Ok(())).await?;
         }
         Ok(Some(((stream, sources), scan)))
     });

@@ -26,6 +26,7 @@ const VIEW: View = View {
     is_shallow: true,
     is_ordered: true,
     since: Timestamp(0),
+    of_deleted: false,
 };
 /// By prefix.
 static VIEWS: Mutex<BTreeMap<String, LiveView>> = Mutex::const_new(BTreeMap::new());

@@ -25,6 +25,7 @@ pub mod takeover;
 pub mod ttl;
 pub mod ttl_in_outages;
 pub mod ttl_of_waiting_clients;
+pub mod undo;
 pub mod wal;
 pub mod wiretap;
 

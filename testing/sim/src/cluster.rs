@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use freshet_admission::{Patience, Tenant, cost};
 use freshet_core::StreamName;
-use freshet_core::stream::{Op, Outcome, Refusal, Shortage, Terms};
+use freshet_core::cluster::ClusterVersion;
+use freshet_core::stream::{OffsetTerm, Op, Outcome, Refusal, Shortage, Terms};
 use freshet_host::{Event, Host, ThreadPool};
 use freshet_meta::MemoryDatabase;
 use freshet_node::{Environment, Node, NodeConfig, Requester};
@@ -51,7 +52,7 @@ pub struct Server {
 
 impl Server {
     /// Admits and answers a client's call, as the HTTP port does. It must run in the server's process.
-    pub async fn call(self, name: StreamName, op: Op, terms: Terms) -> Outcome {
+    pub async fn call(self, name: StreamName, op: Op, mut terms: Terms) -> Outcome {
         let (host, scheduler) = (self.node.host(), &self.node.admission().scheduler);
         let Self { patience, .. } = self;
         let requester = Requester { patience, arrived: Some(host.now()), ..Tenant::DEFAULT.into() };
@@ -61,6 +62,9 @@ impl Server {
         }
         scheduler.acquire_cpu(requester.tenant, patience, cost::REQUEST).await;
         let node = self.node.clone();
+        if op == Op::Delete && node.map().version() >= ClusterVersion::V3 {
+            terms.offsets = Some(Box::new(OffsetTerm::DeletedBy(None)));
+        }
         let handler = async move {
             cpu::charge(cpu::cost::REQUEST);
             node.streams(requester).call_conditional(name, op, terms).await

@@ -37,6 +37,9 @@ class Change:
     records: list[Record]
     next_offset: str
     """`next` as an offset, with which a read or a trim reaches no later stream of the name."""
+    undeleted_ms: int | None = None
+    """When the stream's deletion was undone, if the change begins with that. Its records then begin
+    anew."""
     _place: int = field(default=0, compare=False, repr=False)
     """Its place among a worker's changes."""
 
@@ -63,6 +66,7 @@ class _SeenChange(NamedTuple):
     closed: bool
     last_ms: float
     """The timestamp of the record before `next`, or infinity if the feed has not given that record."""
+    undeleted_ms: int | None
 
 
 class RepeatFilter:
@@ -95,11 +99,24 @@ class RepeatFilter:
         if len(self._recent) >= _FILTER_ENTRIES:
             self._older = self._recent
             self._recent = {}
-        self._recent[change.stream] = _SeenChange(change.id, change.next, change.closed, last_ms)
+        undeleted_ms = seen.undeleted_ms if seen and seen.id == change.id else None
+        self._recent[change.stream] = _SeenChange(
+            change.id, change.next, change.closed, last_ms, change.undeleted_ms or undeleted_ms
+        )
         if change.deleted:
             last_given = seen if seen and seen.id == change.id else self._recent[change.stream]
             self._recent[_deletion_key(change)] = last_given
         return change
+
+    def note_undeletion(self, change: Change) -> None:
+        """Forgets what was given of a stream that has come back, unless the change only repeats that."""
+        if change.undeleted_ms is None:
+            return
+        seen, deletion = self._get(change.stream), _deletion_key(change)
+        if self._get(deletion) or not seen or seen.undeleted_ms != change.undeleted_ms:
+            for generation in (self._recent, self._older):
+                generation.pop(deletion, None)
+                generation.pop(change.stream, None)
 
     def has_news(self, change: Change) -> bool:
         if self._get(_deletion_key(change)):
@@ -176,8 +193,9 @@ async def feed_events(
                 decoded = _decode_change(line["change"])
                 if with_keys:
                     _add_keys(decoded, line["change"].get("keys", []))
-                # A repeat can have records that were first joined into the deletion. But a deleted
-                # ID never lives again.
+                repeats.note_undeletion(decoded)
+                # A repeat can have records that were first joined into the deletion. But only an
+                # undeletion brings an ID back.
                 if repeats.outgrows_deletion(decoded) and await _exists(cluster, decoded):
                     raise _rolled_back(decoded)
                 if change := repeats.news(decoded):
@@ -208,4 +226,5 @@ def _decode_change(fields: dict[str, Any]) -> Change:
 
 def _to_change(fields: dict[str, Any], records: list[Record]) -> Change:
     state = fields["id"], fields["next"], fields["closed"], fields["deleted"]
-    return Change(fields["stream"], *state, records, fields["next_offset"])
+    rest = records, fields["next_offset"], fields.get("undeleted_ms")
+    return Change(fields["stream"], *state, *rest)

@@ -18,6 +18,7 @@ fn change(number: u64) -> FeedEvent {
     FeedEvent::Change(StreamChange {
         meta: None,
         salts: Default::default(),
+        undeleted: None,
         era: Default::default(),
         name: StreamName::new(&number.to_string()).unwrap(),
         id: StreamId { node: NodeEpoch(1), serial: number },

@@ -24,7 +24,7 @@ pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Seg
 pub use self::record_key::record_keys;
 pub use self::signing::{FeedSigner, PositionInHistory};
 pub use self::status::{GroupName, GroupStatus, WorkerStatus};
-use crate::stream::{Change, Entry, Meta, Refusal};
+use crate::stream::{Change, Entry, Meta, Refusal, StreamHead};
 use crate::{
     Era, Offset, Record, Salted, Salts, Seq, Span, StreamId, StreamName, StreamTag, Timestamp,
 };
@@ -113,6 +113,10 @@ pub struct StreamChange {
     /// Those of the offsets that the changes have created.
     #[serde(skip)]
     pub salts: Salts,
+    /// When the stream's deletion was undone, if the change begins with that. Its records then begin anew.
+    /// Only JSON tells a client of it.
+    #[serde(skip)]
+    pub undeleted: Option<Timestamp>,
     /// If set, only the metadata has changed, and only `name` and `id` have a meaning. A client gets a [`MetaChange`] instead.
     #[serde(skip)]
     pub meta: Option<Meta>,
@@ -145,7 +149,7 @@ impl StreamChange {
     /// A change of which only the stream is told, and any metadata.
     pub fn naming(name: StreamName, id: StreamId, meta: Option<Meta>) -> Self {
         let (next, closed, deleted, is_json, spans, era, salts) = Default::default();
-        Self { name, id, next, closed, deleted, is_json, spans, era, salts, meta }
+        Self { name, id, next, closed, deleted, is_json, spans, era, salts, undeleted: None, meta }
     }
 
     /// What a WAL entry shows in a feed. The entry must be [reported](FeedKind::time_of).
@@ -154,6 +158,14 @@ impl StreamChange {
         match &entry.change {
             _ if kind == FeedKind::Hints => return naming(None),
             Change::Annotate { annotations, .. } => return naming(annotations.meta.clone()),
+            Change::Undelete { .. } => {
+                let mut head = StreamHead::default();
+                head.apply(entry);
+                return Self {
+                    undeleted: head.undeleted(),
+                    ..Self::of_head(entry.name.clone(), &head)
+                };
+            }
             _ => {}
         }
         let write = if let Change::Write(write) = &entry.change { Some(write) } else { None };
@@ -167,6 +179,24 @@ impl StreamChange {
             deleted: write.is_none(),
             is_json: write.is_some_and(|write| write.is_json),
             spans: Vec::from_iter(entry.change.records().filter(|_| with_records).cloned()),
+            meta: None,
+            undeleted: None,
+        }
+    }
+
+    /// What a delta shows in a feed, without its records.
+    pub fn of_head(name: StreamName, head: &StreamHead) -> Self {
+        Self {
+            name,
+            id: head.id,
+            era: Era::default(),
+            salts: head.salts.clone(),
+            next: head.next,
+            closed: head.closed,
+            deleted: head.is_deleted(),
+            is_json: head.is_json,
+            spans: Vec::new(),
+            undeleted: None,
             meta: None,
         }
     }

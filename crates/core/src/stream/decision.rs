@@ -27,7 +27,9 @@ pub struct Context<'a> {
     /// The time of the name's latest [prefix fence](crate::cluster::PrefixFences). It matters only if the name is
     /// free, or its stream is to be replaced.
     pub fenced: LogicalTime,
-    /// For a step of a fork: the [last loss](crate::cluster::ClusterMap::last_loss) in the owner's map.
+    /// For a step of a fork: where the range of the log ends that is in the shard's runs.
+    pub stored: LogicalTime,
+    /// For a step of a fork, and for a deletion: the [last loss](crate::cluster::ClusterMap::last_loss) in the owner's map.
     pub last_loss: Option<LogPosition>,
     /// The call's ID, which becomes the ID of any stream that the call creates. A resent op has the
     /// same ID, so a resent create recognizes the stream that its first attempt made.

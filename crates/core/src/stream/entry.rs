@@ -14,8 +14,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::encoding::next;
 use super::fork::{CopyState, ForkRef, Lineage, StreamAncestry};
 use super::{
-    Annotations, CohortChoice, Cohorts, ProducerFence, ProducerId, ProducerState, Retention,
-    Settings, Stamp, TailState,
+    Annotations, CohortChoice, Cohorts, KeptStream, ProducerFence, ProducerId, ProducerState,
+    Retention, Settings, Stamp, TailState,
 };
 use crate::{LogicalTime, Salt, SaltRange, Seq, Span, StreamId, StreamName, Timestamp};
 
@@ -150,6 +150,19 @@ pub enum Change {
         annotations: Box<Annotations>,
         at: Timestamp,
     },
+    /// Replaces the name's [kept streams](KeptStream). A creation or a deletion ends their list, so this follows it in
+    /// the same batch. Only a cluster of version 3 or later logs it.
+    Keep {
+        kept: Box<[KeptStream]>,
+        /// Since when the streams that it leaves out have been of no use, if it is logged to release them.
+        released: Option<Timestamp>,
+    },
+    /// Gives the name back to a kept stream. `cleared` is as in a [`Creation`].
+    Undelete {
+        stream: Box<KeptStream>,
+        cleared: LogicalTime,
+        at: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,11 +238,13 @@ impl Change {
         }
     }
 
-    /// The change's time, if it is one that the change feed reports: a write or a deletion.
+    /// The change's time, if it is one that the change feed reports: a write, a deletion or the undoing of one.
     pub fn reported_at(&self) -> Option<Timestamp> {
         match self {
             Self::Write(write) => Some(write.span.timestamp),
-            Self::Delete { at, .. } | Self::SoftDelete { at, .. } => Some(*at),
+            Self::Delete { at, .. } | Self::SoftDelete { at, .. } | Self::Undelete { at, .. } => {
+                Some(*at)
+            }
             _ => None,
         }
     }
@@ -273,13 +288,20 @@ impl Change {
                 | Self::Claim { .. }
                 | Self::Configure(_)
                 | Self::Copy(_)
+                | Self::Keep { released: None, .. }
+                | Self::Undelete { .. }
         )
     }
 
-    /// Whether this change replaces all earlier state under the name: it is a creation or a
-    /// deletion.
+    /// Whether this change replaces all earlier state under the name: it is a creation, a
+    /// deletion or the undoing of one.
     pub fn is_fresh_start(&self) -> bool {
-        matches!(self, Self::Delete { .. } | Self::Write(Write { creation: Some(_), .. }))
+        matches!(
+            self,
+            Self::Delete { .. }
+                | Self::Undelete { .. }
+                | Self::Write(Write { creation: Some(_), .. })
+        )
     }
 }
 
@@ -311,6 +333,10 @@ impl Entry {
                     + cohorts.sum::<usize>();
             }
             Change::Annotate { annotations, .. } => return fixed + annotations.bytes(),
+            Change::Keep { kept, .. } => {
+                return fixed + kept.iter().map(KeptStream::bytes).sum::<usize>();
+            }
+            Change::Undelete { stream, .. } => return fixed + stream.bytes(),
             Change::NarrowRef { fork_ref, .. } => return fixed + fork_ref.bytes(),
             Change::ExtendLineage(lineage) => {
                 let source = lineage.source.as_str().len();

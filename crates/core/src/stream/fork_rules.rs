@@ -9,6 +9,7 @@ use super::fork::{
 use super::rules::{
     check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
 };
+use super::undo_rules::{release, undelete};
 use super::{
     Answer, Change, CohortChoice, ContentType, Context, CopyChange, Create, Creation, Decision,
     Info, Op, Read, Refusal, Settings, Start, StreamHead, Write,
@@ -25,6 +26,25 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         ForkStep::ListOriginals { id } => {
             let ends = head.is(id).then(|| head.final_shared_ends(context.era()));
             answer_with(ForkReply::Originals(ends.unwrap_or_default()))
+        }
+        ForkStep::Undelete { id, deleted } => undelete(head, id, deleted, context),
+        ForkStep::ReleaseKept if head.kept_streams().is_empty() => {
+            answer_with(ForkReply::KeptReleased)
+        }
+        ForkStep::ReleaseKept => Decision::Log(
+            head.id,
+            release(head, context.now, |_| true),
+            ForkReply::KeptReleased.into(),
+        ),
+        ForkStep::FindRoot if !head.kept_streams().is_empty() => answer_with(ForkReply::Roots {
+            stored: (!head.is_free()).then_some(head.id),
+            kept: head.kept_streams().iter().map(|it| it.id).collect(),
+        }),
+        ForkStep::Erase { id, .. } if head.kept_stream(id).is_some() => {
+            let (lineage, fork_refs) = (None, Vec::new());
+            let gone = Relatives { id, is_soft_deleted: true, lineage, fork_refs, has_more: false };
+            let change = release(head, context.now, |it| it.id == id);
+            Decision::Log(head.id, change, ForkReply::Relatives(gone).into())
         }
         ForkStep::Erase { id, .. } if !head.is_fork(id) => refuse(Refusal::NotFound),
         ForkStep::AddRef { source, .. }

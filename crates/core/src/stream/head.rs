@@ -13,8 +13,10 @@ use super::producer::StampCheck;
 use super::skips::{SKIPPED_NUMBERS, records_before, start_of_last};
 use super::{
     Activity, Annotations, Change, CohortChoice, Cohorts, CopyChange, Entry, Expiry, Info,
-    ProducerId, ProducerState, Producers, Read, Settings, Stamp, Start, TailState, Ttl,
+    KeptStream, ProducerId, ProducerState, Producers, Read, Settings, Stamp, Start, TailState, Ttl,
+    UndoState,
 };
+use crate::codec::{self, DecodeError};
 use crate::salt::SaltEnd;
 use crate::{
     Era, LogicalTime, Offset, Salt, Salts, Seq, StreamEpoch, StreamId, StreamName, StreamTag,
@@ -61,6 +63,8 @@ pub struct StreamHead {
     pub salts: Salts,
     #[serde(skip)]
     pub annotations: Option<Box<Annotations>>,
+    #[serde(skip)]
+    pub undo: Option<Box<UndoState>>,
 }
 
 /// The last creation or deletion in a delta. `cleared` is a logical time after every deletion of
@@ -175,6 +179,10 @@ impl StreamHead {
                 self.origin = Origin::Deleted { cleared };
                 at
             }
+            Change::Undelete { stream, cleared, at } => {
+                *self = Self::undeleted_from(stream, *cleared, *at);
+                *at
+            }
             // The remaining changes are not uses of the stream, so they leave `touched` alone.
             &Change::SoftDelete { cleared, .. } => {
                 self.fork_links.get_or_insert_default().soft_deleted = Some(cleared);
@@ -205,6 +213,7 @@ impl StreamHead {
                 self.fork_links.get_or_insert_default().note_lineage(Lineage::clone(lineage));
                 return;
             }
+            Change::Keep { kept, .. } => return self.replace_kept(kept.to_vec()),
             Change::Copy(change) => {
                 self.fork_links.get_or_insert_default().note_copy(change.state.clone());
                 for fence in &change.inline {
@@ -249,6 +258,9 @@ impl StreamHead {
         }
         if let Some(annotations) = newer.annotations {
             self.annotations.get_or_insert_default().absorb(*annotations);
+        }
+        if let Some(undo) = newer.undo {
+            self.replace_kept(undo.kept);
         }
         // Forks have their own, so nothing keeps a deleted stream's.
         if self.is_soft_deleted() {
@@ -425,9 +437,10 @@ impl StreamHead {
         }
     }
 
-    /// The next time at which the stream expires or its oldest records do.
+    /// The next time at which the stream expires, or its oldest records do, or a kept stream of its name.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.deadline().into_iter().chain(self.trim_due()).min()
+        let release = self.kept_streams().iter().map(|it| it.until);
+        self.deadline().into_iter().chain(self.trim_due()).chain(release).min()
     }
 
     pub(super) fn trim_due(&self) -> Option<Timestamp> {
@@ -463,6 +476,80 @@ impl StreamHead {
         let fork_ref = ForkRef::new(own_name, records, LogicalTime::default());
         let nobody = StreamId { serial: u64::MAX, ..self.id };
         self.fork_links.get_or_insert_default().add_fork_ref(nobody, fork_ref);
+    }
+}
+
+/// The undoing of deletions.
+impl StreamHead {
+    /// The deleted streams of the name that are still stored, oldest first.
+    pub fn kept_streams(&self) -> &[KeptStream] {
+        self.undo.as_ref().map_or(&[], |undo| &undo.kept)
+    }
+
+    pub fn kept_stream(&self, id: StreamId) -> Option<&KeptStream> {
+        self.kept_streams().iter().find(|it| it.id == id)
+    }
+
+    /// When the stream was last brought back, if the delta has that.
+    pub fn undeleted(&self) -> Option<Timestamp> {
+        self.undo.as_ref()?.undeleted
+    }
+
+    /// Whether the records and producers of the stream with this ID stay stored, whichever runs they are in.
+    pub fn stores(&self, id: StreamId) -> bool {
+        self.id == id && !matches!(self.origin, Origin::Deleted { .. })
+            || self.kept_stream(id).is_some()
+    }
+
+    /// Whether the delta only releases kept streams. Its ID may then be a tombstone's.
+    pub fn only_releases(&self) -> bool {
+        self.undo.is_some() && !self.is_fresh_start() && self.touched == Timestamp(0)
+    }
+
+    fn replace_kept(&mut self, kept: Vec<KeptStream>) {
+        self.undo.get_or_insert_default().kept = kept;
+        if self.is_fresh_start() {
+            self.undo.take_if(|undo| **undo == UndoState::default());
+        }
+    }
+
+    pub(super) fn encode_to_keep(&self) -> Bytes {
+        let mut bytes = Vec::new();
+        codec::encode(&(self, &self.salts, &self.annotations), &mut bytes);
+        bytes.into_boxed_slice().into()
+    }
+
+    /// The stream's state just before its deletion.
+    pub fn of_kept(kept: &KeptStream) -> Result<Self, DecodeError> {
+        let (head, salts, annotations): (Self, _, _) = codec::decode(&kept.head)?;
+        let is_sound = head.id == kept.id && head.settings().is_some();
+        is_sound.then_some(Self { salts, annotations, ..head }).ok_or(DecodeError::Malformed)
+    }
+
+    /// The stream's state once it is back. Its TTL counts from then, and its readers have left.
+    fn undeleted_from(kept: &KeptStream, cleared: LogicalTime, at: Timestamp) -> Self {
+        let (id, touched, changed) = (kept.id, at, at);
+        let Ok(head) = Self::of_kept(kept) else {
+            return Self {
+                id,
+                origin: Origin::Deleted { cleared },
+                touched,
+                changed,
+                ..Self::default()
+            };
+        };
+        let origin =
+            Origin::Created { settings: head.settings().cloned().unwrap_or_default(), cleared };
+        let undo = Some(Box::new(UndoState { kept: Vec::new(), undeleted: Some(at) }));
+        Self { origin, touched, changed, tailed: TailState::No, undo, ..head }
+    }
+
+    /// The delta that stands in for a lost one, if that must have brought a kept stream back: `later` goes on with it.
+    pub fn lost_undeletion(&self, later: &Self) -> Option<Self> {
+        let goes_on = !later.is_fresh_start() && !later.only_releases();
+        let kept = self.kept_stream(later.id).filter(|_| goes_on)?;
+        let cleared = later.cleared().max(self.cleared()).unwrap_or_default();
+        Some(Self::undeleted_from(kept, cleared, self.changed))
     }
 }
 

@@ -56,6 +56,7 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
             Change::Trim { .. }
             | Change::Claim { .. }
             | Change::Annotate { .. }
+            | Change::Undelete { .. }
             | Change::Skip { .. } => {}
             // These are no uses.
             Change::Delete { .. }
@@ -64,7 +65,8 @@ pub fn renew_replayed(entries: Vec<Entry>, now: Timestamp) -> Vec<Entry> {
             | Change::DropRef { .. }
             | Change::NarrowRef { .. }
             | Change::ExtendLineage(_)
-            | Change::Copy(_) => {}
+            | Change::Copy(_)
+            | Change::Keep { .. } => {}
         }
         let of_stream = |change| Entry { name: entry.name.clone(), change, salt: None, ..entry };
         let renewals = renewals.map(|change| change.map(of_stream));

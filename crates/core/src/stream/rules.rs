@@ -205,7 +205,7 @@ pub fn import(head: &StreamHead, append: Append, context: &Context) -> Decision 
     let (originals, saved) = match context.offsets {
         Some(OffsetTerm::Restores(saved)) => (saved.originals.clone(), Some(saved)),
         Some(OffsetTerm::CopyOf(originals)) => (originals.clone(), None),
-        Some(OffsetTerm::Requires(_)) | None => (Vec::new(), None),
+        Some(OffsetTerm::Requires(_) | OffsetTerm::DeletedBy(_)) | None => (Vec::new(), None),
     };
     let ancestry = StreamAncestry { originals, ..StreamAncestry::default() };
     match create_by_append(head, append.if_next.unwrap_or_default(), ancestry, append, context) {

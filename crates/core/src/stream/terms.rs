@@ -24,6 +24,9 @@ pub enum OffsetTerm {
     CopyOf(#[serde(deserialize_with = "originals")] Vec<Offset>),
     /// The op is an import, and the stream that it creates takes over this head. The cluster must have version 3.
     Restores(SavedHead),
+    /// The op is a client's deletion, which may be [undone](super::KeptStream). Only the node that has checked the client's
+    /// token adds this, with the token's subject. The cluster must have version 3.
+    DeletedBy(Option<String>),
 }
 
 impl OffsetTerm {
@@ -37,6 +40,15 @@ impl Terms {
     pub fn saved_head(&self) -> Option<&SavedHead> {
         if let Some(OffsetTerm::Restores(saved)) = self.offsets.as_deref() {
             Some(saved)
+        } else {
+            None
+        }
+    }
+
+    /// The subject, if any, of a deletion that may be undone.
+    pub fn deleted_by(&self) -> Option<Option<&str>> {
+        if let Some(OffsetTerm::DeletedBy(subject)) = self.offsets.as_deref() {
+            Some(subject.as_deref())
         } else {
             None
         }

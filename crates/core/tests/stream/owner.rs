@@ -130,6 +130,7 @@ impl Owner {
             call: StreamId { node: NodeEpoch(1), serial: moment.batch.0 },
             first_sent,
             last_deletion: self.last_deletion,
+            stored: LogicalTime::default(),
             last_loss: None,
             offsets: None,
             clock_lag: Default::default(),

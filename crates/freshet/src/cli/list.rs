@@ -1,7 +1,10 @@
 //! `freshet ls`: the streams whose names have some beginning.
 
+use std::pin::pin;
+
 use clap::Args;
-use freshet_client::{ListedStream, Meta, StreamName, Timestamp, View, ViewedStream};
+use freshet_client::{Error, ListedStream, Meta, StreamName, Timestamp, View, ViewedStream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -9,6 +12,7 @@ use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
 use super::output::{OutputFormat, time};
 use super::read::since;
+use super::undo::{deleted_pages, print_deleted};
 
 #[derive(Args)]
 pub struct ListFlags {
@@ -36,6 +40,9 @@ pub struct ListFlags {
     /// Show each one's metadata, its last record, or both
     #[arg(long, value_parser = ["meta", "last"], value_delimiter = ',')]
     include: Vec<String>,
+    /// The deleted streams that `freshet undelete` can bring back: when each went, by whose token, and its count of records
+    #[arg(long, conflicts_with_all = ["long", "depth", "order", "include"])]
+    deleted: bool,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -55,12 +62,25 @@ struct DescribedStream {
 
 pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
     let client = flags.connection.open().await?;
+    if flags.deleted {
+        let pages =
+            deleted_pages(&client, &flags.prefix, flags.after, flags.since.unwrap_or_default());
+        let streams = pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
+        let mut streams = pin!(streams.take(flags.limit.unwrap_or(usize::MAX)));
+        while let Some(deleted) =
+            streams.try_next().await.map_err(|it: Error| CommandFailure::from(it))?
+        {
+            print_deleted(&deleted, flags.format)?;
+        }
+        return Ok(());
+    }
     let view = View {
         with_meta: flags.include.iter().any(|it| it == "meta"),
         with_last: flags.include.iter().any(|it| it == "last"),
         is_shallow: flags.depth.is_some(),
         is_ordered: flags.order == "changed",
         since: flags.since.unwrap_or_default(),
+        ..View::default()
     };
     let mut after = flags.after;
     let mut wanted = flags.limit.unwrap_or(usize::MAX);

@@ -18,6 +18,7 @@ mod read;
 mod records;
 mod streams;
 mod tenants;
+mod undo;
 
 use std::process::ExitCode;
 
@@ -70,6 +71,8 @@ pub enum ClientCommand {
     /// Delete streams. Their forks keep the records that they have inherited
     #[command(alias = "delete")]
     Rm(streams::RemoveFlags),
+    /// Bring back the streams under a prefix that have been deleted lately
+    Undelete(undo::UndeleteFlags),
     /// Delete a stream, or all under a prefix, together with their forks
     Erase(erasure::EraseFlags),
     /// See the nodes, and say where shards go
@@ -111,6 +114,7 @@ impl ClientCommand {
             Self::Claim(flags) => streams::claim(flags).await,
             Self::Trim(flags) => streams::trim(flags).await,
             Self::Rm(flags) => streams::remove(flags).await,
+            Self::Undelete(flags) => undo::undelete(flags).await,
             Self::Erase(flags) => erasure::erase(flags).await,
             Self::Cluster(flags) => cluster::run(flags).await,
             Self::Tenant(flags) => tenants::tenant(flags).await,

@@ -46,8 +46,9 @@ pub async fn submit(
             Err(_) => break,
         }
         parts.push(ordered.call_all(items.by_ref().take(count).map(|Item { name, op }| {
-            let (terms, is_ordered) =
+            let (mut terms, is_ordered) =
                 (terms.next().unwrap_or_default(), !only_read.contains(&name));
+            access.sign_deletion(&op, &mut terms, || node.map().version());
             BatchedCall { name, op, terms, is_ordered }
         })));
     }

@@ -8,6 +8,7 @@ use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ForksPage, Res
 use freshet_core::feed::{
     Assignment, CommitRequest, FeedRequest, GroupName, GroupStatus, ParkedChange, ParkingRequest,
 };
+use freshet_core::undo::{DeletedPage, Deletion, UndeletedPage};
 use serde_json::{Value, json};
 
 use super::schemas::Schemas;
@@ -79,6 +80,8 @@ pub fn paths(schemas: &mut Schemas) -> Value {
         "/v1/streams": {"get": list(schemas).0},
         "/v1/forks": {"get": forks(schemas).0, "post": link_forks(schemas).0},
         "/v1/erase": {"get": plan_erasure(schemas).0, "post": erase(schemas).0},
+        "/v1/deleted": {"get": list_deleted(schemas).0},
+        "/v1/undelete": {"post": undelete(schemas).0},
         "/v1/batch": {"post": batch(schemas).0},
         "/v1/tail": {"post": tail(schemas).0},
         "/v1/watch": {"post": watch(schemas).0},
@@ -186,6 +189,25 @@ fn link_forks(schemas: &mut Schemas) -> Operation {
         .answers(200, "They are linked.", &[])
         .with(json!({json::MEDIA_TYPE: {"schema": {"type": "object"}}}))
         .fails(&[408, 413, 507])
+}
+
+fn list_deleted(schemas: &mut Schemas) -> Operation {
+    Operation::new(
+        "listDeleted",
+        "List the deleted streams that can be brought back",
+        &["prefix after since"],
+    )
+    .answers(200, "A page. Only a null `next_after` is the end.", &[])
+    .with(json!({json::MEDIA_TYPE: schemas.response::<DeletedPage>()}))
+    .fails(&[409])
+}
+
+fn undelete(schemas: &mut Schemas) -> Operation {
+    Operation::new("undelete", "Undo these deletions of streams under the prefix", &["prefix"])
+        .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<Deletion>>()}), true)
+        .answers(200, "Each stream is back, or is named. It may be repeated.", &[])
+        .with(json!({json::MEDIA_TYPE: schemas.response::<UndeletedPage>()}))
+        .fails(&[408, 409, 413])
 }
 
 fn plan_erasure(schemas: &mut Schemas) -> Operation {

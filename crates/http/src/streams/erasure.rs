@@ -24,7 +24,7 @@ use crate::notation;
 use crate::response::ResponseBuilder;
 
 /// The most JSON that the streams of one plan take, even if every character of their names is escaped.
-const MAX_ROOTS_BYTES: usize = MAX_LIMIT * (6 * StreamName::MAX_BYTES + 128);
+pub(super) const MAX_ROOTS_BYTES: usize = MAX_LIMIT * (6 * StreamName::MAX_BYTES + 128);
 
 pub enum ErasureRequest {
     ShowForks {
@@ -213,7 +213,7 @@ fn prefix_error(error: PrefixError) -> ApiError {
 }
 
 /// A JSON array of at most a page's length.
-fn parse_page<T: DeserializeOwned>(body: &[u8]) -> Option<Vec<T>> {
+pub(super) fn parse_page<T: DeserializeOwned>(body: &[u8]) -> Option<Vec<T>> {
     let Bounded(items) = serde_json::from_slice(body).ok()?;
     (items.len() <= MAX_LIMIT).then_some(items)
 }
@@ -244,7 +244,7 @@ fn parse_roots(body: &[u8], access: &Access) -> Result<Vec<ErasureRoot>, ApiErro
 
 /// The values of these query parameters, unless they are empty. Any other parameter is an error, so
 /// that a misspelt one cannot widen an erasure.
-fn parameters<const N: usize>(
+pub(super) fn parameters<const N: usize>(
     head: &Head,
     keys: [&str; N],
 ) -> Result<[Option<String>; N], ApiError> {
@@ -266,11 +266,11 @@ fn parameters<const N: usize>(
     Ok(values)
 }
 
-fn name(text: &str) -> Result<StreamName, ApiError> {
+pub(super) fn name(text: &str) -> Result<StreamName, ApiError> {
     StreamName::new(text).map_err(ApiError::bad_request)
 }
 
-fn respond_with(
+pub(super) fn respond_with(
     page: &impl Serialize,
     context: &RequestContext,
 ) -> Result<ResponseBuilder, ApiError> {

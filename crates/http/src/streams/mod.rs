@@ -21,6 +21,7 @@ mod query;
 mod read;
 mod sse;
 mod text;
+mod undo;
 pub mod view;
 mod write;
 
@@ -39,6 +40,7 @@ pub use self::list::ListStreamsRequest;
 pub use self::live::LiveRead;
 pub use self::sse::{EventWriter, SSE_COMMENT};
 pub use self::text::has_no_news;
+pub use self::undo::UndoRequest;
 use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
@@ -144,7 +146,7 @@ impl OrdinaryRequest {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        let (op, terms) = match self.operation {
+        let (op, mut terms) = match self.operation {
             StreamOperation::Fork(fork) => {
                 return Box::pin(fork.fork(self.name, upload, access, node, context)).await;
             }
@@ -158,6 +160,7 @@ impl OrdinaryRequest {
         // A body of undeclared length may say what to trim, and then the stream must not be deleted.
         upload.read(0, context).await?;
         access.check_current().await?;
+        access.sign_deletion(&op, &mut terms, || node.map().version());
         let streams = node.streams(context.requester());
         let (outcome, tag) = streams.call_conditional(self.name, op, terms).tagged().await;
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {

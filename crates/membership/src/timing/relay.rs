@@ -96,6 +96,8 @@ pub const GROUP_LAG_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 pub const TOMBSTONE_CLAIM_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// The pause before an erasure asks an owner again, whose map may be ahead of the relay's or behind it.
 pub const ERASURE_RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The pause before an owner is asked again to undo a deletion that is not in its runs yet.
+pub const UNDELETE_RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The pause between rounds of fork reference checks, which keeps them from displacing clients.
 pub const FORK_REF_CHECK_PAUSE: Duration = Duration::from_millis(20);
 /// The same after a round in which a check failed, most likely because of a failover.

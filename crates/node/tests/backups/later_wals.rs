@@ -12,6 +12,7 @@ use freshet_node::{Node, RebuildConsent};
 use freshet_rig::erasure::purge;
 use freshet_rig::rebuild::try_rebuild;
 use freshet_rig::takeover::{leave_a_wal, lose_wal, take_over, without_checkpoints};
+use freshet_rig::undo::{delete_and_keep, list_deleted, undelete};
 use freshet_rig::{Rig, SKIPPED, append, create, history, name, read_all};
 
 /// Starts a node whose shards have a committed stream with the record "first".
@@ -91,6 +92,30 @@ async fn the_next_owners_changes_outlast_the_lost_records_creations_and_deletion
         purge(&rig, &last).await;
         assert_kept().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_owners_changes_outlast_the_lost_undoing_of_their_streams_deletion() {
+    let mut rig = without_checkpoints();
+    let earliest = rig.start(1).await.remove(0);
+    for name in [name(1), name(2)] {
+        create(&earliest, &name).await;
+        append(&earliest, &name, 0, "old").await;
+        delete_and_keep(&earliest, &name).await;
+    }
+    drop(earliest);
+    let damaged = start_with_a_stream(&rig).await;
+    let deleted = list_deleted(&damaged).await;
+    assert_eq!(undelete(&damaged, &deleted[0]).await.undeleted, 1);
+    append(&damaged, &name(1), 1, "lost").await;
+    let lost = kill(&rig, damaged).await;
+    append(&take_over(&rig, 1, "kept").await, &name(1), 2, "kept").await;
+
+    rig.config.checkpoint_every = Duration::from_secs(1);
+    let last = give_up(&rig, lost, false).await;
+    assert_eq!(history(&last, &name(1)).await, ["old", "1 lost", "kept", SKIPPED]);
+    assert_eq!(undelete(&last, &deleted[1]).await.gone, [name(2)]);
+    assert_eq!(rig.verify().await.problems, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

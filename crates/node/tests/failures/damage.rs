@@ -1,5 +1,6 @@
 //! A damaged run or stream object: compaction goes on around it, and its loss can be accepted.
 
+mod kept_streams;
 mod lifetimes;
 mod orphans;
 mod unreadable;

@@ -34,3 +34,5 @@ mod tenants;
 mod ttl;
 mod ttl_in_outages;
 mod ttl_of_waiting_clients;
+mod undo;
+mod undo_model;

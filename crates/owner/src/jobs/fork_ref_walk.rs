@@ -19,7 +19,7 @@ use crate::wal::WalBuffer;
 /// The number of fork references that are worked on at once.
 const PARALLEL_TASKS: usize = 256;
 
-/// Work on one fork reference.
+/// Work on one fork reference, or on what else keeps deleted records.
 pub enum ForkRefTask {
     /// Drops the reference, or narrows it to what streams that clients can read inherit through it.
     Settle(ForkRefCheck),
@@ -29,6 +29,8 @@ pub enum ForkRefTask {
     Link(StreamName, StreamId, AncestorNames),
     /// Makes the stream with this name and ID name the ancestor whose stand-in refers to it.
     NameAncestor(StreamName, StreamId, StreamName),
+    /// Releases the kept streams of this name.
+    ReleaseKept(StreamName),
 }
 
 /// Carries out a task. That is the relay's work, since it takes other owners.
@@ -47,6 +49,7 @@ impl ForkRefTask {
     fn bytes(&self) -> usize {
         match self {
             Self::Settle(check) => size_of::<Self>() + check.fork.as_str().len(),
+            Self::ReleaseKept(name) => size_of::<Self>() + name.as_str().len(),
             Self::Restore(_, lineage) => {
                 size_of::<Self>() + lineage.fork_ref.bytes() + lineage.distant_bytes()
             }

@@ -9,7 +9,9 @@ use freshet_core::stream::StreamHead;
 use freshet_core::{LogPosition, StreamName, stand_in};
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::owner::PURGE_POLL_INTERVAL;
-use freshet_storage::lsm::compaction::{PurgeGoal, may_have_costly_fork_refs};
+use freshet_storage::lsm::compaction::{
+    PurgeGoal, may_have_costly_fork_refs, may_have_kept_streams,
+};
 
 use super::fork_ref_walk::{ForkRefTask, ForkRefWalker};
 use super::gc::GarbageCollector;
@@ -79,14 +81,15 @@ impl Purger {
         work_and_report(&self.context.host, shards, settle, report).await;
     }
 
-    /// Settles each fork reference that keeps records in the shard's committed runs, and has the copies that its stand-ins
+    /// Settles each fork reference that keeps records in the shard's committed runs, releases its kept streams, and has the copies that its stand-ins
     /// refer to name their ancestors. Gives `None` if the shard has moved, or a scan or a check has failed.
     async fn settle_fork_refs(&self, shard: &OwnedShard) -> Option<()> {
-        if !may_have_costly_fork_refs(&self.shards.current().committed().find_same(shard)?.manifest)
-        {
+        let manifest = self.shards.current().committed().find_same(shard)?.manifest.clone();
+        let can_name = self.context.map().version() >= ClusterVersion::V3;
+        if !(may_have_costly_fork_refs(&manifest) || can_name && may_have_kept_streams(&manifest)) {
             return Some(());
         }
-        let can_name = self.context.map().version() >= ClusterVersion::V3;
+        drop(manifest);
         let find = |name: &StreamName, head: &StreamHead| {
             let ancestor = head
                 .stored_settings()
@@ -99,7 +102,9 @@ impl Purger {
                 })
             });
             let checks = head.costly_fork_refs().map(|(id, it)| it.ref_check(name, id));
-            checks.map(ForkRefTask::Settle).chain(namings).collect()
+            let release =
+                head.kept_streams().first().map(|_| ForkRefTask::ReleaseKept(name.clone()));
+            checks.map(ForkRefTask::Settle).chain(namings).chain(release).collect()
         };
         self.walker.walk(shard, find).await
     }

@@ -15,12 +15,13 @@ use freshet_core::stream::{
     self, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info, Op, Outcome, Read,
     Refusal, Shortage, SkippedTime, Stamp, StreamHead, TailState,
 };
-use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
+use freshet_core::{LogicalTime, StreamId, StreamName, StreamTag, Timestamp};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_peer::admission::{FEW_TO_A_CALL_BYTES, SPECULATIVE, SPECULATIVE_BATCH};
 use freshet_peer::waits::CallWait;
 use freshet_peer::wire::{Call, CallKind};
+use freshet_storage::lsm::Run;
 use parking_lot::Mutex;
 
 use super::fork_ref_memory::ForkRefMemory;
@@ -137,11 +138,17 @@ impl Sequencer {
             context.fenced = self.context.map_watcher.peek(time_of);
         }
 
-        let (mut decision, mut annotation) = (self.apply_rules(stream, kind, &context), None);
+        let (mut decision, mut annotation) =
+            (self.apply_rules(shard, stream, kind, &context), None);
         let wanted = pending.call.terms.annotate.as_deref();
         if wanted.is_some() || context.offsets.is_some() {
             (decision, annotation) =
                 stream::annotate(&stream.head, decision, traits.configures, wanted, &context);
+            if let (Some(by), &Decision::Log(id, Change::Delete { .. }, _)) =
+                (pending.call.terms.deleted_by(), &decision)
+            {
+                annotation = self.keep(stream, by, &context).map(|change| (id, change));
+            }
         }
         pending.responder.tag =
             StreamTag::in_era(decision.stream(&stream.head, context.call), context.era());
@@ -241,6 +248,7 @@ impl Sequencer {
             salt: self.wal.salt(),
             forgotten: shard.manifest.forgotten(),
             fenced: LogicalTime::default(),
+            stored: LogicalTime::default(),
             last_loss: None,
             call: call.id,
             first_sent: call.first_sent,
@@ -253,7 +261,13 @@ impl Sequencer {
         }
     }
 
-    fn apply_rules(&self, stream: &ResidentStream, kind: CallKind, context: &Context) -> Decision {
+    fn apply_rules(
+        &self,
+        shard: &OwnedShard,
+        stream: &ResidentStream,
+        kind: CallKind,
+        context: &Context,
+    ) -> Decision {
         match kind {
             CallKind::Do(op) => {
                 let producer_row = op.producer().and_then(|id| stream.producer_row(id));
@@ -270,10 +284,27 @@ impl Sequencer {
             }
             CallKind::Fork(step) => {
                 let last_loss = self.context.map_watcher.peek(ClusterMap::last_loss);
-                stream::decide_fork_step(&stream.head, *step, &Context { last_loss, ..*context })
+                let stored = shard.manifest.runs.last().map(Run::rank).unwrap_or_default();
+                stream::decide_fork_step(
+                    &stream.head,
+                    *step,
+                    &Context { stored, last_loss, ..*context },
+                )
             }
             CallKind::Unsubscribe => unreachable!("it needs no decision"),
         }
+    }
+
+    /// The change that keeps the stream, which is about to be deleted. On a full disk a deletion must make room.
+    fn keep(&self, stream: &ResidentStream, by: Option<&str>, context: &Context) -> Option<Change> {
+        if self.context.bucket.space().is_low
+            || stream.name.as_str().starts_with(StreamName::SYSTEM_PREFIX)
+        {
+            return None;
+        }
+        let last_loss = self.context.map_watcher.peek(ClusterMap::last_loss);
+        let time = self.context.config.time_to_undelete();
+        stream::keep(&stream.head, by, time, &Context { last_loss, ..*context })
     }
 
     /// Whether the disk is too full for a write. An erasure must work on a full disk, and writes its log first.
@@ -454,6 +485,7 @@ impl Sequencer {
         let cleared =
             stream.head.cleared().filter(|_| !change.is_fresh_start()).unwrap_or_default();
         let salt = stream.head.salt_for(&change, self.wal.salt());
+        let still_kept = stream::keep_beyond(&stream.head, id, &change);
         let entry = Entry { name: stream.name.clone(), stream: id, change, cleared, salt };
         // A run begins with a batch, so this puts the ancestors in each row of a fork or a restored copy. An erasure of
         // any of them then finds the stream, whichever rows are lost.
@@ -473,6 +505,9 @@ impl Sequencer {
         if needs_note {
             bytes += batch.note_head(&stream.head);
         }
+        if let Some(kept) = still_kept {
+            bytes += self.add_to_wal(stream, batch, id, Change::Keep { kept, released: None });
+        }
         if stream.head.is_soft_deleted() {
             check_first_fork_ref(&self.context, stream);
             if let Some(lineage) = stream.head.lineage() {
@@ -483,7 +518,7 @@ impl Sequencer {
         bytes
     }
 
-    /// Makes the changes that are due before any call is decided: the stream's expiry or the
+    /// Makes the changes that are due before any call is decided: the release of kept streams, the stream's expiry or the
     /// renewal of its TTL, and the trim that its retention asks for.
     fn apply_expiry_and_retention(
         &self,
@@ -502,6 +537,9 @@ impl Sequencer {
             jumps,
         });
         let context = &Context { steps, ..*context };
+        if let Some(release) = stream::due_release(&stream.head, context) {
+            self.add_to_wal(stream, batch, stream.head.id, release);
+        }
         let acknowledged = self.wal.acknowledged();
         if let Some(deadline) = stream.head.deadline() {
             let mut usage = usage(stream, kind, &self.relay_outage, context.now);

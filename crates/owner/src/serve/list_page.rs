@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
+use freshet_core::stream::{KeptStream, StreamHead};
+use freshet_core::undo::DeletedStream;
 use freshet_core::view::{MAX_ORDERED, StreamDetails, View, keep_newest};
 use freshet_core::{HashRange, StreamName, Timestamp};
 use freshet_peer::waits::CallWaits;
@@ -51,9 +54,24 @@ impl PageBuilder {
         &mut self,
         ListScan { heads, through }: ListScan,
         now: Timestamp,
+        map: &ClusterMap,
     ) -> Option<StreamName> {
         let mut streams = Vec::new();
-        for (name, head) in heads {
+        for (name, mut head) in heads {
+            if let Some(view) = self.view.filter(|view| view.of_deleted) {
+                let is_shown = |it: &KeptStream| {
+                    it.deleted >= view.since
+                        && it.can_return(now, map.position.era(), map.last_loss())
+                };
+                streams.extend(self.add_deleted(name, &head, is_shown));
+                continue;
+            }
+            if self.with_soft_deleted
+                && head.is_free()
+                && let Some(kept) = head.kept_streams().last()
+            {
+                head = StreamHead::of_kept(kept).unwrap_or_default();
+            }
             let is_wanted = self.with_soft_deleted || !head.is_soft_deleted();
             let Some(info) = head.stored_info(Default::default()).filter(|_| is_wanted) else {
                 continue;
@@ -68,7 +86,10 @@ impl PageBuilder {
             }
             if let Some(view) = self.view {
                 let meta = head.annotations.and_then(|it| it.meta).filter(|_| view.with_meta);
-                self.details.insert(listed.name.clone(), StreamDetails { id: head.id, meta });
+                self.details.insert(
+                    listed.name.clone(),
+                    StreamDetails { id: head.id, meta, deleted: Vec::new() },
+                );
             }
             streams.push(listed);
         }
@@ -81,6 +102,37 @@ impl PageBuilder {
         through.filter(|_| self.count <= MAX_ORDERED)
     }
 
+    /// Notes the details of the name's kept streams, and gives its place in the page if any of them is shown.
+    fn add_deleted(
+        &mut self,
+        name: StreamName,
+        head: &StreamHead,
+        is_shown: impl Fn(&KeptStream) -> bool,
+    ) -> Option<ListedStream> {
+        let (mut deleted, mut listed) = (Vec::new(), None);
+        for kept in head.kept_streams().iter().filter(|it| is_shown(it)) {
+            let own = StreamHead::of_kept(kept).ok()?;
+            deleted.push(DeletedStream {
+                name: name.clone(),
+                id: kept.id.to_string(),
+                deleted_ms: kept.deleted,
+                kept_until_ms: kept.until,
+                by: kept.by.clone(),
+                first: own.first,
+                next: own.next,
+                in_use: !head.is_free(),
+            });
+            listed = Some(ListedStream::new(
+                name.clone(),
+                own.info(Default::default())?,
+                own.activity(),
+            ));
+        }
+        let listed = listed?;
+        self.details.insert(name, StreamDetails { id: head.id, meta: None, deleted });
+        Some(listed)
+    }
+
     /// The response, and about the memory that it takes.
     pub fn finish(mut self) -> (ListResponse, usize) {
         let names = || self.page.streams.iter().map(|stream| &stream.name);
@@ -88,7 +140,9 @@ impl PageBuilder {
         let streams = Vec::from_iter(names().filter_map(|name| self.details.remove(name)));
         let meta_bytes: usize =
             streams.iter().flat_map(|it| &it.meta).map(|it| it.as_str().len()).sum();
-        let bytes = self.page.streams.len() * ListRequest::BYTES_PER_STREAM + meta_bytes;
+        let count =
+            self.page.streams.len() + streams.iter().map(|it| it.deleted.len()).sum::<usize>();
+        let bytes = count * ListRequest::BYTES_PER_STREAM + meta_bytes;
         let view = self.view.map(|_| ViewDetails { streams, count: self.count });
         (ListResponse { page: self.page, expired, waits: CallWaits::default(), view }, bytes)
     }

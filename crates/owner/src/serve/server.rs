@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, MemoryPool, Tenant};
+use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{Op, ProducerId, Refusal, Shortage};
 use freshet_core::{NameHash, NodeEpoch, Salts, StreamEpoch, StreamName, StreamTag};
 use freshet_host::{Event, Instant};
@@ -260,6 +261,12 @@ impl StreamServer {
                     && !class.is_ordered
                     && table.find(key.table_hash, is_named).is_some_and(is_plain_read)
         };
+        // The stream's records may be in an earlier owner's WAL, which may yet be lost while this one's is kept.
+        if matches!(kind, CallKind::Fork(step) if matches!(**step, ForkStep::Undelete { .. }))
+            && shard_set.serves_uncommitted_replay()
+        {
+            return pending.responder.send(Err(Refusal::Unavailable));
+        }
         let shard = match shard_set.find(hash) {
             Some(shard) if shard.epoch == *epoch && accepts(shard) => shard,
             Some(shard) if shard.epoch >= *epoch => return pending.refuse_as_not_owner(),

@@ -7,7 +7,8 @@ use std::ops::Range;
 use freshet_admission::Tenant;
 use freshet_core::stream::fork::{ForkLinks, StreamAncestry};
 use freshet_core::stream::{
-    Activity, Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
+    Activity, Change, Entry, KeptStream, Op, ProducerId, ProducerState, StreamHead, TailState,
+    Write,
 };
 use freshet_core::{BatchNo, Bodies, Seq, Span, StreamName, Timestamp};
 use freshet_host::{Instant, prefetch};
@@ -112,6 +113,7 @@ impl ResidentStream {
             + self.head.ancestry().map_or(0, StreamAncestry::bytes)
             + fork_refs
             + self.head.annotations.as_ref().map_or(0, |it| it.bytes())
+            + self.head.kept_streams().iter().map(KeptStream::bytes).sum::<usize>()
             + self.name.as_str().len()
             + 160 * self.head.producers.count().saturating_sub(1)
             + self.producers.as_ref().map_or(0, |cache| cache.bytes())
@@ -280,6 +282,8 @@ impl ResidentStream {
             | Change::ExtendLineage(_)
             | Change::Copy(_)
             | Change::Annotate { .. }
+            | Change::Keep { .. }
+            | Change::Undelete { .. }
             | Change::DropRef { .. } => {}
         }
     }

@@ -492,7 +492,12 @@ where
         let mut erased = Vec::from_iter(group.iter_mut().filter(|(it, _)| it.is_erased(erasures)));
         erased.iter_mut().for_each(|(stream, outcome)| *outcome = stream.erased_outcome(erasures));
         erased.retain(|(stream, _)| stream.copy.has_new_appends());
-        let deleted = self.send_to_own_copies(&erased, Op::Delete).await?;
+        // Unlike a plain deletion, this one cannot be undone. Nor can that of a stream with forks, which it leaves.
+        let unforked = self.send_to_own_copies(&erased, Op::DeleteUnlessForked).await?;
+        let deleted = match unforked.iter().any(|it| matches!(it, Ok(Some(Answer::Found(_))))) {
+            true => self.send_to_own_copies(&erased, Op::Delete).await?,
+            false => unforked,
+        };
         for ((_, outcome), deleted) in erased.into_iter().zip(deleted) {
             if let Err(why) = deleted {
                 let advice =

@@ -55,10 +55,21 @@ impl RetryFeed {
             era: Era::default(),
             salts: Salts::default(),
             meta: None,
+            undeleted: None,
         };
         if parked.deleted {
+            let is_undone = match self
+                .client
+                .calls
+                .submit(self.requester, name, CallKind::Do(Op::Inspect))
+                .await
+            {
+                Ok(answer) => matches!(answer, Answer::Found(info) if info.id == id),
+                Err(Refusal::NotFound | Refusal::Gone) => false,
+                Err(refusal) => return Err(refusal),
+            };
             self.left.0.remove(0);
-            return Ok(Some(change));
+            return Ok((!is_undone).then_some(change));
         }
         let from = Start::PeekAt(if self.query.with_records { parked.first } else { end });
         let paging = Some(Paging { before: Some(end.into()), ..Paging::default() });

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ErasureRoot, ErasureScope, PlannedErasure};
 use freshet_core::erasure_log::{self, ErasureMark};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
-use freshet_core::stream::fork::{ForkRefCheck, ForkStep, Relatives};
-use freshet_core::stream::{Answer, Append, Expiry, Op, Refusal, Start};
+use freshet_core::stream::fork::{ForkRefCheck, ForkReply, ForkStep, Relatives};
+use freshet_core::stream::{Answer, Append, Expiry, KeptStream, Op, Refusal, Start};
 use freshet_core::{Bodies, Seq, StreamId, StreamName, stand_in};
 use freshet_membership::timing::relay::ERASURE_RETRY_PAUSE;
 use freshet_peer::admission::Requester;
@@ -24,7 +24,7 @@ use futures::future::{join_all, try_join_all};
 use super::fan_out::{BYTES_PER_STREAM, FanOut};
 use super::prefix_fence::PrefixFencer;
 use super::ref_checks::drop_ref_unless_alive;
-use super::requests::{find_orphans, fork_step, relatives};
+use super::requests::{find_orphans, fork_step};
 use crate::calls::CallTable;
 use crate::list::ListClient;
 
@@ -32,8 +32,8 @@ use crate::list::ListClient;
 const FEW_FORKS: usize = 32;
 /// So many records are searched for the end of the page before. If it is older, a range is logged needlessly.
 const RECENT_RECORDS: u64 = 32;
-/// A page with this many streams may have been cut short by its limit.
-const FULL_PAGE: usize = MAX_LIMIT - 1;
+/// A page with this many streams may have been cut short by its limit, since it has all of a name's or none.
+const FULL_PAGE: usize = MAX_LIMIT - 1 - KeptStream::MAX_PER_NAME;
 
 /// One request's erasure of some streams, its *roots*.
 pub struct Erasure<'a> {
@@ -50,6 +50,20 @@ struct Descendant {
     root: StreamName,
     name: StreamName,
     id: StreamId,
+}
+
+/// What an erasure of one name must begin with.
+#[derive(Default)]
+struct NameRoots {
+    stored: Option<ErasureRoot>,
+    /// The deleted streams that could be brought back. Their erasure releases them.
+    kept: Vec<ErasureRoot>,
+}
+
+impl NameRoots {
+    fn all(self) -> impl Iterator<Item = ErasureRoot> {
+        self.stored.into_iter().chain(self.kept)
+    }
 }
 
 /// A stream that a pass has deleted, with some of its references.
@@ -137,8 +151,13 @@ impl Erasure<'_> {
         // The listing has just given back about as much, for which it had waited.
         let _memory =
             self.calls.memory().charge(self.requester.tenant, found.len() * BYTES_PER_STREAM);
-        let roots = try_join_all(found.iter().map(|(name, stored)| self.find_root(name, stored)));
-        let streams = roots.await?.into_iter().flatten().collect();
+        let roots =
+            try_join_all(found.iter().map(|(name, stored)| self.find_with_kept(name, stored)));
+        let mut streams = Vec::from_iter(roots.await?.into_iter().flat_map(NameRoots::all));
+        if let Some(beyond) = streams.get(MAX_LIMIT).map(|root| root.name.clone()) {
+            streams.retain(|root| root.name < beyond);
+            next_after = streams.last().map(|root| root.name.clone());
+        }
         Ok(ErasurePlan { streams, planned: self.plan_scope(names).await?, next_after })
     }
 
@@ -162,7 +181,8 @@ impl Erasure<'_> {
 
     /// The plan for one name, which has a single page.
     pub async fn plan_name(&self, name: StreamName) -> Result<ErasurePlan, Refusal> {
-        let streams = self.find_roots(&name).await?;
+        let mut streams = Vec::from_iter(self.find_with_kept(&name, &name).await?.all());
+        streams.extend(self.find_root(&name, &self.stand_in_for(&name)).await?);
         let planned = Some(self.planned(ErasureScope::Name(name)).await?);
         Ok(ErasurePlan { streams, planned, next_after: None })
     }
@@ -208,8 +228,27 @@ impl Erasure<'_> {
         name: &StreamName,
         stored: &StreamName,
     ) -> Result<Option<ErasureRoot>, Refusal> {
-        let found = self.relatives(stored, ForkStep::FindRoot).await?;
-        Ok(found.map(|found| ErasureRoot { name: name.clone(), id: found.id }))
+        Ok(self.find_with_kept(name, stored).await?.stored)
+    }
+
+    /// One step finds all, so that no deletion or its undoing hides a stream.
+    async fn find_with_kept(
+        &self,
+        name: &StreamName,
+        stored: &StreamName,
+    ) -> Result<NameRoots, Refusal> {
+        let root = |id| ErasureRoot { name: name.clone(), id };
+        match self.take_step(stored, ForkStep::FindRoot).await? {
+            None => Ok(NameRoots::default()),
+            Some(ForkReply::Relatives(found)) => {
+                Ok(NameRoots { stored: Some(root(found.id)), kept: Vec::new() })
+            }
+            Some(ForkReply::Roots { stored, kept }) => Ok(NameRoots {
+                stored: stored.map(root),
+                kept: kept.into_iter().map(root).collect(),
+            }),
+            Some(_) => Err(Refusal::Unavailable),
+        }
     }
 
     fn stand_in_for(&self, name: &StreamName) -> StreamName {
@@ -349,10 +388,12 @@ impl Erasure<'_> {
         for stored in [name.clone(), self.stand_in_for(name)] {
             // A restore may replace the stream just before its deletion, which then deletes nothing.
             let mut missed = None;
-            while let Some(root) = self.find_root(name, &stored).await?
-                && missed.replace(root.id) != Some(root.id)
-            {
-                let ErasedPage { deleted, kept, .. } = self.delete_with_forks(vec![root]).await?;
+            loop {
+                let roots = Vec::from_iter(self.find_with_kept(name, &stored).await?.all());
+                if roots.is_empty() || missed.replace(roots.clone()).as_ref() == Some(&roots) {
+                    break;
+                }
+                let ErasedPage { deleted, kept, .. } = self.delete_with_forks(roots).await?;
                 page.deleted += deleted;
                 page.kept.extend(kept);
                 if deleted > 0 {
@@ -532,9 +573,21 @@ impl Erasure<'_> {
         name: &StreamName,
         step: ForkStep,
     ) -> Result<Option<Relatives>, Refusal> {
+        match self.take_step(name, step).await? {
+            Some(ForkReply::Relatives(relatives)) => Ok(Some(relatives)),
+            Some(_) => Err(Refusal::Unavailable),
+            None => Ok(None),
+        }
+    }
+
+    async fn take_step(
+        &self,
+        name: &StreamName,
+        step: ForkStep,
+    ) -> Result<Option<ForkReply>, Refusal> {
         let context = &self.calls.context;
         loop {
-            match relatives(self.calls, self.requester, name, step.clone()).await {
+            match fork_step(self.calls, self.requester, name, step.clone()).await {
                 Err(Refusal::NotFound) => return Ok(None),
                 // An owner erases nothing while fork references are being repaired.
                 Err(Refusal::Unavailable) if !self.calls.is_shut_down() => {

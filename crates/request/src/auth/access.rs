@@ -9,7 +9,10 @@ use aws_lc_rs::digest::{self, SHA256};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
-use freshet_core::stream::{Annotate, Append, Expiry, Op, ProducerId, Retention, Settings};
+use freshet_core::cluster::ClusterVersion;
+use freshet_core::stream::{
+    Annotate, Append, Expiry, OffsetTerm, Op, ProducerId, Retention, Settings, Terms,
+};
 use freshet_core::{StreamName, batch, erasure_log};
 use freshet_door::framing::{Name, ResponseHead};
 use futures::{StreamExt, stream};
@@ -327,6 +330,30 @@ impl Access {
         };
         self.require(allows, format_args!("delete all that begins {prefix:?}"))?;
         self.may_list(prefix)
+    }
+
+    /// Requires the rights to read and to write every name that begins with `prefix`.
+    pub fn may_undelete(&self, prefix: &str) -> Result<(), ApiError> {
+        let allows =
+            |rights: &Permissions| rights.scopes(Right::Write).any(|it| it.covers_all_with(prefix));
+        self.require(allows, format_args!("write all that begins {prefix:?}"))?;
+        self.may_list(prefix)
+    }
+
+    /// Has a client's deletion keep its stream, with the token's subject. No client may give that term itself.
+    pub fn sign_deletion(
+        &self,
+        op: &Op,
+        terms: &mut Terms,
+        version: impl FnOnce() -> ClusterVersion,
+    ) {
+        if terms.deleted_by().is_some() {
+            terms.offsets = None;
+        }
+        if matches!(op, Op::Delete) && terms.offsets.is_none() && version() >= ClusterVersion::V3 {
+            let subject = self.0.as_ref().map(|it| it.verified.subject.to_string());
+            terms.offsets = Some(Box::new(OffsetTerm::DeletedBy(subject)));
+        }
     }
 
     pub fn may_administer(&self) -> Result<(), ApiError> {

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | Goes on from a higher number than the earlier rows reach | Marks the numbers in between as lost |
 //! | Is of a stream that no earlier row creates | Also creates the stream, in place of any earlier one of its name |
+//! | Is of a stream that the earlier rows keep as deleted | Also brings the stream back |
 //! | Deletes a stream that has forks | Adds a reference in place of theirs, which may be lost |
 
 use std::slice;
@@ -35,8 +36,11 @@ impl LaterRow {
     /// The delta that is missing between the `earlier` head of the name and this row, and its lost records.
     fn bridge_from(&self, earlier: &StreamHead) -> Option<(StreamHead, Option<Extent>)> {
         let later = &*self.stream.head;
-        let mut bridge = StreamHead { id: later.id, ..StreamHead::default() };
+        let undeleted = earlier.lost_undeletion(later);
+        let mut bridge = undeleted.unwrap_or(StreamHead { id: later.id, ..StreamHead::default() });
         let known_end = match earlier.origin {
+            _ if bridge.is_fresh_start() => bridge.next,
+            _ if later.only_releases() && later.fork_links.is_none() => return None,
             Origin::Deleted { .. } if earlier.id == later.id => return None,
             Origin::Created { .. } if earlier.id == later.id => earlier.next,
             _ => {
@@ -127,7 +131,7 @@ async fn write_bridges_to(
             };
             let Some((bridge, lost_records)) = row.bridge_from(&head) else { continue };
             let ScannedStream { name, hash, .. } = &row.stream;
-            if bridge.is_fresh_start() {
+            if bridge.is_fresh_start() && bridge.undeleted().is_none() {
                 tracing::warn!("{name} lost its settings with the log that had its creation");
             }
             if let Some(extent) = lost_records {

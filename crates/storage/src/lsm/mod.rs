@@ -42,5 +42,6 @@ pub use table::{
     RowKey, RowValue, RunLabel, StreamRef, Table, TableSizes, TableSource, WrittenTable,
 };
 pub(crate) use table::{
-    Piece, RecordBlocks, TableWriter, WholeHead, decode_spans, upgrade_directory_block,
+    Piece, ProducerSums, RecordBlocks, TableWriter, WholeHead, decode_spans,
+    upgrade_directory_block,
 };

@@ -354,6 +354,15 @@ async fn an_export_to_a_bucket_goes_on_from_there_and_has_each_deletion_once() {
     let records = SerializedFileReader::new(get("part-000002.parquet").await).unwrap();
     assert_eq!(RowIter::from_file_into(Box::new(records)).count(), 1);
 
+    shell.text("undelete orders/deleted --since 1h").await;
+    assert_eq!(
+        shell.text(&export).await,
+        "Exported 0 records to 0 files, and withdrew 1 deletion\n"
+    );
+    let rows = SerializedFileReader::new(get("_deletions/part-000002.parquet").await).unwrap();
+    let rows = RowIter::from_file_into(Box::new(rows)).map(|row| text(&row.unwrap(), 0));
+    assert_eq!(Vec::from_iter(rows), ["orders/reused"]);
+
     let manifest = format!("http://{address}/{}/out/_export.manifest", fake_s3::BUCKET);
     http.delete(manifest).send().await.unwrap().error_for_status().unwrap();
     shell.refuses(&export, 1, "written twice").await;

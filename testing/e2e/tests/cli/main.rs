@@ -15,3 +15,4 @@ mod signals;
 mod skips;
 mod steps;
 mod streams;
+mod undo;

@@ -39,6 +39,32 @@ async fn each_narrow_right_allows_only_its_own_requests_and_writing_allows_all()
 }
 
 #[tokio::test]
+async fn an_undo_needs_the_whole_prefix_and_only_an_admin_sees_who_has_deleted() {
+    let node = Node::start(AUTH).await;
+    let ask = |line: &str, flags: &str| node.ask(line).bearer_auth(node.vault.token(flags));
+    ask("PUT /v1/stream/a/s []", "--write a/").expect(201).await;
+    ask("DELETE /v1/stream/a/s", "--write a/ --subject mallory").expect(204).await;
+    for flags in
+        ["--read a/", "--write a/", "--read a/ --write a/s", "--read a/ --append a/ --delete a/"]
+    {
+        ask("GET /v1/deleted?prefix=a/", flags).expect(403).await;
+        ask("POST /v1/undelete?prefix=a/ []", flags).expect(403).await;
+    }
+    let outside = r#"POST /v1/undelete?prefix=b/ [{"name":"a/s","id":"1.1","deleted_ms":1}]"#;
+    ask(outside, "--read b/ --write b/").expect(400).await;
+    for (admin, by) in [("", None), ("--admin", Some("mallory"))] {
+        let page = ask("GET /v1/deleted?prefix=a/", &format!("--read a/ --write a/ {admin}"))
+            .expect(200)
+            .await;
+        let page: serde_json::Value = serde_json::from_str(&page.text().await.unwrap()).unwrap();
+        assert_eq!(
+            (page["streams"][0]["name"].as_str(), page["streams"][0]["by"].as_str()),
+            (Some("a/s"), by)
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_key_is_its_subjects_own_unless_the_token_may_write() {
     let node = Node::start(AUTH).await;
     node.ask("PUT /v1/stream/s []").bearer_auth(node.vault.token("--write s")).expect(201).await;

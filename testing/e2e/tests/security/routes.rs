@@ -50,6 +50,12 @@ const CLIENT_ROUTES: &[Route] = &[
     ("POST /v1/erase?prefix=a/none/", READ_AND_WRITE, 200),
     ("GET /v1/erase?prefix=a/", READ_AND_WRITE, 200),
     (r#"POST /v1/erase [{"name":"a/t","id":"1.1"}]"#, WRITE, 200),
+    ("GET /v1/deleted?prefix=a/", READ_AND_WRITE, 200),
+    (
+        r#"POST /v1/undelete?prefix=a/ [{"name":"a/t","id":"1.1","deleted_ms":1}]"#,
+        READ_AND_WRITE,
+        200,
+    ),
     ("GET /v1/map", "--read *", 200),
     ("DELETE /v1/stream/a/s?before=0000000000000001_0000000000000000", WRITE, 204),
     ("DELETE /v1/stream/a/s", WRITE, 204),

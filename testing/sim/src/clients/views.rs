@@ -34,6 +34,7 @@ const VIEW: View = View {
     with_last: false,
     is_shallow: false,
     is_ordered: true,
+    of_deleted: false,
     since: freshet_core::Timestamp(0),
 };
 

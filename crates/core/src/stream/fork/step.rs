@@ -45,7 +45,7 @@ pub enum ForkStep {
     ReadSource(SourceRange),
     /// Asks for a stream's source, and for up to `limit` of the forks whose IDs come after `after`.
     ListRelatives { after: Option<StreamId>, limit: usize },
-    /// Deletes the stream with this `id`, unless it is soft-deleted already. Asks for its source and up
+    /// Deletes the stream with this `id`, unless it is soft-deleted already, or releases it if it is kept. Asks for its source and up
     /// to `limit` of the forks whose IDs come after `after`.
     Erase { id: StreamId, after: Option<StreamId>, limit: usize },
     /// Asks the source to keep, for the fork with this `id`, no records but [these](ForkReply::NeedsOnly).
@@ -77,6 +77,11 @@ pub enum ForkStep {
     /// Asks the stream to which a [stand-in](crate::stand_in) refers by this `id` to log that stand-in's `ancestor`, unless it
     /// names that already. The cluster must have version 3.
     NameAncestor { id: StreamId, ancestor: StreamName },
+    /// Asks to bring back the [kept stream](crate::stream::KeptStream) with this `id`, which was `deleted` at that time.
+    /// The cluster must have version 3.
+    Undelete { id: StreamId, deleted: Timestamp },
+    /// Asks to release all kept streams of the name. The cluster must have version 3.
+    ReleaseKept,
 }
 
 /// The reply to a [`ForkStep`], or to a read of a fork's inherited records.
@@ -122,6 +127,13 @@ pub enum ForkReply {
     /// The end of what a stream shares with each other stream or era, nearest first, once any restore of it is finished.
     /// There are none if the stream is gone.
     Originals(Vec<Offset>),
+    /// What [`ForkStep::FindRoot`] finds under a name that has kept streams.
+    Roots {
+        stored: Option<StreamId>,
+        kept: Vec<StreamId>,
+    },
+    Undeleted,
+    KeptReleased,
 }
 
 impl ForkStep {

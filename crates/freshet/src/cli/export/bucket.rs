@@ -97,10 +97,22 @@ impl ExportBucket {
 
     /// The highest number of a file in `folder`, which is empty for the bucket's top.
     pub async fn highest_number(&self, folder: &str) -> Result<u64> {
+        Ok(self.parts_in(folder).await?.into_iter().map(|(number, _)| number).max().unwrap_or(0))
+    }
+
+    /// The number and the key of each file in `folder`.
+    pub async fn parts_in(&self, folder: &str) -> Result<Vec<(u64, String)>> {
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         let [first, last] = ["part-", "part."].map(|it| format!("{prefix}{it}"));
         let listed = retry(|| self.store.list(&prefix, &first..&last)).await?;
-        Ok(listed.iter().filter_map(|it| part_number(&it.key[prefix.len()..])).max().unwrap_or(0))
+        Ok(listed
+            .into_iter()
+            .filter_map(|it| Some((part_number(&it.key[prefix.len()..])?, it.key)))
+            .collect())
+    }
+
+    pub async fn replace(&self, key: &str, body: Bytes) -> Result<()> {
+        self.put(key, &body, Put::Overwrite).await.map(drop)
     }
 
     /// Moves the scratch directory's finished files to the bucket, together with its state.
@@ -203,7 +215,7 @@ impl ExportBucket {
         }
     }
 
-    async fn get(&self, key: &str) -> Result<Option<Bytes>> {
+    pub async fn get(&self, key: &str) -> Result<Option<Bytes>> {
         match retry(|| self.store.get(key, None)).await {
             Err(StoreError::NotFound) => Ok(None),
             found => Ok(Some(found.with_context(|| format!("cannot read {key}"))?)),

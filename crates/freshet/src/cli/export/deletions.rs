@@ -14,7 +14,7 @@ use crate::cli::failure::CommandFailure;
 
 const NAMES_PER_CALL: u32 = 1000;
 
-/// Writes the deletion of each exported stream that no longer has its suspect name.
+/// Writes the deletion of each exported stream that no longer has its suspect name, and notes each that is back.
 pub async fn check_suspects(
     client: &Client,
     state: &ExportState,
@@ -28,6 +28,7 @@ pub async fn check_suspects(
         let infos = inspect(client, &names).await.map_err(CommandFailure::from)?;
         for (name, info) in names.iter().zip(infos) {
             let present = info.map(|info| info.id);
+            present.iter().try_for_each(|&id| state.note_presence(name, id))?;
             for id in state.live_ids(name)? {
                 if Some(id) != present && state.note_deletion(name, id)? {
                     out.write_deletion(name, id)?;

@@ -10,6 +10,7 @@ mod lookup;
 mod parquet;
 mod part;
 mod state;
+mod withdrawal;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -31,6 +32,7 @@ use self::inherited::Inheritance;
 use self::lookup::inspect;
 use self::part::{DELETIONS_FOLDER, FileFormat, META_FOLDER, PartSeries, highest_number};
 use self::state::{ExportProgress, ExportState, FILE_NAME};
+use self::withdrawal::{withdraw_from_bucket, withdraw_from_directory};
 use super::connection::ConnectionFlags;
 use super::failure::CommandFailure;
 use super::output::{OutputFormat, count, progress};
@@ -115,7 +117,12 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
     if deletions > 0 {
         text += &format!(", and {}", count(deletions, "deletion"));
     }
-    flags.format.print(json!({"records": records, "files": files, "deletions": deletions}), text)
+    let mut json = json!({"records": records, "files": files, "deletions": deletions});
+    if export.withdrawn > 0 {
+        text += &format!(", and withdrew {}", count(export.withdrawn, "deletion"));
+        json["withdrawn"] = export.withdrawn.into();
+    }
+    flags.format.print(json, text)
 }
 
 /// A cluster whose upgrade from 0.3.0 is not finalised has no metadata, and refuses a feed with it.
@@ -135,6 +142,9 @@ struct Export {
     records: PartSeries,
     deletions: PartSeries,
     meta: PartSeries,
+    /// How many deletions this export has taken out of their files.
+    withdrawn: u64,
+    path: PathBuf,
     bucket: Option<ExportBucket>,
     _locked_directory: File,
 }
@@ -178,7 +188,16 @@ impl Export {
         deletions.files = deletions.files.max(highest(DELETIONS_FOLDER).await?);
         let mut meta = PartSeries::open(path.join(META_FOLDER), flags.file_format, *meta_files)?;
         meta.files = meta.files.max(highest(META_FOLDER).await?);
-        Ok(Self { state, records, deletions, meta, bucket, _locked_directory: directory })
+        Ok(Self {
+            state,
+            records,
+            deletions,
+            meta,
+            withdrawn: 0,
+            path,
+            bucket,
+            _locked_directory: directory,
+        })
     }
 
     /// Looks up the streams whose changes begin beyond their exported records, as a new fork's do.
@@ -249,6 +268,19 @@ impl Export {
         let progress = &mut self.state.progress;
         (progress.files, progress.deletion_files) = (self.records.files, self.deletions.files);
         progress.meta_files = self.meta.files;
+        self.commit().await?;
+        if !self.state.has_undeleted()? {
+            return Ok(());
+        }
+        match &self.bucket {
+            Some(bucket) => withdraw_from_bucket(bucket, &self.state).await?,
+            None => withdraw_from_directory(&self.path, &self.state)?,
+        }
+        self.withdrawn += self.state.clear_undeleted()?;
+        self.commit().await
+    }
+
+    async fn commit(&mut self) -> Result<()> {
         self.state.save()?;
         self.records.publish()?;
         self.deletions.publish()?;

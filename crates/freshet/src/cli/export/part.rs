@@ -1,7 +1,7 @@
 //! The numbered files of an export. Each gets its name only once it is complete.
 //!
 //! The saved state is the commit point. A file is synced under a hidden name, then counted in the state,
-//! and only then renamed. So a file that has its name is never written again.
+//! and only then renamed. So a file that has its name is never written again, unless a deletion in it is undone.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};

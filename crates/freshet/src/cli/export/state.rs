@@ -25,7 +25,8 @@ const JSON_NOTICE: &[u8] = b"\"a later release keeps this export's state in _exp
 /// A commit is the deletion of the journal, which only `EXTRA` makes durable. The cache is 256 MiB.
 ///
 /// Each stream in `ends` is either `live` or `deleted`, unless it has not changed since a release without
-/// those tables. `suspects` has the names under which a live stream may have been deleted.
+/// those tables. `suspects` has the names under which a live stream may have been deleted, or a deleted one brought back.
+/// `undeleted` has the live streams whose rows may still be in the files of deletions.
 const OPEN: &str = "
     PRAGMA synchronous = EXTRA;
     PRAGMA cache_size = -262144;
@@ -39,6 +40,9 @@ const OPEN: &str = "
         name TEXT, node INTEGER, serial INTEGER, PRIMARY KEY (name, node, serial)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS deleted (
+        node INTEGER, serial INTEGER, PRIMARY KEY (node, serial)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS undeleted (
         node INTEGER, serial INTEGER, PRIMARY KEY (node, serial)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS suspects (name TEXT PRIMARY KEY) WITHOUT ROWID;";
@@ -150,10 +154,11 @@ impl ExportState {
         Ok(self.last(id)?.map_or(Seq(0), |last| last.next))
     }
 
-    /// Notes that the feed has shown this stream under the name. Any other of the name becomes suspect.
+    /// Notes that the feed has shown this stream under the name. Any other of the name becomes suspect, and so
+    /// does this one's exported deletion.
     pub fn note_name(&self, name: &StreamName, id: StreamId) -> Result<()> {
         let known = self.live_ids(name)?;
-        if known.iter().any(|&other| other != id) {
+        if known.iter().any(|&other| other != id) || known.is_empty() && self.has("deleted", id)? {
             let insert = "INSERT OR IGNORE INTO suspects VALUES (?)";
             self.database.prepare_cached(insert)?.execute([name.as_str()])?;
         }
@@ -167,8 +172,39 @@ impl ExportState {
     /// and this is no repeat.
     pub fn note_deletion(&self, name: &StreamName, id: StreamId) -> Result<bool> {
         self.execute("DELETE FROM live WHERE name = ?1 AND node = ?2 AND serial = ?3", name, id)?;
+        self.execute("DELETE FROM undeleted WHERE node = ?2 AND serial = ?3", name, id)?;
         Ok(self.execute(&format!("INSERT INTO deleted SELECT ?2, ?3 WHERE {IS_LIVE}"), name, id)?
             > 0)
+    }
+
+    /// Notes that the cluster has the stream. If its deletion has been exported, that is to be withdrawn.
+    pub fn note_presence(&self, name: &StreamName, id: StreamId) -> Result<()> {
+        if self.execute("DELETE FROM deleted WHERE node = ?2 AND serial = ?3", name, id)? > 0 {
+            self.execute("INSERT OR IGNORE INTO undeleted VALUES (?2, ?3)", name, id)?;
+            self.execute("INSERT OR IGNORE INTO live VALUES (?1, ?2, ?3)", name, id)?;
+        }
+        Ok(())
+    }
+
+    pub fn has_undeleted(&self) -> Result<bool> {
+        Ok(self.database.prepare_cached("SELECT 1 FROM undeleted")?.exists([])?)
+    }
+
+    pub fn is_undeleted(&self, id: StreamId) -> Result<bool> {
+        self.has("undeleted", id)
+    }
+
+    /// Notes that no file of deletions has a row of a live stream, and returns how many streams that has concerned.
+    pub fn clear_undeleted(&self) -> Result<u64> {
+        Ok(self.database.execute("DELETE FROM undeleted", [])? as u64)
+    }
+
+    fn has(&self, table: &str, id: StreamId) -> Result<bool> {
+        let select = format!("SELECT 1 FROM {table} WHERE node = ? AND serial = ?");
+        Ok(self
+            .database
+            .prepare_cached(&select)?
+            .exists([id.node.0, id.serial].map(u64::cast_signed))?)
     }
 
     pub fn suspect_all(&self) -> Result<()> {
@@ -230,6 +266,7 @@ mod tests {
             meta: None,
             era: Default::default(),
             salts: Default::default(),
+            undeleted: None,
             name: StreamName::new("orders/1").unwrap(),
             id: StreamId { serial, ..StreamId::default() },
             next: Seq(1),

@@ -49,6 +49,9 @@ pub struct JsonChange<'a> {
     next_offset: JsonPosition,
     closed: bool,
     deleted: bool,
+    /// When the stream's deletion was undone, if the change begins with that. Its records then begin anew.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    undeleted_ms: Option<u64>,
     #[serde(flatten)]
     added: Option<JsonAddedRecords<'a>>,
 }
@@ -118,6 +121,7 @@ fn change(change: &StreamChange, keys: Option<Vec<String>>) -> JsonChange<'_> {
         next_offset: JsonPosition(change.next_offset()),
         closed: *closed,
         deleted: *deleted,
+        undeleted_ms: change.undeleted.map(|time| time.0),
         added,
     }
 }

@@ -89,6 +89,7 @@ impl JsonLiveView {
             with_last: self.last,
             is_shallow: self.depth.is_some(),
             is_ordered: true,
+            of_deleted: false,
             since: since.unwrap_or_default(),
         };
         let query = ViewQuery::new(&self.prefix, view, self.limit.unwrap_or(MAX_LIMIT));

@@ -4,6 +4,7 @@
 
 mod clients;
 mod model;
+mod undo;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -145,7 +146,7 @@ impl Cluster {
     }
 }
 
-async fn live_a_life(has_upgrades: bool) {
+async fn live_a_life(has_upgrades: bool, has_undo: bool) {
     let mut rig = churning();
     // A backup's race needs the WAL's objects to stay until the test deletes them.
     rig.config.reclaim_within = Duration::from_secs(3600);
@@ -166,6 +167,10 @@ async fn live_a_life(has_upgrades: bool) {
             below(&cluster.node, 7 + usize::from(has_upgrades))
         };
         println!("step {step} is of kind {choice}");
+        // A purge, a loss and a new era each end the undo.
+        if (1..=4).contains(&choice) {
+            clients.model.kept.clear();
+        }
         match choice {
             0 => cluster = cluster.crash(&mut clients).await,
             1 => cluster = cluster.accept_loss().await,
@@ -174,32 +179,49 @@ async fn live_a_life(has_upgrades: bool) {
             4 => cluster = cluster.rebuild().await,
             5 if !backups.is_empty() => {
                 let ((vault, backup), model) = &backups[below(&cluster.node, backups.len())];
-                clients.model = model.clone();
+                clients.model = Model { kept: Vec::new(), ..model.clone() };
                 cluster = cluster.restore(vault, backup).await;
             }
             7 => cluster = cluster.upgrade(&mut clients).await,
-            _ => backups.push((cluster.back_up().await, clients.model.clone())),
+            _ => {
+                backups.push((cluster.back_up().await, clients.model.clone()));
+                // That has deleted keys of the victim's ring, and the undo's many changes would come round to them.
+                if has_undo {
+                    cluster.victim.leave().await;
+                    cluster = Cluster::join(cluster.rig, cluster.node).await;
+                }
+            }
         }
         println!("  and ends in {:?}", cluster.node.era());
         clients.check(&cluster.node).await;
+        if has_undo {
+            undo::delete_and_undo(&mut clients, &cluster.node).await;
+            clients.check(&cluster.node).await;
+        }
     }
     assert_eq!(cluster.rig.verify().await.problems, [""; 0]);
 }
 
 /// `FRESHET_TEST_SEED` gives it another life in place of these.
-fn live(lives: u64, has_upgrades: bool) {
+fn live(lives: u64, has_upgrades: bool, has_undo: bool) {
     let given = std::env::var("FRESHET_TEST_SEED").map(|it| it.parse().unwrap());
     for seed in given.map_or(FIRST_SEED..=FIRST_SEED + lives - 1, |seed| seed..=seed) {
-        run_with_seed(seed, Box::pin(live_a_life(has_upgrades)));
+        run_with_seed(seed, Box::pin(live_a_life(has_upgrades, has_undo)));
     }
 }
 
 #[test]
 fn every_record_and_offset_keeps_its_meaning_through_a_clusters_whole_life() {
-    live(8, false);
+    live(8, false, false);
 }
 
 #[test]
 fn every_record_and_offset_keeps_its_meaning_through_a_life_with_upgrades() {
-    live(3, true);
+    live(3, true, false);
+}
+
+#[test]
+fn a_deleted_stream_comes_back_whole_until_something_makes_its_deletion_final() {
+    live(3, false, true);
+    live(1, true, true);
 }

@@ -1,6 +1,7 @@
 //! Reads a feed's changes from the durable batches that are still in memory.
 
-use freshet_core::feed::{CatchUpScan, FeedProgress, StreamChange, Watermark};
+use freshet_core::feed::{CatchUpScan, FeedKind, FeedProgress, StreamChange, Watermark};
+use freshet_core::stream::Change;
 use freshet_core::{HashRange, StreamEpoch, StreamName, Timestamp};
 use freshet_membership::context::NodeContext;
 use freshet_peer::feed_cursor::{FeedCursor, FeedPoll, WalPoint, WalProgress};
@@ -75,7 +76,10 @@ pub(super) fn read_wal(
             }) {
                 continue;
             }
-            if bytes >= poll.bytes.max(1) {
+            // The records of a stream that has come back are in the runs. A scan gives them after the next checkpoint.
+            let needs_scan = (poll.query.with_records || poll.kind == FeedKind::WritesAndMeta)
+                && matches!(entry.change, Change::Undelete { .. });
+            if needs_scan || bytes >= poll.bytes.max(1) {
                 stop = point;
                 break 'batches;
             }

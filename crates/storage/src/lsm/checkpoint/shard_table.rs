@@ -11,8 +11,8 @@ use futures::future::join_all;
 use super::input::LoggedEntry;
 use super::sort::sort_by_name;
 use crate::lsm::{
-    EpochStarts, Extent, Index, RecordBlocks, StreamObjectWriter, StreamRef, Table, TableSizes,
-    TableWriter, WholeHead,
+    EpochStarts, Extent, Index, ProducerSums, RecordBlocks, StreamObjectWriter, StreamRef, Table,
+    TableSizes, TableWriter, WholeHead,
 };
 use crate::{ObjectIdLease, RetryingStore};
 
@@ -29,8 +29,8 @@ pub(super) struct CheckpointTable {
     rank: LogicalTime,
     now: Timestamp,
     writer: TableWriter,
-    /// Whether any entry deletes or trims records.
-    obsoletes: bool,
+    /// Since when the records that any entry deletes or trims have been of no use.
+    obsoletes: Option<Timestamp>,
     epoch_starts: EpochStarts,
     large_streams: Vec<LargeStreamRow>,
 }
@@ -58,7 +58,7 @@ impl CheckpointTable {
             rank,
             now: bucket.host().wall(),
             writer: TableWriter::new(sizes),
-            obsoletes: false,
+            obsoletes: None,
             epoch_starts: EpochStarts::default(),
             large_streams: Vec::new(),
         }
@@ -73,7 +73,12 @@ impl CheckpointTable {
     /// streams that have `large_stream_bytes` of records or more.
     pub fn add_entries(&mut self, entries: Vec<LoggedEntry>, large_stream_bytes: Option<usize>) {
         let changes = || entries.iter().map(|it| &it.entry.change);
-        self.obsoletes = changes().any(Change::obsoletes);
+        // A kept stream has used up much of the time within which its records must go.
+        let since = |change: &Change| match *change {
+            Change::Keep { released: Some(time), .. } => time.min(self.now),
+            _ => self.now,
+        };
+        self.obsoletes = changes().filter(|it| it.obsoletes()).map(since).min();
         if let Some(start) = changes().filter_map(Change::followed_at).min() {
             self.epoch_starts.note(self.rank.epoch, start);
         }
@@ -88,51 +93,86 @@ impl CheckpointTable {
                 black_box(sorted[start..touched].iter().fold(0, |sum, it| sum ^ it.touch()));
             }
             let own = &sorted[std::mem::replace(&mut start, end)..end];
-            let fresh_start = own.iter().rposition(|it| it.entry.change.is_fresh_start());
-            self.add_stream(&own[fresh_start.unwrap_or(0)..], large_stream_bytes);
+            self.add_name(own, large_stream_bytes);
         }
     }
 
-    fn add_stream(&mut self, entries: &[LoggedEntry], large_stream_bytes: Option<usize>) {
+    fn add_name(&mut self, all: &[LoggedEntry], large_stream_bytes: Option<usize>) {
+        let fresh_start = all.iter().rposition(|it| it.entry.change.is_fresh_start());
+        let latest = &all[fresh_start.unwrap_or(0)..];
         let mut head = StreamHead::default();
-        let mut producers = Vec::new();
-        for LoggedEntry { entry, .. } in entries {
-            head.apply(entry);
-            producers.extend(entry.change.producer_rows());
-        }
-        let LoggedEntry { hash, entry: first, .. } = entries[0];
-        let stream = StreamRef { name: &first.name, hash, id: head.id };
+        latest.iter().for_each(|it| head.apply(it.entry));
+        let LoggedEntry { hash, entry: first, .. } = latest[0];
+        let name = &first.name;
 
-        let changes = entries.iter().map(|it| &it.entry.change);
+        // The earlier entries may be of a stream that is kept, or has come back.
+        let entries = if head.undo.is_some() { all } else { latest };
+        let stored = entries
+            .iter()
+            .map(|it| it.entry)
+            .filter(|it| head.undo.is_none() || head.stores(it.stream));
+        let is_kept = |id| head.kept_stream(id).is_some();
+        let own = stored.clone().filter(|it| !is_kept(it.stream)).map(|it| &it.change);
+        let uploads =
+            self.add_records(StreamRef { name, hash, id: head.id }, own, large_stream_bytes);
+        let row = self.writer.end_stream(name.as_str(), hash, &head);
+        self.large_streams.extend(uploads.map(|uploads| LargeStreamRow { row, uploads }));
+        if !head.is_fresh_start() {
+            self.add_whole_head(row, latest);
+        }
+
+        let mut kept = Vec::from_iter(head.kept_streams().iter().map(|it| it.id));
+        kept.sort();
+        for id in kept {
+            let changes = stored.clone().filter(|it| it.stream == id).map(|it| &it.change);
+            if changes.clone().any(|it| it.records().is_some() || matches!(it, Change::Skip { .. }))
+            {
+                let uploads =
+                    self.add_records(StreamRef { name, hash, id }, changes, large_stream_bytes);
+                let row = self.writer.end_kept_extents(name.as_str(), id, None);
+                self.large_streams.extend(uploads.map(|uploads| LargeStreamRow { row, uploads }));
+            }
+        }
+
+        let mut producers = Vec::new();
+        for entry in stored {
+            producers
+                .extend(entry.change.producer_rows().map(|(id, state)| (id, entry.stream, state)));
+        }
+        // The sort is stable, so each producer's states stay in the order of the log.
+        producers.sort_by_key(|(id, ..)| *id);
+        let (mut producers, mut sums) = (producers.into_iter().peekable(), ProducerSums::default());
+        while let Some((id, stream, state)) = producers.next() {
+            sums.add(stream, state);
+            if producers.peek().is_none_or(|(next, ..)| *next != id) {
+                self.writer.add_producer(name, hash, id, &sums.0);
+                sums.0.clear();
+            }
+        }
+    }
+
+    /// Adds one stream's records to the table. If they are large, starts to upload them instead.
+    fn add_records<'a>(
+        &mut self,
+        stream: StreamRef,
+        changes: impl Iterator<Item = &'a Change> + Clone,
+        large_stream_bytes: Option<usize>,
+    ) -> Option<Vec<Task<Vec<Extent>>>> {
         let spans = changes.clone().filter_map(Change::records);
-        let is_large = large_stream_bytes.is_some_and(|least| bytes_of(spans.clone()) >= least)
-            && !changes.clone().any(|change| matches!(change, Change::Skip { .. }));
-        for change in changes.filter(|_| !is_large) {
+        if large_stream_bytes.is_some_and(|least| bytes_of(spans.clone()) >= least)
+            && !changes.clone().any(|change| matches!(change, Change::Skip { .. }))
+        {
+            let parts = split_evenly(spans.cloned().collect(), self.sizes.part_bytes());
+            return Some(parts.into_iter().map(|part| self.start_upload(stream, part)).collect());
+        }
+        for change in changes {
             if let Some(span) = change.records() {
                 self.writer.records.add_span(span);
             } else if let Change::Skip { numbers, at } = change {
                 self.writer.records.refer(Extent::lost(numbers.clone(), *at));
             }
         }
-        let row = self.writer.end_stream(stream.name.as_str(), hash, &head);
-        if !head.is_fresh_start() {
-            self.add_whole_head(row, entries);
-        }
-        if is_large {
-            let parts = split_evenly(spans.cloned().collect(), self.sizes.part_bytes());
-            let uploads = parts.into_iter().map(|part| self.start_upload(stream, part)).collect();
-            self.large_streams.push(LargeStreamRow { row, uploads });
-        }
-
-        // The sort is stable, so each producer's states stay in the order of the log.
-        producers.sort_by_key(|(id, _)| *id);
-        let mut producers = producers.into_iter().peekable();
-        while let Some((id, mut sum)) = producers.next() {
-            while let Some((_, newer)) = producers.next_if(|(next, _)| *next == id) {
-                sum.absorb(newer);
-            }
-            self.writer.add_producer(stream, id, &sum);
-        }
+        None
     }
 
     /// Gives the row the stream's whole head after all of its `entries`, if any of them has a note.
@@ -176,7 +216,7 @@ impl CheckpointTable {
         }
         let (bytes, mut table, index) = self.writer.finish(self.range, self.rank, self.now);
         table.changes.epoch_starts = self.epoch_starts;
-        (bytes, Table { obsoletes: self.obsoletes.then_some(self.now), ..table }, index)
+        (bytes, Table { obsoletes: self.obsoletes, ..table }, index)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::slice;
 
 use freshet_core::LogicalTime;
+use freshet_core::stream::StreamHead;
 
 use super::output::Output;
 use super::{Compaction, CompactionOutput};
@@ -48,10 +49,13 @@ impl Compaction {
                 while ahead.as_ref().is_some_and(|it| it.name < stream.name) {
                     ahead = newer.next().await?;
                 }
-                if ahead
-                    .as_ref()
-                    .is_some_and(|it| it.name == stream.name && it.head.is_fresh_start())
-                {
+                let replaces = |newer: &StreamHead| {
+                    let mut ids =
+                        stream.head.kept_streams().iter().map(|it| it.id).chain([stream.head.id]);
+                    newer.is_fresh_start()
+                        && !(newer.undo.is_some() && ids.any(|id| newer.stores(id)))
+                };
+                if ahead.as_ref().is_some_and(|it| it.name == stream.name && replaces(&it.head)) {
                     output.discard_from(&mut scan).await?;
                     continue;
                 }

@@ -20,7 +20,7 @@ use freshet_core::{HashRange, HashSeed, Timestamp};
 
 pub use self::due::{DuePage, DueScan};
 pub use self::packs::PackPolicy;
-pub use self::purge::{PurgeGoal, may_have_costly_fork_refs};
+pub use self::purge::{PurgeGoal, may_have_costly_fork_refs, may_have_kept_streams};
 pub use self::spill_policy::SpillPolicy;
 pub use self::tiers::{DueCompaction, Tiers};
 use crate::lsm::{Run, RunReader, Table, TableSizes};

@@ -5,7 +5,7 @@ use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::stream::{Origin, ProducerId, ProducerState, StreamHead};
+use freshet_core::stream::{Origin, StreamHead};
 use freshet_core::{LogicalTime, Seq, Timestamp};
 use freshet_host::{Task, ThreadPool};
 
@@ -16,8 +16,8 @@ use super::spill::{self, Spill, Spilled};
 use super::spill_policy::drop_trimmed;
 use super::{Compaction, CompactionOutput};
 use crate::lsm::{
-    ExtentPage, PackUse, RecordBlocks, RecordSource, Run, RunLabel, Scan, ScannedStream, StreamRef,
-    Table, TableSource, TableWriter, WholeHead, WrittenTable,
+    ExtentPage, PackUse, ProducerSums, RecordBlocks, RecordSource, Run, RunLabel, Scan,
+    ScannedStream, Table, TableSource, TableWriter, WholeHead, WrittenTable,
 };
 use crate::{ReadError, keys};
 
@@ -96,17 +96,23 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    /// Adds the stream that the scan returned last, with its extents and producers.
+    /// Adds the stream that the scan returned last, with its extents, its kept streams and its producers.
     pub async fn add_from(
         &mut self,
         scan: &mut Scan<'_>,
         stream: ScannedStream,
     ) -> Result<(), ReadError> {
         let mut stream = OpenStream::new(stream);
-        while let Some(page) = scan.next_extents().await? {
-            self.add_extents(&mut stream, page).await?;
+        loop {
+            while let Some(page) = scan.next_own_extents().await? {
+                self.add_extents(&mut stream, page).await?;
+            }
+            self.end_stream(&mut stream).await?;
+            match scan.next_kept(&stream.scanned)? {
+                Some(kept) => stream = OpenStream::kept(kept),
+                None => return self.add_producers(scan, &stream.scanned).await,
+            }
         }
-        self.end_stream(scan, stream).await
     }
 
     pub async fn add_extents(
@@ -143,31 +149,24 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    /// Adds the rest of a stream whose extents have all been added, and its producers.
-    pub async fn end_stream(
-        &mut self,
-        scan: &mut Scan<'_>,
-        mut stream: OpenStream,
-    ) -> Result<(), ReadError> {
-        if self.compaction.from_oldest {
+    /// Adds the rest of a stream whose extents have all been added.
+    pub async fn end_stream(&mut self, stream: &mut OpenStream) -> Result<(), ReadError> {
+        if self.compaction.from_oldest && !stream.is_kept {
             if self.drops_tombstone(&stream.scanned.head) {
                 return Ok(());
             }
             self.note_what_is_due(&stream.scanned);
         }
         let portion = stream.take_last_portion();
-        let id = portion.head.id;
-        self.add_portion(&mut stream, portion, true).await?;
-        let ScannedStream { name, hash, .. } = &stream.scanned;
-        while let Some((producer, state)) = scan.next_producer().await? {
-            self.add_producer(StreamRef { name, hash: *hash, id }, &producer, &state).await?;
-        }
-        Ok(())
+        self.add_portion(stream, portion, true).await
     }
 
     /// Whether the head is a tombstone that need not be kept, given that no older run is left for it to hide.
     fn drops_tombstone(&mut self, head: &StreamHead) -> bool {
         let Origin::Deleted { cleared } = head.origin else { return false };
+        if !head.kept_streams().is_empty() {
+            return false;
+        }
         let deleted_at = head.changed;
         let kept_until = self.compaction.tombstone_retention.map(|it| deleted_at + it);
         let for_repair =
@@ -205,7 +204,7 @@ impl<'a> Output<'a> {
             spill.plan(&portion, partly_trimmed, *from_oldest, self.now)
         };
         self.retire_from_portion(std::mem::take(&mut portion.superseded), stream.is_split);
-        let is_first = stream.previous.is_none();
+        let is_first = stream.previous.is_none() && !stream.is_kept;
         if portion.sources.is_empty() && !(is_first && is_last) {
             return Ok(());
         }
@@ -221,6 +220,9 @@ impl<'a> Output<'a> {
         }
         let name = stream.scanned.name.as_str();
         let row = match &stream.previous {
+            previous if stream.is_kept => {
+                self.writer.end_kept_extents(name, portion.head.id, previous.as_ref())
+            }
             None => {
                 let row = self.writer.end_stream(name, portion.hash, &portion.head);
                 if let Some(whole) = &stream.scanned.whole_head
@@ -244,19 +246,22 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    /// Adds a producer of the last stream, unless it is a key that has expired. Its producers may fill any number of tables.
-    async fn add_producer(
+    /// Adds the producers of the name whose streams have been ended, but for keys that have expired. They may fill any number of tables.
+    pub async fn add_producers(
         &mut self,
-        stream: StreamRef<'_>,
-        id: &ProducerId,
-        producer: &ProducerState,
+        scan: &mut Scan<'_>,
+        ScannedStream { name, hash, .. }: &ScannedStream,
     ) -> Result<(), ReadError> {
-        if producer.key_use().is_some_and(|it| it.is_before(self.compaction.keys_expired_before)) {
-            return Ok(());
-        }
-        self.writer.add_producer(stream, id, producer);
-        if self.writer.is_full() {
-            Box::pin(self.end_table()).await?;
+        let (mut sums, expired_before) =
+            (ProducerSums::default(), self.compaction.keys_expired_before);
+        while let Some(id) = scan.next_producer(&mut sums).await? {
+            sums.0.retain(|(_, state)| {
+                !state.key_use().is_some_and(|it| it.is_before(expired_before))
+            });
+            self.writer.add_producer(name, *hash, &id, &sums.0);
+            if self.writer.is_full() {
+                Box::pin(self.end_table()).await?;
+            }
         }
         Ok(())
     }

@@ -27,11 +27,17 @@ pub(super) struct OpenStream {
     pub previous: Option<Extent>,
     /// Whether the stream has more than one portion.
     pub is_split: bool,
+    /// Whether it is a [kept stream](crate::lsm::Scan::next_kept), which has no head row.
+    pub is_kept: bool,
 }
 
 impl OpenStream {
     pub fn new(scanned: ScannedStream) -> Self {
-        Self { scanned, sources: Vec::new(), previous: None, is_split: false }
+        Self { scanned, sources: Vec::new(), previous: None, is_split: false, is_kept: false }
+    }
+
+    pub fn kept(scanned: ScannedStream) -> Self {
+        Self { is_kept: true, ..Self::new(scanned) }
     }
 
     /// Takes a portion of at least `size` extents, if as many are left behind it. It shares no object with

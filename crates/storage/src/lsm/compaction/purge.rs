@@ -12,6 +12,11 @@ pub fn may_have_costly_fork_refs(manifest: &Manifest) -> bool {
     manifest.tables().any(|table| table.obsoletes.is_some() || table.expires == Some(Timestamp(0)))
 }
 
+/// Whether the shard may have [kept streams](freshet_core::stream::KeptStream). The end of one's time is its table's expiry.
+pub fn may_have_kept_streams(manifest: &Manifest) -> bool {
+    manifest.tables().any(|table| table.expires.is_some())
+}
+
 /// What a shard had to be rid of when a purge came to it. Later writes and deletions do not count, so a
 /// busy shard reaches its goal too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -87,16 +87,27 @@ impl Compaction {
         while let Some(mut stream) = scan.next().await? {
             let mut losses = scan.take_losses();
             self.complete_unreferenced_deletion(&mut stream.head, now);
-            if matches!(stream.head.origin, Origin::Deleted { .. }) {
-                output.add_from(&mut scan, stream).await?;
+            // Such a row is all that is left of a deletion, or of a stream that has no other.
+            if stream.head.only_releases() && stream.head.fork_links.is_none() {
+                output.discard_from(&mut scan).await?;
                 continue;
             }
             let name = stream.name.clone();
             // An upgrade by release 0.2.0 began no era, so in such a cluster any stream may be older.
             let (id, era) = (stream.head.id, self.lease.node().era());
             let may_be_of_0_1_0 = era.has_upgraded(id) || lacks_life && id.node.era() == Era(0);
-            losses.extend(repair_head(&mut stream, scan.doubt(), may_be_of_0_1_0, now));
-            let holes = self.add_readable(output, &mut scan, stream, unreadable).await?.into_iter();
+            if !matches!(stream.head.origin, Origin::Deleted { .. }) {
+                losses.extend(repair_head(&mut stream, scan.doubt(), may_be_of_0_1_0, now));
+            }
+            let mut stream = OpenStream::new(stream);
+            let holes =
+                self.add_readable(output, &mut scan, &mut stream, unreadable).await?.into_iter();
+            // No kept stream comes back after a loss, but each is stored until its release is logged.
+            while let Some(kept) = scan.next_kept(&stream.scanned)? {
+                self.add_readable(output, &mut scan, &mut OpenStream::kept(kept), unreadable)
+                    .await?;
+            }
+            output.add_producers(&mut scan, &stream.scanned).await?;
             losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));
             losses.iter().for_each(|loss| report(format!("{name} {loss}")));
         }
@@ -115,7 +126,9 @@ impl Compaction {
         }
         let StreamHead { id, touched, changed, .. } = *head;
         let origin = Origin::Deleted { cleared: self.inputs[self.inputs.len() - 1].rank() };
-        let mut tombstone = StreamHead { id, origin, touched, changed, ..StreamHead::default() };
+        let undo = head.undo.take();
+        let mut tombstone =
+            StreamHead { id, origin, touched, changed, undo, ..StreamHead::default() };
         if let Some(lineage) = head.lineage().filter(|_| self.sizes.version >= ClusterVersion::V3) {
             tombstone.name_ancestors(lineage);
             tombstone.touched = touched.max(now);
@@ -145,13 +158,13 @@ impl Compaction {
         &self,
         output: &mut Output<'_>,
         scan: &mut Scan<'_>,
-        stream: ScannedStream,
+        stream: &mut OpenStream,
         unreadable: UnreadableRecords,
     ) -> Result<Vec<Range<Seq>>, ReadError> {
-        let mut holes = Holes::new(&stream.head);
-        let mut stream = OpenStream::new(stream);
-        while let Some(mut page) = scan.next_extents().await? {
-            if !page.is_superseded {
+        let mut holes = Holes::new(&stream.scanned.head);
+        let is_tombstone = matches!(stream.scanned.head.origin, Origin::Deleted { .. });
+        while let Some(mut page) = scan.next_own_extents().await? {
+            if !page.is_superseded && !is_tombstone {
                 let count = page.sources.len();
                 if unreadable == UnreadableRecords::GiveUp {
                     self.drop_unreadable(&mut page).await?;
@@ -161,11 +174,13 @@ impl Compaction {
                 }
                 page.sources = holes.mark_among(page.sources);
             }
-            output.add_extents(&mut stream, page).await?;
+            output.add_extents(stream, page).await?;
         }
         let head = &stream.scanned.head;
-        holes.mark_before(head.next, head.touched, &mut stream.sources);
-        output.end_stream(scan, stream).await?;
+        if !is_tombstone {
+            holes.mark_before(head.next, head.touched, &mut stream.sources);
+        }
+        output.end_stream(stream).await?;
         Ok(holes.found)
     }
 

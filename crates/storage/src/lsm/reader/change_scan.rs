@@ -121,7 +121,12 @@ impl ChangeQuery<'_> {
                 if self.hashes.contains(hash) {
                     let extents =
                         if self.feed.with_records { row.value.extents()? } else { Vec::new() };
-                    streams.entry(name).or_default().absorb(hash, head, &extents, search.since);
+                    let is_whole = self.feed.with_records && head.undeleted() >= Some(search.since);
+                    let stream = streams.entry(name).or_default();
+                    stream.absorb(hash, head, &extents, search.since);
+                    if is_whole {
+                        stream.count_all_records();
+                    }
                 }
             }
         }
@@ -155,21 +160,16 @@ impl ChangeQuery<'_> {
         if !stream.has_write_or_deletion() {
             return Ok((None, None));
         }
-        let mut change = StreamChange {
-            era: Default::default(),
-            salts: head.salts.clone(),
-            name: name.clone(),
-            id: head.id,
-            next: head.next,
-            closed: head.closed,
-            deleted: head.is_deleted(),
-            is_json: head.is_json,
-            spans: Vec::new(),
-            meta: None,
-        };
+        let mut change = StreamChange::of_head(name.clone(), head);
         let resumed =
             self.from.record.filter(|&(id, _)| id == head.id && name.as_str() == self.from.key);
-        let first = first_stored.unwrap_or(head.next).max(head.first);
+        // A stream that has come back is given whole, since its follower may have dropped what it had.
+        let undeleted = head.undeleted().filter(|&time| time >= since);
+        change.undeleted = undeleted.filter(|_| resumed.is_none());
+        let (manifest, since, first) = match undeleted {
+            Some(_) if self.feed.with_records => (self.manifest, Timestamp(0), head.first),
+            _ => (manifest, since, first_stored.unwrap_or(head.next).max(head.first)),
+        };
         let first = first.max(resumed.map_or(Seq(0), |(_, record)| record));
         let resume_at =
             |record| Some(ScanPoint { key: name.to_string(), record: Some((head.id, record)) });
@@ -187,7 +187,13 @@ impl ChangeQuery<'_> {
             };
             change.spans = match reader.read(run_reader).await {
                 Ok(spans) => portion(spans, self.bytes.max(1), StreamChange::span_bytes).collect(),
-                Err(ReadError::Lost(lost)) => return Ok((None, resume_at(lost.end))),
+                Err(ReadError::Lost(lost)) => {
+                    let begun = StreamChange { next: first, closed: false, ..change };
+                    return Ok((
+                        Some(begun).filter(|it| it.undeleted.is_some()),
+                        resume_at(lost.end),
+                    ));
+                }
                 Err(error) => return Err(error),
             };
         }
@@ -224,6 +230,13 @@ impl ChangedStream {
             self.bytes += u32::MAX as usize;
         }
         self.head.absorb(head);
+    }
+
+    /// Raises the size to about that of all records, of which the changed rows may show none.
+    fn count_all_records(&mut self) {
+        let StreamHead { first, next, appended_bytes, .. } = self.head;
+        let records = (next - first.min(next)).saturating_mul(StreamChange::RECORD_BYTES as u64);
+        self.bytes += appended_bytes.saturating_add(records).min(u32::MAX.into()) as usize;
     }
 
     fn has_write_or_deletion(&self) -> bool {

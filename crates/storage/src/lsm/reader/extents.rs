@@ -21,6 +21,8 @@ pub(crate) struct ExtentQuery<'a> {
     pub limit: usize,
     /// Whether the records in each table are likely to be read next.
     pub is_replay: bool,
+    /// If set, the query is for the extents that were stored while the stream was kept, and this is their first key.
+    pub first_kept_key: Option<String>,
 }
 
 /// The one table of a run in which the wanted extents begin, if the run has any.
@@ -52,14 +54,21 @@ impl ExtentQuery<'_> {
         Some(ExtentTable { table: &tables[next.checked_sub(1)?], is_continued })
     }
 
+    fn first_key(&self) -> &str {
+        self.first_kept_key.as_deref().unwrap_or(self.stream.name.as_str())
+    }
+
     /// If the key is that of a further page of the stream's extents, returns where the earlier pages end,
     /// and the time of their last record.
     fn bound_of_page(&self, key: &str) -> Option<(Seq, Timestamp)> {
         let key = RowKey::parse(key).ok().filter(|key| key.name == self.stream.name.as_str())?;
         match key.part {
             Part::Extents { after, latest } | Part::LaterExtents { after, latest } => {
-                Some((after, latest))
+                self.first_kept_key.is_none().then_some((after, latest))
             }
+            Part::KeptExtents { stream, after, latest } => (self.first_kept_key.is_some()
+                && stream == self.stream.id)
+                .then_some((after, latest)),
             Part::Head | Part::Forks(_) | Part::Producer(_) => None,
         }
     }
@@ -73,13 +82,13 @@ impl ExtentQuery<'_> {
     fn may_start_at(&self, key: &str) -> bool {
         match self.bound_of_page(key) {
             Some((after, latest)) => after <= self.records.start || latest < self.since,
-            None => key <= self.stream.name.as_str(),
+            None => key <= self.first_key(),
         }
     }
 
     /// Whether all of the stream's extents in a table lie before this key of it.
     fn ends_before(&self, key: &str) -> bool {
-        key > self.stream.name.as_str() && !self.is_page(key)
+        key > self.first_key() && !self.is_page(key)
     }
 }
 
@@ -90,7 +99,7 @@ impl FoundExtents {
         block: &[u8],
         query: &ExtentQuery,
     ) -> Result<ControlFlow<()>, DecodeError> {
-        for row in DirectoryBlock::new(block)?.rows_from(query.stream.name.as_str()) {
+        for row in DirectoryBlock::new(block)?.rows_from(query.first_key()) {
             let row = row?;
             if query.ends_before(row.key) || row.stream != query.stream.id {
                 return Ok(ControlFlow::Break(()));
@@ -146,7 +155,8 @@ impl RunReader {
     ) -> Result<FoundExtents, ReadError> {
         let (mut found, index) = (FoundExtents::default(), self.index(tenant, table).await?);
         // The filter knows only of heads.
-        if !query.is_page(&table.first_name)
+        if query.first_kept_key.is_none()
+            && !query.is_page(&table.first_name)
             && index.block_of(query.stream.name.as_str(), query.stream.hash).is_none()
         {
             return Ok(found);

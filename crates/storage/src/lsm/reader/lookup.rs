@@ -220,7 +220,7 @@ impl RunReader {
         let (key, hash) = stream.producer_key(producer);
         let key = key.to_string();
         // A row may be left over from an earlier stream of the same name.
-        let own = |row: Row| (row.stream == stream.id).then(|| row.value.producer()).transpose();
+        let own = |row: Row| row.value.producer_in(stream.id);
         let rows_in = async |runs: &[Run]| {
             let tables = runs.iter().filter_map(|run| run.table_of(&key));
             try_join_all(tables.map(|table| self.row(tenant, table, &key, hash, own))).await
@@ -280,10 +280,9 @@ impl RunReader {
                     match RowKey::parse(row.key)? {
                         RowKey { name, .. } if name != stream.name.as_str() => return Ok(found),
                         _ if found.len() == limit => return Ok(found),
-                        RowKey { part: Part::Producer(id), .. }
-                            if row.key != start && row.stream == stream.id =>
-                        {
-                            found.push((ProducerId::intern(id), row.value.producer()?));
+                        RowKey { part: Part::Producer(id), .. } if row.key != start => {
+                            let state = row.value.producer_in(stream.id)?;
+                            found.extend(state.map(|state| (ProducerId::intern(id), state)));
                         }
                         _ => {}
                     }
@@ -293,18 +292,21 @@ impl RunReader {
         Ok(found)
     }
 
-    /// The runs from the newest that creates or deletes the stream's name, or else all.
+    /// The runs from the newest that creates or deletes the stream's name, or else all. An undone deletion does not count.
     async fn runs_since_creation<'a>(
         &self,
         tenant: Tenant,
         manifest: &'a Manifest,
-        StreamRef { name, hash, .. }: StreamRef<'_>,
+        StreamRef { name, hash, id }: StreamRef<'_>,
     ) -> Result<&'a [Run], ReadError> {
         let creates = async |run: &Run| {
             let Some(table) = run.table_of(name.as_str()) else { return Ok(false) };
             // It takes the row's own head. A whole head stands for older heads, but not for producers' rows.
             let head = self.row(tenant, table, name.as_str(), hash, |row| row.value.head()).await?;
-            Ok(head.is_some_and(|head| head.is_fresh_start()))
+            let goes_back = |it: &StreamHead| {
+                it.kept_stream(id).is_some() || it.id == id && it.undeleted().is_some()
+            };
+            Ok(head.is_some_and(|head| head.is_fresh_start() && !goes_back(&head)))
         };
         let count = back_to(manifest.runs.iter().map(creates), |&creates| creates).await?.len();
         Ok(&manifest.runs[manifest.runs.len() - count..])

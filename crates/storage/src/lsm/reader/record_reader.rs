@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use super::cache::Fetch;
 use super::read_memory::BlockReservation;
 use super::{BlockAddress, ExtentQuery, ExtentTable, FoundExtents, back_to};
-use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
+use crate::lsm::{Extent, Manifest, Part, RowKey, RunReader, StreamRef, Table, decode_spans};
 use crate::{ReadError, StorePriority};
 
 /// Enough in flight to keep 600 MB/s coming from a store whose slower GETs take 200 ms.
@@ -248,31 +248,54 @@ impl<'a> RecordReader<'a> {
     /// Where the first of the records are, in order, with none missing and none twice. It finds
     /// enough for one read and its read-ahead, however long the stream is.
     async fn locate(&self, run_reader: &RunReader) -> Result<Vec<Located<'a>>, ReadError> {
-        // A reader that is a little behind needs only the newest runs, which are still in memory.
-        let query = ExtentQuery {
+        match self.locate_by(run_reader, &[self.query(None)]).await {
+            // A stream whose deletion has been undone has such extents until a compaction joins them with its others.
+            Err(ReadError::Damaged(_)) => {
+                let key =
+                    RowKey { name: self.name.as_str(), part: Part::first_kept_page(self.stream) };
+                let queries = [self.query(Some(key.to_string())), self.query(None)];
+                Box::pin(self.locate_by(run_reader, &queries)).await
+            }
+            located => located,
+        }
+    }
+
+    fn query(&self, first_kept_key: Option<String>) -> ExtentQuery<'a> {
+        ExtentQuery {
             stream: StreamRef { name: self.name, hash: self.hash, id: self.stream },
             records: self.records.clone(),
             since: self.since,
             limit: MOST_EXTENTS,
             is_replay: self.is_replay,
-        };
-        let tables =
-            Vec::from_iter(self.manifest.runs.iter().filter_map(|run| query.table_in(run)));
-        let cold =
-            tables.iter().rposition(|it| run_reader.recent_writes(it.table.object, 0..0).is_none());
+            first_kept_key,
+        }
+    }
+
+    /// No run has an answer to more than one of the `queries`.
+    async fn locate_by(
+        &self,
+        run_reader: &RunReader,
+        queries: &[ExtentQuery<'_>],
+    ) -> Result<Vec<Located<'a>>, ReadError> {
+        // A reader that is a little behind needs only the newest runs, which are still in memory.
+        let tables_in = |run| queries.iter().filter_map(move |it| Some((it.table_in(run)?, it)));
+        let tables = Vec::from_iter(self.manifest.runs.iter().flat_map(tables_in));
+        let cold = tables
+            .iter()
+            .rposition(|(it, _)| run_reader.recent_writes(it.table.object, 0..0).is_none());
         let (older, newer) = tables.split_at(cold.map_or(0, |newest| newest + 1));
-        let mut found = self.extents(run_reader, newer, &query).await?;
+        let mut found = self.extents(run_reader, newer).await?;
         if !found.first().is_some_and(|found| self.begins_in(found)) {
-            found.splice(..0, self.extents(run_reader, older, &query).await?);
+            found.splice(..0, self.extents(run_reader, older).await?);
         }
         let tables = &tables[tables.len() - found.len()..];
         let fetched = tables.iter().zip(&found).filter(|(_, found)| found.took_get);
-        self.charge(fetched.map(|(it, _)| it.table));
+        self.charge(fetched.map(|((it, _), _)| it.table));
 
         let Range { mut start, mut end } = self.records;
         start = found.iter().map(|found| found.skipped_to).fold(start, Seq::max);
         let mut extents = Vec::new();
-        for (&ExtentTable { table, .. }, found) in tables.iter().zip(found) {
+        for (&(ExtentTable { table, .. }, _), found) in tables.iter().zip(found) {
             let cut_at = found.extents.last().filter(|_| found.truncated).map(|it| it.records.end);
             let own = found.extents.into_iter().filter(|extent| extent.records.end > start);
             extents.extend(own.map(|extent| (table, extent)));
@@ -313,10 +336,10 @@ impl<'a> RecordReader<'a> {
     async fn extents(
         &self,
         run_reader: &RunReader,
-        tables: &[ExtentTable<'_>],
-        query: &ExtentQuery<'_>,
+        tables: &[(ExtentTable<'_>, &ExtentQuery<'_>)],
     ) -> Result<Vec<FoundExtents>, ReadError> {
-        let lookups = tables.iter().map(|&table| run_reader.extents(self.tenant, table, query));
+        let lookups =
+            tables.iter().map(|&(table, query)| run_reader.extents(self.tenant, table, query));
         back_to(lookups, |found| self.begins_in(found)).await
     }
 

@@ -63,6 +63,7 @@ enum RowKind {
     Extents,
     Forks,
     LaterExtents,
+    KeptExtents,
     Producer,
 }
 
@@ -219,27 +220,46 @@ impl<'a> Cursor<'a> {
         if !self.is_at_later_extents(name) {
             return Ok(None);
         }
-        let extents = self.take_part(|row| row.extents())?.unwrap_or_default().into_iter();
-        let mut page = Vec::from_iter(extents.map(|extent| RecordSource { extent, block: None }));
-        Box::pin(self.add_blocks(&mut page)).await?;
-        self.advance().await?;
-        Ok(Some(page))
+        Ok(Some(self.take_page().await?.1))
     }
 
-    /// The ID in the next row, if that is of a producer of this stream.
-    pub fn peek_producer(&self, name: &str, stream: StreamId) -> Option<&str> {
-        let (key, row) = self.is_at(RowKind::Producer, name).then(|| self.row().ok())??;
+    /// Takes a page of the extents of one of the name's kept streams, if one comes next.
+    pub async fn take_kept_extents(
+        &mut self,
+        name: &str,
+    ) -> Result<Option<(StreamId, Vec<RecordSource>)>, ReadError> {
+        if !self.is_at(RowKind::KeptExtents, name) {
+            return Ok(None);
+        }
+        self.take_page().await.map(Some)
+    }
+
+    async fn take_page(&mut self) -> Result<(StreamId, Vec<RecordSource>), ReadError> {
+        let (stream, extents) =
+            self.take_part(|row| Ok((row.stream()?, row.extents()?)))?.unwrap_or_default();
+        let mut page =
+            Vec::from_iter(extents.into_iter().map(|extent| RecordSource { extent, block: None }));
+        Box::pin(self.add_blocks(&mut page)).await?;
+        self.advance().await?;
+        Ok((stream, page))
+    }
+
+    /// The ID in the next row, if that is of a producer of this name.
+    pub fn peek_producer(&self, name: &str) -> Option<&str> {
+        let (key, _) = self.is_at(RowKind::Producer, name).then(|| self.row().ok())??;
         match parse_key(key).ok()?.part {
-            Part::Producer(id) if row.stream() == Ok(stream) => Some(id),
+            Part::Producer(id) => Some(id),
             _ => None,
         }
     }
 
-    /// Takes the producer's row that comes next. Returns `None` if a salvage finds it malformed.
-    pub async fn take_producer(&mut self) -> Result<Option<ProducerState>, ReadError> {
-        let producer = self.take_part(|row| row.producer())?;
-        self.advance().await?;
-        Ok(producer)
+    /// Takes the producer's row that comes next, and gives its states to `take`, unless a salvage finds it malformed.
+    pub async fn take_producer(
+        &mut self,
+        take: impl FnMut(StreamId, ProducerState),
+    ) -> Result<(), ReadError> {
+        self.take_part(|row| row.for_each_producer(take))?;
+        self.advance().await
     }
 
     fn take_part<T>(
@@ -424,6 +444,7 @@ fn name_and_kind(key: &[u8]) -> Result<(&[u8], RowKind), DecodeError> {
         Part::Extents { .. } => RowKind::Extents,
         Part::Forks(_) => RowKind::Forks,
         Part::LaterExtents { .. } => RowKind::LaterExtents,
+        Part::KeptExtents { .. } => RowKind::KeptExtents,
         Part::Producer(id) if ProducerId::new(id).is_ok() => RowKind::Producer,
         Part::Producer(_) => return Err(DecodeError::Malformed),
     };

@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::{Origin, ProducerId, ProducerState, StreamHead};
+use freshet_core::stream::{Expiry, KeptStream, Origin, ProducerId, StreamHead};
 use freshet_core::{HashRange, HashSeed, NameHash, Seq, StreamId, StreamName};
 use futures::future::try_join_all;
 
@@ -22,7 +22,7 @@ use self::lost_rows::LostRows;
 use self::reconcile::{NameRow, reconcile_extents, reconcile_heads};
 pub(crate) use self::source::{RecordSource, load};
 use self::table_stream::window_bytes;
-use super::{Run, RunReader, WholeHead};
+use super::{ProducerSums, Run, RunReader, WholeHead};
 use crate::{ReadError, keys};
 
 /// What some runs add up to for one name. Its extents, and the producers that have rows of their own, may be
@@ -39,7 +39,7 @@ pub(crate) struct ScannedStream {
 pub(crate) struct ExtentPage {
     pub hash: NameHash,
     pub stream: StreamId,
-    /// Whether they belong to an earlier stream of the name, which has been deleted.
+    /// Whether they belong to an earlier stream of the name, which has been deleted and is not kept.
     pub is_superseded: bool,
     pub sources: Vec<RecordSource>,
 }
@@ -84,6 +84,10 @@ pub(crate) struct Scan<'a> {
     name: String,
     /// The stream that was returned last, unless it has been deleted.
     current: Option<StreamId>,
+    /// The kept streams of its name, in the order of their IDs.
+    kept: Vec<KeptStream>,
+    /// How many of those have been [returned](Self::next_kept).
+    kept_returned: usize,
     /// Oldest first.
     extents: VecDeque<UntakenExtents>,
     /// The extents of the row that is being taken.
@@ -193,6 +197,8 @@ impl<'a> Scan<'a> {
             losses: Vec::new(),
             name: String::new(),
             current: None,
+            kept: Vec::new(),
+            kept_returned: 0,
             extents: VecDeque::new(),
             sources: Vec::new(),
             doubt: LostRowEffects::default(),
@@ -218,7 +224,8 @@ impl<'a> Scan<'a> {
     pub async fn next(&mut self) -> Result<Option<ScannedStream>, ReadError> {
         loop {
             self.extents.clear();
-            self.current = None;
+            (self.current, self.kept_returned) = (None, 0);
+            self.kept.clear();
             while let Some(at) = self.taken.pop() {
                 if !self.cursors[at].is_at_head() {
                     self.cursors[at].skip_to_head().await?;
@@ -264,12 +271,23 @@ impl<'a> Scan<'a> {
         let mut extended_whole: Option<Box<StreamHead>> = None;
         let mut sum = None;
         self.doubt = LostRowEffects::default();
-        let mut unchecked = 0;
+        let (mut unchecked, mut has_undo) = (0, false);
         for turn in 0..self.taken.len() {
             let at = self.taken[turn];
             self.note_lost_rows(unchecked..at, &name);
             let (cursor, mut head) = (&mut self.cursors[at], None);
             cursor.take_stream(&self.name, &mut head, &mut self.sources).await?;
+            let mut kept_pages = Vec::new();
+            if head.as_ref().is_some_and(|it| it.undo.is_some()) {
+                has_undo = true;
+                if head
+                    .as_ref()
+                    .is_some_and(|it| it.is_fresh_start() && !it.kept_streams().is_empty())
+                {
+                    kept_pages = Box::pin(self.take_kept_pages(at, hash)).await?;
+                }
+            }
+            let cursor = &self.cursors[at];
             let later_in = cursor.is_at_later_extents(&self.name).then_some(at);
             unchecked = at + usize::from(head.is_some());
             let Some(head) = head else { continue };
@@ -292,6 +310,10 @@ impl<'a> Scan<'a> {
                 (sum, self.doubt) = (Some(Box::new(whole)), LostRowEffects::default());
             }
             self.add_sources(UntakenExtents { page, later_in }, self.taken.len() - turn);
+            self.extents.extend(kept_pages);
+        }
+        if let Some(sum) = sum.as_deref().filter(|_| has_undo) {
+            self.sort_by_stream(sum);
         }
         self.note_lost_rows(unchecked..self.cursors.len(), &name);
         let whole_head = match extended_whole {
@@ -299,6 +321,34 @@ impl<'a> Scan<'a> {
             None => newest_whole.filter(|_| !self.is_salvage).map(|(_, whole)| whole),
         };
         Ok(sum.map(|head| ScannedStream { name, hash, head, whole_head }))
+    }
+
+    /// Takes the extents of kept streams that follow the head row which this cursor has just passed. They may be wanted
+    /// before the row's own later extents, which therefore join [`Self::sources`].
+    async fn take_kept_pages(
+        &mut self,
+        at: usize,
+        hash: NameHash,
+    ) -> Result<Vec<UntakenExtents>, ReadError> {
+        let (cursor, mut pages) = (&mut self.cursors[at], Vec::new());
+        while let Some(later) = cursor.take_later_extents(&self.name).await? {
+            self.sources.extend(later);
+        }
+        while let Some((stream, sources)) = cursor.take_kept_extents(&self.name).await? {
+            let page = ExtentPage { hash, stream, is_superseded: true, sources };
+            pages.push(UntakenExtents { page, later_in: None });
+        }
+        Ok(pages)
+    }
+
+    /// Tells the extents of the streams that the name's `sum` stores from the others, and orders them for [`Self::next_extents`].
+    fn sort_by_stream(&mut self, sum: &StreamHead) {
+        self.kept.extend_from_slice(sum.kept_streams());
+        self.kept.sort_by_key(|it| it.id);
+        self.extents.iter_mut().for_each(|it| it.page.is_superseded = !sum.stores(it.page.stream));
+        self.extents.make_contiguous().sort_by_key(|UntakenExtents { page, .. }| {
+            (!page.is_superseded, sum.kept_stream(page.stream).map(|it| it.id))
+        });
     }
 
     /// Takes the rows of the cursors that are at this name, with all of their extents.
@@ -372,6 +422,11 @@ impl<'a> Scan<'a> {
             sum.replace_lost_cohorts(&head);
         }
         let follows_lost_row = self.doubt.note_row(&head);
+        if follows_lost_row
+            && let Some(undeleted) = sum.as_ref().and_then(|it| it.lost_undeletion(&head))
+        {
+            *sum = Some(Box::new(undeleted));
+        }
         // A lost row between two streams must have deleted the older, and created the newer.
         let continues = |sum: &&mut Box<StreamHead>| {
             !(head.is_fresh_start() || follows_lost_row && sum.id != head.id)
@@ -385,10 +440,40 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// The next page of the last name's extents: first those of its earlier streams, and then the stream's own,
-    /// in the order of their records.
+    /// The next page of the last name's extents: first those that are superseded, then the stream's own, and then
+    /// each kept stream's. A stream's are in the order of their records.
     pub async fn next_extents(&mut self) -> Result<Option<ExtentPage>, ReadError> {
+        self.next_extents_before(None).await
+    }
+
+    /// The same, up to the extents of the [next kept stream](Self::next_kept).
+    pub async fn next_own_extents(&mut self) -> Result<Option<ExtentPage>, ReadError> {
+        self.next_extents_before(self.kept.get(self.kept_returned).map(|it| it.id)).await
+    }
+
+    /// The next kept stream of the name of `last`, once the extents before its own have been taken. To a compaction it is a
+    /// stream that has expired with its deletion, since the time within which its records must go counts from then.
+    pub fn next_kept(&mut self, last: &ScannedStream) -> Result<Option<ScannedStream>, ReadError> {
+        let Some(kept) = self.kept.get(self.kept_returned) else { return Ok(None) };
+        self.kept_returned += 1;
+        let mut head = Box::new(StreamHead::of_kept(kept)?);
+        if let Origin::Created { settings, .. } = &mut head.origin {
+            settings.expiry = Expiry::At(kept.deleted);
+        }
+        Ok(Some(ScannedStream { name: last.name.clone(), hash: last.hash, head, whole_head: None }))
+    }
+
+    /// Stops before the extents of the kept stream with the ID `end`, or of any later one.
+    async fn next_extents_before(
+        &mut self,
+        end: Option<StreamId>,
+    ) -> Result<Option<ExtentPage>, ReadError> {
         while let Some(UntakenExtents { page, later_in }) = self.extents.front_mut() {
+            if end.is_some_and(|end| {
+                end <= page.stream && self.kept.iter().any(|it| it.id == page.stream)
+            }) {
+                break;
+            }
             if !page.sources.is_empty() {
                 return Ok(Some(ExtentPage {
                     sources: std::mem::take(&mut page.sources),
@@ -415,32 +500,37 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
-    /// The next producer row of the last stream, in the order of IDs, summed over the runs. Those
-    /// of deleted streams are left out, and that is how they leave the bucket.
+    /// The next producer row of the last name, in the order of IDs. Its `sums` over the runs leave out the deleted streams
+    /// that are not kept, and that is how their producers leave the bucket.
     pub async fn next_producer(
         &mut self,
-    ) -> Result<Option<(ProducerId, ProducerState)>, ReadError> {
+        sums: &mut ProducerSums,
+    ) -> Result<Option<ProducerId>, ReadError> {
         assert!(self.extents.is_empty(), "a stream's extents come before its producers");
-        let Some(stream) = self.current else { return Ok(None) };
-        loop {
-            let peek = |&at: &usize| self.cursors[at].peek_producer(&self.name, stream);
-            let first = self.taken.iter().filter_map(peek).min();
-            let Some(id) = first.map(ProducerId::intern) else { return Ok(None) };
-            let mut sum: Option<ProducerState> = None;
+        sums.0.clear();
+        let is_stored = |id| self.current == Some(id) || self.kept.iter().any(|it| it.id == id);
+        while self.current.is_some() || !self.kept.is_empty() {
+            let first = self
+                .taken
+                .iter()
+                .filter_map(|&at| self.cursors[at].peek_producer(&self.name))
+                .min();
+            let Some(id) = first.map(ProducerId::intern) else { break };
             for &at in &self.taken {
-                if self.cursors[at].peek_producer(&self.name, stream) == Some(id.as_str())
-                    && let Some(newer) = self.cursors[at].take_producer().await?
-                {
-                    match &mut sum {
-                        Some(sum) => sum.absorb(newer),
-                        None => sum = Some(newer),
-                    }
+                if self.cursors[at].peek_producer(&self.name) == Some(id.as_str()) {
+                    let add = |stream, state| {
+                        if is_stored(stream) {
+                            sums.add(stream, state);
+                        }
+                    };
+                    self.cursors[at].take_producer(add).await?;
                 }
             }
-            if let Some(sum) = sum {
-                return Ok(Some((id, sum)));
+            if !sums.0.is_empty() {
+                return Ok(Some(id));
             }
         }
+        Ok(None)
     }
 }
 

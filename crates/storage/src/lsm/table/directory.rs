@@ -156,8 +156,20 @@ impl<'a> RowValue<'a> {
         }))
     }
 
-    pub fn producer(&self) -> Result<ProducerState, DecodeError> {
-        self.take_state(&mut self.after_states(0)?)?.producer()
+    /// Gives the producer's state in each stream of the name that the row has one for. That is nearly always one stream.
+    pub fn for_each_producer(
+        &self,
+        take: impl FnMut(StreamId, ProducerState),
+    ) -> Result<(), DecodeError> {
+        self.take_state(&mut self.after_states(0)?)?.for_each_producer(self.stream()?, take)
+    }
+
+    pub fn producer_in(&self, stream: StreamId) -> Result<Option<ProducerState>, DecodeError> {
+        let mut found = None;
+        self.for_each_producer(|id, state| {
+            found = found.take().or((id == stream).then_some(state))
+        })?;
+        Ok(found)
     }
 
     pub fn extents(&self) -> Result<Vec<Extent>, DecodeError> {
@@ -394,6 +406,7 @@ mod tests {
             tailed: if has(9) { TailState::Now } else { TailState::No },
             producers,
             cohorts,
+            undo: number.is_multiple_of(5).then(Box::default),
             annotations: number.is_multiple_of(3).then(|| {
                 let meta = has(1).then(|| format!(r#"{{"n":{number}}}"#).parse().unwrap());
                 Box::new(Annotations { meta, snapshot: has(2).then_some(Seq(number)) })
@@ -442,8 +455,8 @@ mod tests {
     fn a_released_block_has_the_same_rows() {
         let (mut rows, mut block) = (Vec::from_iter((0..1024).map(row)), Vec::new());
         for (key, head, extents) in &mut rows {
-            // No release that wrote such blocks had salts or annotations.
-            (head.salts, head.annotations) = Default::default();
+            // No release that wrote such blocks had salts, annotations or kept streams.
+            (head.salts, head.annotations, head.undo) = Default::default();
             let [mut state, mut listed] = [Vec::new(), Vec::new()];
             codec::encode(head, &mut state);
             codec::encode(extents, &mut listed);

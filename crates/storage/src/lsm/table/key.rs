@@ -7,7 +7,7 @@ use std::fmt;
 
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::ProducerId;
-use freshet_core::{NameHash, Seq, StreamId, StreamName, Timestamp};
+use freshet_core::{NameHash, NodeEpoch, Seq, StreamId, StreamName, Timestamp};
 
 /// What tells a stream's rows apart, in the order in which they sort.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,8 +22,17 @@ pub enum Part<'a> {
     /// A page of the extents that are too many for the table of the head. The fields are those of
     /// [`Self::Extents`]. The first such page begins a table, and the others may fill any number of tables.
     LaterExtents { after: Seq, latest: Timestamp },
+    /// A page of the extents of a [kept stream](freshet_core::stream::KeptStream) of the name. The other fields are
+    /// those of [`Self::Extents`], or zero in the stream's first page. They may fill any number of tables.
+    KeptExtents { stream: StreamId, after: Seq, latest: Timestamp },
     /// A producer that is not inline in the head, by its ID.
     Producer(&'a str),
+}
+
+impl Part<'_> {
+    pub(crate) fn first_kept_page(stream: StreamId) -> Self {
+        Self::KeptExtents { stream, after: Seq(0), latest: Timestamp(0) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +57,12 @@ impl<'a> RowKey<'a> {
             ("g", suffix) => {
                 bound(suffix).map(|(after, latest)| Part::LaterExtents { after, latest })
             }
+            ("k", suffix) => {
+                let (stream, rest) = suffix.split_at_checked(32)?;
+                let ((node, serial), (after, latest)) = (bound(stream)?, bound(rest)?);
+                let stream = StreamId { node: NodeEpoch(node.0), serial: serial.0 };
+                Some(Part::KeptExtents { stream, after, latest })
+            }
             ("p", id) => Some(Part::Producer(id)),
             _ => None,
         };
@@ -69,6 +84,9 @@ impl fmt::Display for RowKey<'_> {
             Part::Forks(page) => write!(f, "\0f{page:08x}"),
             Part::LaterExtents { after, latest } => {
                 write!(f, "\0g{:016x}{:016x}", after.0, latest.0)
+            }
+            Part::KeptExtents { stream: StreamId { node, serial }, after, latest } => {
+                write!(f, "\0k{:016x}{serial:016x}{:016x}{:016x}", node.0, after.0, latest.0)
             }
             Part::Producer(id) => write!(f, "\0p{id}"),
         }
@@ -122,6 +140,7 @@ mod tests {
             Part::Forks(9),
             Part::Forks(16),
             Part::LaterExtents { after: Seq(20), latest: Timestamp(7) },
+            Part::KeptExtents { stream: StreamId::default(), after: Seq(0), latest: Timestamp(0) },
             Part::Producer("\0"),
             Part::Producer("é"),
         ];

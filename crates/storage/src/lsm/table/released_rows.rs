@@ -24,8 +24,8 @@ pub(crate) fn upgrade_directory_block(block: Bytes) -> Result<Bytes, DecodeError
             Part::Head | Part::Forks(_) => {
                 RowState::put_head(&codec::decode(state)?, time, &mut parts)
             }
-            Part::Producer(_) => RowState::put_producer(&codec::decode(state)?, &mut parts),
-            Part::Extents { .. } | Part::LaterExtents { .. } => {}
+            Part::Producer(_) => RowState::put_producer(&codec::decode(state)?, &[], &mut parts),
+            Part::Extents { .. } | Part::LaterExtents { .. } | Part::KeptExtents { .. } => {}
         }
         let (state, extents): (_, Vec<Extent>) =
             (RowState::split(&parts)?, codec::decode(extents)?);

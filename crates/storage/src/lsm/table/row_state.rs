@@ -18,6 +18,7 @@ const HAS_ORIGIN: u64 = 8;
 const HAS_RARE_FIELDS: u64 = 16;
 const HAS_SALTS: u64 = 64;
 const HAS_ANNOTATIONS: u64 = 128;
+const HAS_UNDO: u64 = 256;
 
 /// It has no numbers if there is no state.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,6 +51,7 @@ impl<'a> RowState<'a> {
             tailed,
             salts,
             annotations,
+            undo,
         } = head;
         let (first_producer, other_producers) = producers.parts();
         let has_origin = !matches!(origin, Origin::Earlier);
@@ -66,6 +68,7 @@ impl<'a> RowState<'a> {
             (has_rare_fields, HAS_RARE_FIELDS),
             (!salts.is_empty(), HAS_SALTS),
             (annotations.is_some(), HAS_ANNOTATIONS),
+            (undo.is_some(), HAS_UNDO),
         ];
         put_with(out, |out| {
             put_number(flags.iter().map(|&(is_set, flag)| u64::from(is_set) * flag).sum(), out);
@@ -97,15 +100,24 @@ impl<'a> RowState<'a> {
             if let Some(annotations) = annotations {
                 codec::encode(annotations, out);
             }
+            if let Some(undo) = undo {
+                codec::encode(undo, out);
+            }
             if has_rare_fields {
                 codec::encode(&(writer_seq, other_producers, cohorts, fork_links, tailed), out);
             }
         });
     }
 
-    pub fn put_producer(producer: &ProducerState, out: &mut Vec<u8>) {
+    /// The `others` are the states that a producer of the same ID has in other stored streams of the name.
+    pub fn put_producer(
+        producer: &ProducerState,
+        others: &[(StreamId, ProducerState)],
+        out: &mut Vec<u8>,
+    ) {
         put_with(out, |out| codec::encode(producer, out));
-        out.extend([0, 0]);
+        out.push(0);
+        put_with(out, |out| others.iter().for_each(|other| codec::encode(other, out)));
     }
 
     /// Finds the parts that [`Self::put_head`] or [`Self::put_producer`] has written. No bytes are no state.
@@ -147,6 +159,7 @@ impl<'a> RowState<'a> {
         }
         let origin = if flags & HAS_ORIGIN == 0 { Origin::Earlier } else { rest.value()? };
         let annotations = if flags & HAS_ANNOTATIONS == 0 { None } else { Some(rest.value()?) };
+        let undo = if flags & HAS_UNDO == 0 { None } else { Some(rest.value()?) };
         let (writer_seq, other_producers, cohorts, fork_links, tailed) =
             if flags & HAS_RARE_FIELDS == 0 { Default::default() } else { codec::decode(rest.0)? };
         Ok(StreamHead {
@@ -167,10 +180,22 @@ impl<'a> RowState<'a> {
             tailed,
             salts,
             annotations,
+            undo,
         })
     }
 
-    pub fn producer(self) -> Result<ProducerState, DecodeError> {
-        codec::decode(self.numbers)
+    /// Gives the producer's state in the row's `own` stream, and then in each other.
+    pub fn for_each_producer(
+        self,
+        own: StreamId,
+        mut take: impl FnMut(StreamId, ProducerState),
+    ) -> Result<(), DecodeError> {
+        take(own, codec::decode(self.numbers)?);
+        let mut others = self.rest;
+        while !others.is_empty() {
+            let (stream, state) = codec::take(&mut others)?;
+            take(stream, state);
+        }
+        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterVersion, SupportedVersions};
 use freshet_core::stream::{ProducerId, ProducerState, StreamHead, TailState};
-use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, StreamId, Timestamp};
+use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, StreamId, StreamName, Timestamp};
 
 use super::directory::{DirectoryBlockWriter, NewRow};
 use super::filter::Filter;
@@ -110,7 +110,7 @@ struct OpenRow {
     key: Range<u32>,
     state: Range<u32>,
     whole_head: Range<u32>,
-    /// Only a head row and a row of later extents have any. They are cut into pages when the table is finished.
+    /// Only a head row and a row of later or kept extents have any. They are cut into pages when the table is finished.
     extents: Range<u32>,
     /// The extents that were [placed](TableWriter::place) later, and come before those.
     placed: Range<u32>,
@@ -197,17 +197,42 @@ impl TableWriter {
         row
     }
 
+    /// Adds the records since the last row as those of a [kept](Part::KeptExtents) stream of the name that was ended last.
+    /// They follow the extent `previous`, if there is one. Add such streams in the order of their IDs.
+    pub fn end_kept_extents(
+        &mut self,
+        name: &str,
+        stream: StreamId,
+        previous: Option<&Extent>,
+    ) -> usize {
+        let (after, latest) = previous.map(|it| (it.records.end, it.latest)).unwrap_or_default();
+        let row = self.add_row(
+            RowKey { name, part: Part::KeptExtents { stream, after, latest } },
+            stream,
+            0..0,
+        );
+        self.rows[row].extents = self.records.end_stream();
+        row
+    }
+
     /// Notes that something in the table is due to be dropped at this time.
     pub fn note_expiry(&mut self, at: Timestamp) {
         self.expires = self.expires.into_iter().chain([at]).min();
     }
 
-    /// Adds a producer of the stream that was ended last, in this table or the one before. Add them
-    /// in the order of their IDs.
-    pub fn add_producer(&mut self, stream: StreamRef, id: &ProducerId, producer: &ProducerState) {
-        let (key, hash) = stream.producer_key(id);
-        let state = self.add_state(|out| RowState::put_producer(producer, out));
-        self.add_row(key, stream.id, state);
+    /// Adds a producer of the name that was ended last, in this table or the one before, with its state in each of
+    /// the name's streams that has one. Add them in the order of their IDs.
+    pub fn add_producer(
+        &mut self,
+        name: &StreamName,
+        hash: NameHash,
+        id: &ProducerId,
+        states: &[(StreamId, ProducerState)],
+    ) {
+        let Some(((stream, first), others)) = states.split_first() else { return };
+        let (key, hash) = StreamRef { name, hash, id: *stream }.producer_key(id);
+        let state = self.add_state(|out| RowState::put_producer(first, others, out));
+        self.add_row(key, *stream, state);
         self.hashes.push(hash.0);
     }
 
@@ -273,11 +298,11 @@ impl TableWriter {
             for page in pages {
                 let last = &previous[previous.len() - 1];
                 let (after, latest) = (last.records.end, last.latest);
-                let name = RowKey::name_in(key);
-                let part = if name == key {
-                    Part::Extents { after, latest }
-                } else {
-                    Part::LaterExtents { after, latest }
+                let RowKey { name, part } = RowKey::parse(key).expect("it was written here");
+                let part = match part {
+                    Part::Head => Part::Extents { after, latest },
+                    Part::KeptExtents { .. } => Part::KeptExtents { stream, after, latest },
+                    _ => Part::LaterExtents { after, latest },
                 };
                 let key = &RowKey { name, part }.to_string();
                 packer

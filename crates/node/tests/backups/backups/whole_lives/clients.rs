@@ -10,14 +10,14 @@ use futures::future::join_all;
 use super::model::{KEEP_LAST, Model, ModelStream, SavedOffset};
 
 /// So few names that each is used again and again.
-const NAMES: usize = 24;
+pub const NAMES: usize = 24;
 
 #[derive(Default)]
 pub struct Clients {
     pub model: Model,
     saved: Vec<SavedOffset>,
     /// A name that has had forks may stay taken after its deletion.
-    sources: Vec<StreamName>,
+    pub sources: Vec<StreamName>,
     appends: u64,
 }
 
@@ -55,7 +55,7 @@ impl Clients {
         })
     }
 
-    fn body(&self) -> String {
+    pub fn body(&self) -> String {
         format!("record {}", self.appends)
     }
 
@@ -76,7 +76,7 @@ impl Clients {
         self.saved.push(SavedOffset { stream: self.model.streams[&name].clone(), name, offset });
     }
 
-    async fn create(&mut self, node: &Node, name: StreamName, has_retention: bool) {
+    pub async fn create(&mut self, node: &Node, name: StreamName, has_retention: bool) {
         let retention = Retention::from_secs(1).unwrap().keeping_last(KEEP_LAST as u32);
         let settings =
             Settings { retention: has_retention.then_some(retention), ..Settings::default() };
@@ -90,6 +90,7 @@ impl Clients {
         let Some(&(last, _)) = stream.kept().get(below(node, 2)) else { return };
         stream.surely_first = stream.kept()[0].0;
         stream.records = stream.before(last + 1).to_vec();
+        stream.keys.clear();
         self.sources.push(source.clone());
         let outcome =
             node.fork(name.clone(), Fork { offset: Some(last + 1), ..Fork::of(source) }).await;
@@ -123,6 +124,7 @@ impl Clients {
     async fn erase(&mut self, node: &Node, name: StreamName) {
         let erased = self.model.streams[&name].id();
         self.model.streams.retain(|_, stream| !stream.family.contains(&erased));
+        self.model.kept.retain(|(own, _)| *own != name);
         node.streams(freshet_admission::Tenant::DEFAULT).erase(name, &|_| true).await.unwrap();
     }
 }

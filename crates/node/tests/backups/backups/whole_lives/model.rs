@@ -19,12 +19,16 @@ pub struct ModelStream {
     /// A fork may lack the records before this one, which may have expired in its source.
     pub surely_first: Seq,
     pub has_retention: bool,
+    /// The keys that have been used in it, each with its record's number.
+    pub keys: Vec<(String, Seq)>,
 }
 
 /// A restore goes back to the model of its backup's time.
 #[derive(Clone, Default)]
 pub struct Model {
     pub streams: BTreeMap<StreamName, ModelStream>,
+    /// The deleted streams that can be brought back, oldest first.
+    pub kept: Vec<(StreamName, ModelStream)>,
     /// The offsets that were given out in this history.
     pub own_offsets: Vec<Offset>,
 }

@@ -40,21 +40,27 @@ impl PackSurvey {
         most_unpacked: usize,
     ) -> Result<Self, ReadError> {
         let (mut survey, mut packed) = (Self::default(), Vec::new());
-        while let Some(ScannedStream { head, whole_head, .. }) = scan.next().await? {
-            if matches!(head.origin, Origin::Deleted { .. }) {
+        let mut next_kept = None;
+        while let Some(stream) =
+            if next_kept.is_some() { next_kept.take() } else { scan.next().await? }
+        {
+            let is_tombstone = matches!(stream.head.origin, Origin::Deleted { .. });
+            if is_tombstone && stream.head.undo.is_none() {
                 continue;
             }
-            let (kept, mut shape) = (head.kept(), StreamShape::default());
-            while let Some(page) = scan.next_extents().await? {
-                let own = page.sources.into_iter().filter(|_| !page.is_superseded);
+            let (kept, mut shape) = (stream.head.kept(), StreamShape::default());
+            while let Some(page) = scan.next_own_extents().await? {
+                let own = page.sources.into_iter().filter(|_| !page.is_superseded && !is_tombstone);
                 for extent in own.map(|it| it.extent).filter(|it| kept.has_any(&it.records)) {
                     shape.add(&extent);
                     packed.extend(extent.pack.is_some().then_some(extent));
                 }
             }
+            next_kept = scan.next_kept(&stream)?;
             if packed.is_empty() {
                 continue;
             }
+            let ScannedStream { head, whole_head, .. } = stream;
             let joins = survey.to_unpack.len() < most_unpacked && judge.should_join(&head, &shape);
             let outlook = judge.outlook(&head, whole_head.as_ref());
             for extent in packed.drain(..) {

@@ -1,0 +1,105 @@
+//! `freshet ls --deleted` and `freshet undelete`: the deleted streams that can be brought back.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use freshet_client::{Client, DeletedStream, Error, StreamName, Timestamp, UndeletedPage};
+use futures::{Stream, TryStreamExt, stream};
+use serde_json::json;
+
+use super::connection::ConnectionFlags;
+use super::failure::{CommandFailure, FailureCode};
+use super::output::{OutputFormat, count, progress, time};
+use super::read::since;
+
+/// Each call brings back a page of up to 1,000 streams.
+const PARALLEL_CALLS: usize = 8;
+
+#[derive(Args)]
+pub struct UndeleteFlags {
+    /// The beginning of the names, such as orders/
+    prefix: String,
+    /// Undo the deletions at this time or later, such as 2030-01-31T12:00:00Z, or 15m for that long ago. Of several under one name, the first is undone
+    #[arg(long, value_name = "WHEN", value_parser = since)]
+    since: Timestamp,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    connection: ConnectionFlags,
+}
+
+pub fn deleted_pages(
+    client: &Client,
+    prefix: &str,
+    after: Option<StreamName>,
+    since: Timestamp,
+) -> impl Stream<Item = Result<Vec<DeletedStream>, Error>> {
+    stream::try_unfold(Some(after), move |after| async move {
+        let Some(after) = after else { return Ok(None) };
+        let page = client.deleted(prefix, after, since).await?;
+        Ok(Some((page.streams, page.next_after.map(Some))))
+    })
+}
+
+pub fn print_deleted(stream: &DeletedStream, format: OutputFormat) -> Result<()> {
+    let DeletedStream { name, id, deleted_ms, kept_until_ms, by, first, next, in_use } = stream;
+    let json = json!({
+        "stream": name,
+        "id": id,
+        "deleted_ms": deleted_ms,
+        "kept_until_ms": kept_until_ms,
+        "by": by,
+        "first": first,
+        "next": next,
+        "in_use": in_use,
+    });
+    let by = by.as_deref().unwrap_or("-").escape_debug().to_string();
+    let note = if *in_use { "  (the name is in use again)" } else { "" };
+    format.print(
+        json,
+        format_args!("{}  {by:16}  {:>10}  {name}{note}", time(*deleted_ms), *next - *first),
+    )
+}
+
+pub async fn undelete(
+    UndeleteFlags { prefix, since, format, connection }: UndeleteFlags,
+) -> Result<()> {
+    let client = connection.open().await?;
+    // The bar grows while the listing goes on.
+    let bar = progress("{wide_bar} {human_pos} of {human_len} streams", Some(0));
+    let undo = async |mut streams: Vec<DeletedStream>| {
+        streams.dedup_by(|later, first| later.name == first.name);
+        bar.inc_length(streams.len() as u64);
+        let deletions = Vec::from_iter(streams.iter().map(DeletedStream::deletion));
+        let page = client.undelete(&prefix, &deletions).await?;
+        bar.inc(streams.len() as u64);
+        Ok(page)
+    };
+    let pages =
+        deleted_pages(&client, &prefix, None, since).map_ok(undo).try_buffered(PARALLEL_CALLS);
+    let (mut pages, mut all) = (std::pin::pin!(pages), UndeletedPage::default());
+    while let Some(page) = match pages.try_next().await.map_err(CommandFailure::from) {
+        Err(failure) if bar.length() > Some(0) => {
+            Err(failure.after_a_change()).context("some streams may be back; run this again")?
+        }
+        page => page?,
+    } {
+        all.undeleted += page.undeleted;
+        all.in_use.extend(page.in_use);
+        all.gone.extend(page.gone);
+    }
+    bar.finish_and_clear();
+    let mut lines = vec![format!("brought back {}", count(all.undeleted, "stream"))];
+    lines.extend(
+        all.in_use
+            .iter()
+            .map(|name| format!("{name} is in use again, so both streams are left alone")),
+    );
+    lines.extend(all.gone.iter().map(|name| format!("{name} is no longer kept")));
+    format.print(json!(all), lines.join("\n"))?;
+    if all.in_use.is_empty() {
+        return Ok(());
+    }
+    let advice =
+        "delete the newer streams of those names if you want the older ones, and run this again";
+    Err(FailureCode::Conflict.because(advice).into())
+}

@@ -1,0 +1,34 @@
+//! Deleted streams that can be brought back, in a shard with damage.
+
+use std::time::Duration;
+
+use freshet_rig::undo::{delete_and_keep, list_deleted, undelete};
+
+use super::{Block, Scene};
+
+#[tokio::test(start_paused = true)]
+async fn compactions_beside_a_damaged_run_spare_a_kept_stream() {
+    let (scene, middle) = Scene::with_three_runs().await;
+    let scene = scene.damage(&middle, Block::FirstRow).await;
+    scene.delete(2).await;
+    delete_and_keep(&scene.node, &scene.names[1]).await;
+    scene.rig.until("a compaction", async || !scene.is_stored("old-2").await).await;
+    assert!(scene.is_stored("old-1").await && scene.is_stored("new-1").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_keeps_a_stream_that_has_come_back_and_ends_the_undo_of_the_others() {
+    let scene = Scene::new(|config| config.reclaim_within = Duration::from_secs(3600)).await;
+    scene.add_three_runs().await;
+    for name in &scene.names[..2] {
+        delete_and_keep(&scene.node, name).await;
+    }
+    let deleted = list_deleted(&scene.node).await;
+    assert_eq!(undelete(&scene.node, &deleted[0]).await.undeleted, 1);
+    let undeletion = scene.newest_table().await;
+    scene.add_run(&[0], "later").await;
+    let scene = scene.damage(&undeletion, Block::FirstRow).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.history(0).await, ["old-0", "middle-0", "new-0", "later-0"]);
+    assert_eq!(undelete(&scene.node, &deleted[1]).await.gone, [scene.names[1].clone()]);
+}
