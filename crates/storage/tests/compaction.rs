@@ -13,6 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_core::cluster::{Ownership, Shard};
+use freshet_core::feed::Watermark;
 use freshet_core::stream::{Change, Creation, Entry, Expiry, Settings, Write};
 use freshet_core::{
     BatchNo, Bodies, HashRange, HashSeed, LogicalTime, NodeEpoch, Seq, Span, StreamEpoch, StreamId,
@@ -219,6 +220,17 @@ impl Fixture {
             assert_eq!(head.next, Seq(2));
         }
     }
+}
+
+#[tokio::test]
+async fn a_feed_finds_an_annotation_whose_owner_had_a_slower_clock_than_the_last() {
+    let mut shard = Fixture::empty();
+    let change = Change::Annotate { annotations: Default::default(), at: Timestamp(100) };
+    shard.checkpoint(vec![Entry::new(name(0), StreamId::default(), change)]).await;
+    let has_changed_since =
+        |epoch| shard.manifest.has_changed_since(Watermark { epoch, time: Timestamp(200) });
+    assert!(has_changed_since(StreamEpoch(0)));
+    assert!(!has_changed_since(StreamEpoch(1)));
 }
 
 #[tokio::test]
