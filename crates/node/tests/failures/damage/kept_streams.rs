@@ -18,7 +18,11 @@ async fn compactions_beside_a_damaged_run_spare_a_kept_stream() {
 
 #[tokio::test(start_paused = true)]
 async fn a_salvage_keeps_a_stream_that_has_come_back_and_ends_the_undo_of_the_others() {
-    let scene = Scene::new(|config| config.reclaim_within = Duration::from_secs(3600)).await;
+    // No compaction may take the run that is to be damaged.
+    let scene = Scene::new(|config| {
+        (config.reclaim_within, config.tuning.compaction_fan_in) = (Duration::from_secs(3600), 20);
+    })
+    .await;
     scene.add_three_runs().await;
     for name in &scene.names[..2] {
         delete_and_keep(&scene.node, name).await;
