@@ -25,7 +25,7 @@ so a difference must not pass in silence. It leaves out the conditions, since a 
 ## Expiry
 
 A compaction leaves out a key's row after 25 hours, less what steps of the clock have skipped. The owner never judges a key's age. So the promise is one-sided, and no clock takes part in a decision.
-A shard that is never compacted again keeps its last keys, which cost about 60 bytes each.
+A shard that is never compacted again keeps its last keys, which cost an estimated 60 bytes each.
 
 ## What the other users of producers needed
 
