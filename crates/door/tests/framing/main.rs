@@ -1,5 +1,6 @@
 //! The framing by itself: in memory, and behind a plain socket on the loopback interface.
 
+mod aside;
 mod clients;
 mod floods;
 mod http1;
