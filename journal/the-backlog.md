@@ -30,6 +30,9 @@ So there is no refusal that it survives. Node's `fetch` speaks HTTP/1.1, so a pr
 A head cannot overtake another on its connection, because of HPACK. So a new read waits behind that connection's appends, as it did in 0.3.0. But pings, window updates, resets and the bodies of open requests pass.
 The frames' headers also show the cancellations, and so [a storm](the-door.md#storms-of-retries), seconds before they would be decoded.
 
+**A trial found that a cancelled request still ran,** since its reset waited behind it. With `Freshet-Create` it brought back 52 of 100 streams that had been erased since. The framing now notes each reset as it sets it aside, and drops that request.
+A socket that is left unread shows no resets. So after a second of that, its changes are refused unless being late does them no harm, much as after a pause. A producer's first append can then still reach a later stream of its name.
+
 ## The dip at one and a half times the capacity
 
 [The queue](one-queue.md#measurements) stored 41,000 to 45,000 appends a second when it was offered 90,000, and more when it was offered 240,000. We had blamed the refusals, but the first backlog had none, and stored only 24,000 to 43,000.

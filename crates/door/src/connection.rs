@@ -50,6 +50,8 @@ pub(crate) struct DoorConnection {
     pub is_refused: bool,
     /// `None` unless some of its requests wait in a backlog, or have just left it.
     pub backlog: Option<Box<BacklogShare>>,
+    /// Until then, it may bring cancellations that were sent long ago.
+    pub stale_until: Instant,
     pub is_touched: bool,
     pub has_spoken: bool,
     pub has_written: bool,

@@ -45,6 +45,10 @@ pub const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(5);
 /// append that overtakes its predecessor by so little waits for that at its owner.
 pub const BACKLOG_SKEW: Duration = Duration::from_millis(100);
 
+/// Once a backlog has left a socket unread for so long, a client may have cancelled a request there, and gone on to delete
+/// its stream. The doubt outlasts the socket's turn by as long, in which the rest of its bytes come.
+pub const CANCELLATIONS_UNSEEN_AFTER: Duration = Duration::from_secs(1);
+
 // Storms of retries.
 
 /// The time over which a tenant's cancellations are compared with its requests.

@@ -386,7 +386,10 @@ impl Application for ClientDoor {
                     self.work.open_reader(door, request, read);
                 }
             }
-            route if handler::has_room(door, tenant) => {
+            mut route if handler::has_room(door, tenant) => {
+                if !envelope.is_read && route.is_ok() && door.may_be_abandoned(request) {
+                    route = Err(Refusal::Unavailable.into());
+                }
                 handler::hand_over(door, request, head, tenant, |context, upload| {
                     ClientRouter::handle(router.clone(), context, envelope, route, head, upload)
                 });

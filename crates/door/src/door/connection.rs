@@ -93,6 +93,7 @@ impl Door {
             behind_since: None,
             is_refused: false,
             backlog: None,
+            stale_until: Instant::default(),
             is_touched: false,
             has_spoken: false,
             has_written: false,

@@ -392,7 +392,7 @@ impl Framer {
     }
 
     fn sort(&mut self, bytes: &[u8], due: &mut Vec<u8>) {
-        if let (Some(aside), Protocol::Http2(http2)) = (&mut self.aside, &self.protocol) {
+        if let (Some(aside), Protocol::Http2(http2)) = (&mut self.aside, &mut self.protocol) {
             self.failure = self.failure.or(aside.sort(bytes, http2, due).err());
         }
     }

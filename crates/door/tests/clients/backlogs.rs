@@ -110,6 +110,26 @@ async fn the_open_requests_of_a_connection_go_on_while_its_later_ones_wait() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_is_cancelled_while_it_waits_is_dropped_or_known_to_be_in_doubt() {
+    for (connections, has_doubt) in [(1 << 30, false), (1 << 18, true)] {
+        let rig = Rig::new(ClientMemory { connections, ..PLENTY });
+        let (client, mut responses) = (rig.http2(65_535).await, Vec::new());
+        for number in 0..1000 {
+            responses.push(queue(&client, number, 1000).await);
+        }
+        sleep(SECOND).await;
+        let mut numbers = 0..;
+        responses.retain(|_| numbers.next().unwrap() % 10 != 0);
+        sleep(3 * SECOND).await;
+        assert_all_answered(&rig, responses).await;
+        let seen = rig.seen.lock();
+        let mut cancelled = seen.numbers.iter().filter(|&number| number % 10 == 0);
+        assert!(cancelled.all(|number| seen.doubtful.contains(number)));
+        assert_eq!(!seen.doubtful.is_empty(), has_doubt);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_waiting_connections_pings_are_answered_and_an_endless_head_ends_it() {
     let rig = Rig::new(PLENTY);
     let post = |stream| format!("\0\0\x0b\x01\x05\0\0\0{stream}\x44\x07/queued").into_bytes();

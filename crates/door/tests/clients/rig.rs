@@ -46,6 +46,8 @@ pub struct Seen {
     /// How many more requests to `/queued` it takes, and the numbers in the bodies that it has got.
     pub room: usize,
     pub numbers: Vec<usize>,
+    /// Those of the numbers whose clients might have given up unseen.
+    pub doubtful: Vec<usize>,
     behind_for: Option<RequestId>,
 }
 
@@ -108,7 +110,9 @@ impl Application for TestApplication {
         let mut seen = self.0.lock();
         (seen.bodies, seen.room) = (seen.bodies + 1, seen.room.saturating_sub(1));
         let text = body.iter().flat_map(|it| str::from_utf8(&it.bytes));
-        seen.numbers.extend(text.flat_map(str::parse::<usize>));
+        let number = text.flat_map(str::parse::<usize>).next();
+        seen.numbers.extend(number);
+        seen.doubtful.extend(number.filter(|_| door.may_be_abandoned(request)));
         door.respond(request, &ResponseHead::new(status_for(&body)), &[]);
     }
 

@@ -73,7 +73,7 @@ struct Read {
     stops_setting_aside: bool,
 }
 
-/// Also returns all that the server has written.
+/// Leaves out the streams that have been reset, since less may have come of those. Also returns all that the server has written.
 fn decode(mut sent: &[u8], reads: &[Read]) -> (Streams, Vec<u8>) {
     let (mut framer, mut workspace) = (Framer::new(Limits::default(), None), Workspace::default());
     let last =
@@ -105,6 +105,7 @@ fn decode(mut sent: &[u8], reads: &[Read]) -> (Streams, Vec<u8>) {
             }
         }
     }
+    streams.retain(|_, (.., is_reset)| !*is_reset);
     let mut written = Vec::new();
     framer.write_to(&mut written).unwrap();
     (streams, written)

@@ -10,7 +10,7 @@ use super::port_queue::ADMITTED_BODY_BYTES;
 use super::request::{NewRequest, OpenRequest, ReadyChange, RequestWork};
 use super::table::RequestTable;
 use crate::error::ApiError;
-use crate::held::PauseCheck;
+use crate::held::{PauseCheck, is_unsafe_when_late};
 use crate::streams::ChangeRequest;
 
 /// The memory that a change is charged besides its name and its records: its entries here, in the queue and in the relay.
@@ -117,6 +117,7 @@ fn make_call(table: &mut RequestTable, index: usize, body: &Body<'_>) -> Result<
 /// The call of a change whose turn has come, unless its wait has outlasted its token or a pause of the node.
 pub(super) fn begin_change(
     table: &mut RequestTable,
+    door: &Door,
     index: usize,
     pauses: &mut PauseCheck,
 ) -> Result<UnsentCall, ApiError> {
@@ -126,6 +127,12 @@ pub(super) fn begin_change(
     let (op, terms) = call.expect("only a producer's append begins twice");
     request.envelope.access.check_unexpired()?;
     pauses.refuse_if_held(&table.node, request.envelope.behind_since, &op, &terms)?;
+    // Such a change could bring a deleted stream back, or reach a later stream of its name. A producer's counter guards
+    // its plain appends, which a refusal would lose.
+    let is_unguarded = request.counter.is_none() && terms.last_deletion.is_none();
+    if (is_unguarded || is_unsafe_when_late(&op, &terms)) && door.may_be_abandoned(request.id) {
+        return Err(Refusal::Unavailable.into());
+    }
     // The relay charges the records from here on.
     if change.body_bytes > CHANGE_BYTES {
         change.memory.resize(CHANGE_BYTES);

@@ -66,7 +66,7 @@ pub(super) fn begin_requests(
         request.queued.leave();
         let call = match request.work {
             RequestWork::Read(_) => Ok(readers::begin_read(table, index)),
-            _ => changes::begin_change(table, index, &mut pauses),
+            _ => changes::begin_change(table, door, index, &mut pauses),
         };
         match call {
             Ok(call) => {

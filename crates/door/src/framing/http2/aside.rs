@@ -6,6 +6,8 @@
 //! |---|---|
 //! | Those that open requests need: pings, settings, window updates, resets, and the bodies of earlier requests | At once |
 //! | All others | In their order, a *piece* of whole frames at a time. HPACK allows no head to overtake another. |
+//!
+//! A request whose reset has come by the time of its turn is dropped. Its client may have deleted its stream since.
 
 use std::collections::VecDeque;
 
@@ -87,7 +89,7 @@ impl SetAside {
     pub fn sort(
         &mut self,
         bytes: &[u8],
-        http2: &Http2,
+        http2: &mut Http2,
         due: &mut Vec<u8>,
     ) -> Result<(), &'static str> {
         let mut unfinished = std::mem::take(&mut self.unfinished);
@@ -98,6 +100,9 @@ impl SetAside {
         }
         let (all_bytes, mut piece) = (rest.len(), Vec::new());
         while let Some((header, frames)) = next_frames(&mut rest)? {
+            if header.kind == frame::RST_STREAM {
+                http2.note_early_reset(header.stream);
+            }
             if self.may_overtake(header, http2) {
                 due.extend_from_slice(frames);
                 continue;
@@ -133,12 +138,20 @@ impl SetAside {
             frame::SETTINGS => true,
             // The answer to a dismissal's ping says that no request comes after it.
             frame::PING => !header.has(flag::ACK),
-            frame::WINDOW_UPDATE => has_begun,
-            frame::RST_STREAM => {
-                has_begun && http2.streams.get(&header.stream).is_none_or(|it| it.upload.is_none())
-            }
+            frame::WINDOW_UPDATE | frame::RST_STREAM => has_begun,
             frame::DATA => header.stream <= self.last_earlier,
             _ => false,
+        }
+    }
+}
+
+impl Http2 {
+    fn note_early_reset(&mut self, id: u32) {
+        if id > self.last_stream {
+            self.reset_early.insert(id);
+        } else {
+            // The rest of its body may have been set aside, and is then no fault.
+            self.last_reset = self.last_reset.max(id);
         }
     }
 }

@@ -15,7 +15,7 @@ mod aside;
 mod frame;
 mod request;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 pub use aside::{AsideNews, SetAside};
@@ -70,6 +70,8 @@ pub struct Http2 {
     /// The highest stream that the server has reset or ignored. Frames for a closed stream up to this
     /// one may have been under way, and are no fault.
     last_reset: u32,
+    /// The streams whose resets have been [set aside](aside) behind their heads.
+    reset_early: BTreeSet<u32>,
     /// Received bytes for which the connection's window has not been widened yet.
     received_bytes: u32,
     send_window: i64,
@@ -188,6 +190,7 @@ impl Http2 {
             streams: HashMap::default(),
             last_stream: 0,
             last_reset: 0,
+            reset_early: BTreeSet::new(),
             received_bytes: 0,
             send_window: frame::FIRST_WINDOW.into(),
             first_send_window: frame::FIRST_WINDOW.into(),
@@ -242,6 +245,7 @@ impl Http2 {
             + block
             + self.decoder.held_bytes()
             + self.encoder.held_bytes()
+            + self.reset_early.len() * 3 * size_of::<u32>()
             + self.streams.capacity() * (size_of::<(u32, Http2Stream)>() + size_of::<RequestBody>())
             + (self.ready.capacity() + self.unblocked.capacity()) * size_of::<u32>()
     }
@@ -395,6 +399,10 @@ impl Http2 {
             return self.on_trailers(id, is_last && builder.are_trailers(), output);
         }
         self.last_stream = id;
+        if !self.reset_early.is_empty() && self.reset_early.remove(&id) {
+            self.last_reset = id;
+            return Ok(None);
+        }
         let refusal = match builder.finish() {
             _ if self.streams.len() >= self.limits.open_requests as usize => {
                 ErrorCode::RefusedStream
@@ -594,6 +602,7 @@ impl Http2 {
             }
             frame::RST_STREAM => {
                 self.cancellations = self.cancellations.saturating_add(1);
+                self.reset_early.remove(&id);
                 return Ok(self.remove(id));
             }
             frame::SETTINGS if !header.has(flag::ACK) => self.on_settings(payload, output)?,
