@@ -31,6 +31,7 @@ A head cannot overtake another on its connection, because of HPACK. So a new rea
 The frames' headers also show the cancellations, and so [a storm](the-door.md#storms-of-retries), seconds before they would be decoded.
 
 **A trial found that a cancelled request still ran,** since its reset waited behind it. With `Freshet-Create` it brought back 52 of 100 streams that had been erased since. The framing now notes each reset as it sets it aside, and drops that request.
+A proxy need not pass a cancellation on, so whatever could create or delete a stream is also refused after a wait of 8 s.
 A socket that is left unread shows no resets. So after a second of that, its changes are refused unless being late does them no harm, much as after a pause. A producer's first append can then still reach a later stream of its name.
 
 ## The dip at one and a half times the capacity

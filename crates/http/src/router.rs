@@ -28,7 +28,7 @@ use crate::subscriptions::{
     SubscriptionRequest, SubscriptionService, WebhookTargets, take_over_forever,
 };
 use crate::tenancy::Account;
-use crate::timing::PREFLIGHT_MAX_AGE_S;
+use crate::timing::{MAY_HAVE_GIVEN_UP_AFTER, PREFLIGHT_MAX_AGE_S};
 use crate::turn::{COST_PER_TURN, NewRequest, PortQueue, QueuedCount, TurnWork};
 use crate::{AllowedHosts, AllowedOrigins, Port, batch, cluster_id, openapi, streams, tenancy};
 
@@ -481,7 +481,10 @@ impl ClientRouter {
             }
             // A proxy need not pass on that its client has hung up, and a late deletion could hit a later stream.
             let may_be_late = || match deletes || matches!(route, Ok(ParsedRequest::Erasure(_))) {
-                true => node.may_have_held_briefly(context.behind_since()),
+                true => {
+                    node.host().now() - envelope.received_at >= MAY_HAVE_GIVEN_UP_AFTER
+                        || node.may_have_held_briefly(context.behind_since())
+                }
                 false => node.may_have_held(context.behind_since()),
             };
             if !is_read && route.is_ok() && may_be_late() {

@@ -2,6 +2,8 @@
 //!
 //! After a short pause the node refuses only what could undo a later deletion or creation, since a stock producer
 //! drops its records at one 503. A request that names its stream's last deletion can do neither.
+//!
+//! The same goes for a request that has waited for [`MAY_HAVE_GIVEN_UP_AFTER`] in an overloaded node.
 
 use freshet_core::stream::{Op, Refusal, Terms};
 use freshet_host::Instant;
@@ -9,6 +11,7 @@ use freshet_node::Node;
 
 use crate::error::ApiError;
 use crate::handler::RequestContext;
+use crate::timing::MAY_HAVE_GIVEN_UP_AFTER;
 
 /// Whether the op may create or delete a stream, whatever has become of its name since the op was sent.
 pub fn is_unsafe_when_late(op: &Op, terms: &Terms) -> bool {
@@ -29,9 +32,10 @@ pub fn is_unsafe_when_late(op: &Op, terms: &Terms) -> bool {
     creates_or_deletes && terms.last_deletion.is_none()
 }
 
-/// Fails if the request may have waited out any pause that the node has noticed. Call it once the body has arrived.
+/// Fails if the request may have waited out any pause that the node has noticed, or a long backlog. Call it once the body has arrived.
 pub fn refuse_if_held(node: &Node, context: &RequestContext) -> Result<(), ApiError> {
-    match node.may_have_held_briefly(context.behind_since()) {
+    let is_late = context.undecoded_for() >= MAY_HAVE_GIVEN_UP_AFTER;
+    match is_late || node.may_have_held_briefly(context.behind_since()) {
         true => Err(Refusal::Unavailable.into()),
         false => Ok(()),
     }

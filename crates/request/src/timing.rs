@@ -105,6 +105,10 @@ pub const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 
 // The queue.
 
+/// After a wait of this length in the node, for whatever cause, a client may have given up without a sign. A proxy need
+/// not pass on that it has hung up. A call may wait about as long for its owner.
+pub const MAY_HAVE_GIVEN_UP_AFTER: Duration = Patience::Waits.longest_wait();
+
 /// How long a request may wait for room in its owner's window. The relay then needs the rest of the 10 s within which a
 /// request is promised an answer.
 pub const OWNER_WINDOW_WAIT: Duration = Patience::Waits.longest_wait();

@@ -12,6 +12,7 @@ use super::table::RequestTable;
 use crate::error::ApiError;
 use crate::held::{PauseCheck, is_unsafe_when_late};
 use crate::streams::ChangeRequest;
+use crate::timing::MAY_HAVE_GIVEN_UP_AFTER;
 
 /// The memory that a change is charged besides its name and its records: its entries here, in the queue and in the relay.
 const CHANGE_BYTES: usize = size_of::<OpenRequest>() + 256;
@@ -130,7 +131,11 @@ pub(super) fn begin_change(
     // Such a change could bring a deleted stream back, or reach a later stream of its name. A producer's counter guards
     // its plain appends, which a refusal would lose.
     let is_unguarded = request.counter.is_none() && terms.last_deletion.is_none();
-    if (is_unguarded || is_unsafe_when_late(&op, &terms)) && door.may_be_abandoned(request.id) {
+    let is_unsafe = is_unsafe_when_late(&op, &terms);
+    // The time that a large body has taken to come was the client's own.
+    let is_late = door.now() - request.envelope.received_at >= MAY_HAVE_GIVEN_UP_AFTER
+        && change.body_bytes <= ADMITTED_BODY_BYTES;
+    if is_unsafe && is_late || (is_unsafe || is_unguarded) && door.may_be_abandoned(request.id) {
         return Err(Refusal::Unavailable.into());
     }
     // The relay charges the records from here on.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_http::MemoryPort;
 use freshet_node::NodeConfig;
 use freshet_rig::{Rig, create, name, read_all};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use hyper::client::conn::http2::handshake;
 use hyper::{Request, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -75,4 +76,32 @@ async fn appends_beyond_the_queues_memory_wait_on_http1_connections() {
         join_all((0..COUNT).map(async |it| send_to(port, append(it, 40_000)).await.status())).await
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_long_wait_only_what_could_create_or_delete_a_stream_is_refused() {
+    for (wait_s, expected) in [(7, [200, 200, 204]), (9, [200, 503, 503])] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        join_all((0..3).map(async |stream| create(node, &name(stream)).await)).await;
+        let (port, pool) =
+            (MemoryPort::open(node.clone(), 1, u32::MAX), &node.admission().requests);
+        let hoard = pool.charge(Tenant::DEFAULT, pool.memory().limit());
+        let (client, server) = tokio::io::duplex(1 << 20);
+        drop(port.connect(server).await);
+        let (mut sender, driver) =
+            handshake(TokioExecutor::new(), TokioIo::new(client)).await.unwrap();
+        tokio::spawn(driver);
+        let mut creating = append(IN_FLIGHT, 1);
+        creating.headers_mut().insert("freshet-create", "true".parse().unwrap());
+        let deletion = Request::delete(format!("http://node/v1/stream/{}", name(2)));
+        let requests = [append(0, 1), creating, deletion.body(String::new()).unwrap()];
+        let release = async {
+            rig.host.sleep(Duration::from_secs(wait_s)).await;
+            drop(hoard);
+        };
+        let (responses, ()) =
+            join(join_all(requests.map(|it| sender.send_request(it))), release).await;
+        assert_eq!(Vec::from_iter(responses.into_iter().map(|it| it.unwrap().status())), expected);
+    }
 }

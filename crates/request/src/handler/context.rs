@@ -176,6 +176,11 @@ impl RequestContext {
         self.arrival.behind_since
     }
 
+    /// For how long the request lay in the node before it was decoded.
+    pub fn undecoded_for(&self) -> std::time::Duration {
+        self.requester.arrived.map(|at| at - self.arrival.received_at).unwrap_or_default()
+    }
+
     /// The requester for the calls of a request that has waited so long for CPU. Most of a long wait does not count
     /// towards their deadline, since a refusal would only put the retry at the end of the queue.
     pub fn requester_after_cpu_wait(&self, waited: Duration) -> Requester {

@@ -145,17 +145,6 @@ impl SetAside {
     }
 }
 
-impl Http2 {
-    fn note_early_reset(&mut self, id: u32) {
-        if id > self.last_stream {
-            self.reset_early.insert(id);
-        } else {
-            // The rest of its body may have been set aside, and is then no fault.
-            self.last_reset = self.last_reset.max(id);
-        }
-    }
-}
-
 /// Takes one frame, or all frames of one head, if they have come whole. The header is that of the first.
 fn next_frames<'a>(rest: &mut &'a [u8]) -> Result<Option<(Header, &'a [u8])>, &'static str> {
     let Some(first) = Header::parse(rest) else { return Ok(None) };

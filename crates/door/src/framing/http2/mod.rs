@@ -677,6 +677,16 @@ impl Http2 {
         Ok(None)
     }
 
+    /// Notes a reset that has come while requests are [set aside](aside).
+    fn note_early_reset(&mut self, id: u32) {
+        if id > self.last_stream {
+            self.reset_early.insert(id);
+        } else {
+            // The rest of its body may have been set aside, and is then no fault.
+            self.last_reset = self.last_reset.max(id);
+        }
+    }
+
     /// Whether the client has not begun this stream. It can begin none with an even number.
     fn is_idle(&self, id: u32) -> bool {
         id > self.last_stream || id.is_multiple_of(2)
