@@ -59,7 +59,7 @@ impl WalWindow {
         self.carry_batches = batches;
     }
 
-    /// Sets whether objects take [third copies](Self::third_copy) from now on.
+    /// Sets whether objects take third copies from now on.
     pub fn give_third_copies(&mut self, gives: bool) {
         self.gives_third_copies = gives;
     }
