@@ -59,3 +59,36 @@ A trim that a retention makes has no time of its own, so a scan cannot find it. 
 
 At first a view's p99 was 186 ms, and 43 ms if no append had metadata. An inspection waited for a change of metadata that was not durable yet, and a busy chat sends its next append just as the last is hinted.
 The owner now keeps the metadata from before each batch that has changed it, and shows the durable one at once.
+
+[Benchmarks](../docs/benchmarks.md#views) has the figures. A kill ended only the dead node's third of the responses. Their views were back in 3 to 7 s, and no other view was listed again.
+
+**Idle views cost more CPU than the target of 0.2 core.** The guess was that each of 20,000 keep-alives a second woke all layers of its response, whose memory is cold by then. So the outermost layer now sends them alone. That saves about a fifth:
+
+| Cores for 100,000 idle views, in each run | Before | After |
+|---|---|---|
+| With tokens | 0.38, 0.43, 0.39 | 0.32, 0.05, 0.36, 0.31 |
+| Without | 0.05, 0.07 | 0.26 |
+
+The three low figures are unexplained, and should not be relied on. All runs shared their cores with other work. A profile on a quiet machine is the next step.
+
+## What the checks can find
+
+Each of these faults was put in, and 40 seeds of the simulation's `views` suite were run:
+
+| Fault | Seeds that failed |
+|---|---|
+| A new link is not sent the stems | 40 |
+| Marks are dropped after the read instead of before it | 38 |
+| A deletion does not list the view again | 34 |
+| A scan gives no hints | 3 |
+| An annotation does not count for where an epoch's times begin | None of 240, so it has a test of its own in `storage` |
+| A view is listed without waiting for the older polls | None. **No test covers that wait.** A link keeps its order, so the stem nearly always arrives before the listing. |
+
+Seed 33 found that the polls for hints held memory while they waited, which starved a very small node. They now hold none until they have something to send.
+
+## What is left
+
+- Nothing has run with 300,000 views, or on more than a few nodes. An owner hashes a written name's stems once for each relay, which by arithmetic is 0.25 core at 80 nodes.
+- Each view inspects a changed stream for itself, so thousands of views of one prefix cost thousands of reads for each change.
+- The feeds of the TypeScript and Python clients have no option for metadata.
+- An export from a cluster below version 3 has no `_meta/`.
