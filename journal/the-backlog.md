@@ -82,7 +82,8 @@ The best rate of a run, 56,000 and 81,000, stands for the capacity, since a node
 | Their records that were dropped, of 1.6 to 4.6 million | 3; 0 | **390; 18** |
 | `noisy-neighbour`: appends a second; the worst p99 over the quiet one | 1,900 and 3.8; 3,000 and 2.3 | 6,000 and 2.0 (one run) |
 
-**So several figures are worse, and both versions fail all three scenarios.** We did not compare them at equal rates. Our guess for the failovers is that fixed costs were a larger part of 0.3.0's 65%, which left its survivors more room.
+**So several figures are worse, and both versions fail all three scenarios.** At an equal rate, a pause is no worse: of three nodes with 15,000 appends a second, the paused one's streams were away for 2.2, 2.5 and 2.3 s, against 2.4, 2.3 and 2.9 in alternating runs.
+So our guess is that fixed costs were a larger part of 0.3.0's 65%, which left its survivors more room.
 In `bursts`, one tenant has all three kinds of client. Its impatient ones start a storm, which then refuses the stock producers' HTTP/2 connections too, two million times. The drops were refusals for a full log.
 The scenario's final reading back also got thousands of 503s, and 0.3.0's none. Those are cold reads that had no answer from their owner for 8 s, which is not traced.
 
