@@ -66,6 +66,46 @@ keeping its spare room, whose copy had 1% of the profile.
 Tokio cannot be told to use fewer threads. Blocking its surplus threads was not built: a blocked thread keeps its deferred tasks, and may be the one that should poll the sockets. A runner that the runtime sees as one task has neither fault.
 It gets only half of what `--threads 1` saves, probably since the runtime still wakes a second thread to look for work.
 
+The three changes are `042493fb`, `327dd1e1` and `53df69d0`.
+
+**What they cost elsewhere.** Beside 4,000 appends a second, one client's requests in a row took as long as before: 162 ms for an append of 4 MB, 0.3 to 0.4 ms for a preflight, and 5 to 8 ms for a read. A `HEAD` took 6.6 and 7.4 ms, against 5.5 and 6.9 (two runs).
+A node that is too busy for one task pays nothing for the wrapper: 17.1, 16.6 and 15.6 µs for a batched append, against 17.0, 16.6 and 15.6. The nodes took up to 40 MiB more in the batched loads, which is not traced.
+
+## Against 0.3.0
+
+These are rows 1, 2 and 7 of the benchmarks, with 0.3.0 and `36fcecf3` in turn. The four loads of row 2 ran side by side on eight cores each, with 135 to 162 PUTs a second. For row 1, both builds ran side by side.
+**The machine's host was crowded during the first two pairs,** so the third says most.
+
+| µs for an append and its delivery | 0.3.0 | `36fcecf3` | By pairs | Wanted | p99 in the third pair, ms |
+|---|---|---|---|---|---|
+| HTTP/2 and SSE | 89.2; 103.3; 86.5 | 44.7; 57.3; 44.9 | 0.50; 0.55; **0.52** | 0.5 | 182; 183 |
+| Long-polls | 135.1; 153.3; 133.7 | 77.4; 95.5; 80.5 | 0.57; 0.62; **0.60** | 0.55 | 194; 184 |
+| HTTP/1.1 | 153.4; 176.9; 130.7 | 85.4; 109.5; 91.0 | 0.56; 0.62; **0.70** | 0.65 | 181; 184 |
+| TLS | Did not end; 132.5, a minute behind; 144.0 | 86.0; 102.2; 84.6 | **0.59** | 0.7 | 219; 190 |
+| Batched | 15.5; 20.3; 15.2 | 16.2; 21.1; 16.0 | 1.04; 1.04; **1.05** | 1 | 188; 188 |
+
+**Only TLS meets its limit in the quiet pair.** Long-polls show none of the 9% that the single changes gained. The batched path is 5% dearer than 0.3.0's, and takes a tenth more memory. Neither is traced, and other changes have landed in between.
+At 50,000 batched appends a second, `e2e107db` and `b87afa50` could not be told apart.
+
+**Row 7** was stopped after 130 s, on the crowded host. After 55 s the machine was four fifths idle, so the run may only have been slow to set up. At 75% of the load, two runs had a p99 of 240 and 225 ms, at 83 µs for an append.
+They ended with nine writers and a bill of over $10,000, and 18 to 44 ms of the p99 were `hold`. So writers were probably still being added. Next time, give it a longer warm-up and 300 s.
+
+**`scripts/optimise` still works,** and took 36 minutes on six busy cores. Its build and a plain one, both with gathering alone, ran side by side on those cores:
+
+| µs | `--release` | `scripts/optimise` | |
+|---|---|---|---|
+| SSE, 15,000 a second | 67.0; 71.1; 69.1 | 50.7; 54.2; 51.9 | 0.76 |
+| Long-polls, 10,000 | 126.0; 120.1; 127.3 | 96.6; 91.3; 96.9 | 0.76 |
+| Batched, 60,000 | 22.0; 21.5; 21.5 | 17.0; 16.5; 17.1 | 0.78 |
+
+`scripts/release` already uses it, as it did for 0.3.0, so none of the ratios above includes it. The Dockerfile still has only fat LTO.
+
+## What stands in the way
+
+The profile is flat. At 9,000 appends a second, the store's client has 15% of it, sleeping and waking the request threads 12%, and sockets 13%. At 30,000 no function has 2%.
+Those near 1% each make the first touch of something cold: a stream's state, a reader's, a slot in a table of requests, or a new allocation. An append passes through about ten such tables on two nodes.
+Fewer tables would save more than quicker code. A long-poll could keep its subscription's entry and its allocations from one poll to the next, which would save it about 6%.
+
 ## What did not help
 
 - **The program's text in huge pages:** 106 to 111 µs against 105 to 109, at 8,000 a second on a busy machine, for 16 MB more.

@@ -53,6 +53,6 @@ These are three alternating runs on a quiet machine of 32 cores, with the comman
 
 **What stands in the way** seems to be the cost of a thread that is only partly busy, and not that of a request. On a machine that was busy with builds, with one thread for each node, the first load took 36 and 39 µs.
 At half of that rate it took 60, against 87. So each node of one thread spends about 0.2 core whatever its load, presumably on ticks, wake-ups and small packets. That has not been profiled on a quiet machine.
-Try first a tick that lengthens while turns are small, and fewer doors than threads while the load is low.
+Try first a tick that lengthens while turns are small, and fewer doors than threads while the load is low. [That was done next](gathering.md).
 
 At 36 µs the profile is flat. `memmove` has 7%, from two dozen callers, HPACK's Huffman decoder had 3%, and the turn's own functions have about 8%.
