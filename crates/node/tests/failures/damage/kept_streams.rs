@@ -30,6 +30,9 @@ async fn a_salvage_keeps_a_stream_that_has_come_back_and_ends_the_undo_of_the_ot
     let deleted = list_deleted(&scene.node).await;
     assert_eq!(undelete(&scene.node, &deleted[0]).await.undeleted, 1);
     let undeletion = scene.newest_table().await;
+    // A source's rows have no whole head, which would make up for the lost row.
+    scene.delete(3).await;
+    scene.fork(3, 0).await;
     scene.add_run(&[0], "later").await;
     let scene = scene.damage(&undeletion, Block::FirstRow).await;
     scene.accept_loss().await;
