@@ -214,3 +214,10 @@ An independent tester later read these, old beside new. They were not run withou
 | `9779608d`: a shard that 0.2.0 has served | Accepted. That release can no longer run beside this one, and what it left can only make a TTL late. |
 | `689869be`: two tests of the scheduler | Accepted. Their disciplines went, and the door's queue has a test for each, with tighter bounds. Nothing tests that the work which stays in the scheduler goes oldest first. |
 | `13d94f25`, `8007558a`: the transport's tests move to the door | Accepted. Those that kept their names have the same or tighter limits. Two changed with the documented behaviour: a stalled live reader has no timeout, and a request without memory gets 429. A body that looks like a request is now sent after its response, and no longer during a live one. A real node answers a live read that has a body with 400. |
+| `9f5ad791`: a TTL under a full queue | Accepted. The refused clients now say that they give up, with the same 80 s and bounds, and a case of patient ones is added. |
+| `e739a4de`: the load's requests wake together | Accepted. Its loads, limits and clocks stay. |
+| `0e190b24`, `5a029d97`, `202006cd`, `1c5b2592`, `be96842f` | Accepted. Each changes how a test reaches its state, and no assertion. |
+| `2659e0c9`: retentions after a rebuild on a slow machine | Accepted. It allows only documented lateness, in one plot. But the allowance is the nodes' own lag, so a lag for a wrong reason would pass there. |
+| `78e2d0e2`: late machines have 8 ms, and not 4 | Accepted as following the documented new threshold. That 4 ms ends within 5 s is no longer demanded. A small excess has a new test. |
+| `809c9b9d`: deletions that keep, in the simulation and in whole lives | Accepted. The earlier lives are unchanged, and the simulation now deletes as HTTP does. |
+| `5221d3d9`, `08d418e2`: the salvage of kept streams | Accepted. They change the set-up of a new test. |
