@@ -73,6 +73,9 @@ The first version ran under the brief's load, on quieter hosts than before. The 
 | Each of those moves restarted the wait before writers are removed, so 33 stayed for good, at $14,500 a month. | The wait runs on. |
 | One standby got 28,000 appends a second at once, and its cold loads kept streams away for 9.5 s. | Such a writer's shards are paced. |
 
+With those changes, `b87afa50` ran on other hosts. The writers fell to 18 by themselves, at $8,300, but **the p99 was 451 ms,** and the longest wait 2.3 s. Near the p99 an append spent 238 ms in `wal`, 63 in `relay`
+and 103 outside the node, where the first run had 222, 37 and 18. So most of the difference lay in generators or before the door. Whether the higher thresholds added to it was not traced.
+
 ## Fewer writers, with more batches
 
 Writers shared 333 batches a second at that load, with 25 each at least. So 18 cut 450, and fewer would have been cheaper but no quicker. They now share 420, however few they are.
