@@ -25,7 +25,7 @@ They had the clients and the rules of [the last trial](trial-of-writers-and-rest
 | Metadata | What was acknowledged or seen stays, and comes with its records. |
 | Records of up to 1 MB | Each is whole and in its producer's order, among small ones. |
 
-The checker noticed all of 52 forgeries of a record.
+The checker noticed all of 52 forgeries of one record, and all of 57 of the last.
 
 | Build | Faults | Acknowledged | The longest that a stream was away, s |
 |---|---|---|---|
@@ -37,9 +37,10 @@ The checker noticed all of 52 forgeries of a record.
 | `202006cd` | One writer, a surge, and a writer that ran for 10 ms in each 25, which was replaced | 36,000 | 2.5 |
 | About `3fab8ab5` | Metadata, on three threads: ten faults, mostly kills | 31,000 | 2.6 |
 | `b87afa50` | From 0.3.0 with log buckets, of which one was emptied and one hung | 37,000 | 3.7 |
+| **`7d013da9`, the last** | From 0.3.0: up, back, up and finalised. Then a kill, a pause, two cuts, a move in an outage, odd PUTs, outages of the store and the database, and a restart of all | 63,000 | 2.5, or 3.6 after the store's return |
 
 No rule of safety was broken. A wait counts from the return of the nodes, the store or the database. Healthy streams waited over 2 s only while the store or the database was down, and in the first run.
-One view took 20 s to agree. By its timing, the checker's own listing had gone to a frozen node.
+Some views took 20 s to agree, where the checker's own listing had gone to a frozen node.
 
 The last trial could not trace some waits on its shared HTTP/2 connections. The first run here had them too, of up to 5 s. They are probably the checker's own: it sent a failed append again only at that stream's next turn, 3.6 s later. Later runs had a turn every 0.6 s and no such wait, but did not repeat those restarts.
 
@@ -56,6 +57,19 @@ The last trial could not trace some waits on its shared HTTP/2 connections. The 
 | Hidden metadata | The same patch again, a close, a HEAD and a fork while the first patch waited for the store, and then a kill | Not shown |
 | Live views | 25 unusual changes, such as forks, restores by prefix, an undo and names 40 levels deep, in seven views at three nodes | Not shown |
 | [The undo](undo.md) | 24 users followed a model through 33 faults, with 1,311 deletions and 439 undos. Others raced with erasures and creations. A Python follower and an export agreed at the end. With `--reclaim-within 20s`, 7 MB of kept streams were gone after 20 s. | A forged model was noticed. |
+
+At `7d013da9` the scripts for the undo, parking and the cancelled append ran again, and found no harm. A confirmed purge left none of the kept streams' records, of which a search had found 13 before.
+
+## What the backlog's fix costs
+
+A node with 256 MiB got 30,000 producers' appends and 1,500 plain ones at once, while the store took 2.6 s. One body in 500 had 150 KB. None could create a stream.
+
+| Build | Plain appends that got 503, with nothing stored | npm's producers that failed, of 150 |
+|---|---|---|
+| `9f5ad791` and `202006cd` | None | None, but for the 429s above |
+| `7d013da9` | 541, 1,024, 1,100 and 1,151 | 142 with `fetch failed`, beside another script on the same cores. None in the other three runs. |
+
+That is far below the 400,000 requests for each GiB at which sockets should stay unread. The large bodies may use up that memory, but neither this nor the failed fetches were traced.
 
 ## Large records
 
