@@ -79,13 +79,14 @@ So they were the 28 nodes that had been the slowest to start. They are now ranke
 
 | Writers; replacements | All shards served, from the start | The last stream | The last tail | Records dropped | Afterwards |
 |---|---|---|---|---|---|
-| 11; 11, by a variable in the build | 3.8 s | 16 s | 16 s | 0 | |
-| 11; 34 | 4.0 s | 7.0 s | 7 s | 0 | Back on 11 writers within a minute. Streams were away for up to 1.7 s in those moves. |
-| 33; 33 | 3.1 s | 6.1 s | 5 s | 0 | No moves but relief's |
+| 11; 11, by a variable in the build | 3.8 s | 16 s | 19 s | 0 | |
+| 11; 34 | 4.0 s | 7.0 s | 9.4 s | 0 | Back on 11 writers within a minute. Streams were away for up to 1.7 s in those moves. |
+| 33; 33 | 3.1 s | 6.1 s | 7.1 s | 0 | No moves but relief's |
 
 Each row is one run, on the same machines. **What counts is the number of nodes that share the backlog,** and about 30 were enough for 250,000 appends a second. Tails and stock producers then wait for their own backoff of up to 5 s, so more would gain a second at most.
 The hosts withheld 0.26 cores from the 34 replacements on average, and 0.80 from the other nodes. We did not run the old order on these machines, so the ranking's gain by itself is not measured.
 In the first row some appends waited for over 9.5 s, and were saved by [the renewal of their deadlines](outwaiting-a-backlog.md).
+On other machines, [two later kills](where-the-time-goes.md#at-b87afa50) took 10.4 and 16 s. The limit on replacements goes by the number of writers, so it is too low while a failover has left many of them with a few shards.
 
 ## Cold streams
 

@@ -12,7 +12,7 @@ Later requests found the new connection and passed them. Probes stood in that qu
 **Wrong guesses** were connections that had died without a reset, since 43 s is the stock clients' timeout plus the others' wait, stale pools of HTTP/1.1, and the limit on open files.
 
 **Afterwards.** With 42 nodes the three kinds of client waited alike: 14.4, 14.9 and 16.4 s from the kill. We have no run of 42 without the fix. The machines of 32 cores on which we tried 80 nodes again could not carry even the quiet load,
-so that case is not confirmed. [On 80 machines](where-the-time-goes.md) the slowest kind was within 2 s of the quickest.
+so that case is not confirmed. [On 80 machines](where-the-time-goes.md) the slowest kind was within 3 s of the quickest.
 
 **`restart-all` still fails,** at the limit of 2 s from an acknowledgement to its tail. The load's readers back off for up to 5 s while no node is there, and the limit counts from the last node's start. They were 3.8 s late with 14 nodes, and 5.7 s with 42.
 That pause probably explains it, but was not measured apart, and the scenario is unchanged.

@@ -166,10 +166,88 @@ We then ran `dd8f31ab` on the second run's machines, with a new database and an 
 **The machines matter more than the code.** On the same machines, the new code has under a third of the p99, and its restart is no quicker. We had first blamed the replacements for the 43 s. But the old code, which was already behind
 when it was killed, took nearly as long with all 80 nodes adopting. The replacements may explain the dropped records.
 
+## At `b87afa50`
+
+This has [relief by wake-ups](late-machines.md), [more and prompter replacements](a-restart-of-all.md#which-machines-and-how-many), [appends that outwait a backlog](outwaiting-a-backlog.md), and [a mended generator](bug-394-restart-of-eighty-nodes.md).
+**No answer was wrong, no healthy node was sealed, and the bill holds. The p99 and the restart's 10 s do not.**
+
+The method differs. Nodes had five cores, one of them for the tunnels, and the store's machines three. So the tables above are no control for these. The load had `--follow-goaway`, and 160 of npm's real producers.
+The hosts withheld 0.68 cores from a standby, against 0.82 at `afd8a101`. There were two runs, A and B, one after the other. Each had 60 quiet seconds, and then a load with a power loss, a pause, a zone's cut and, 30 s after that ended, a kill of all.
+A's quiet seconds began three minutes after the streams were created.
+
+| | Must | A | B |
+|---|---|---|---|
+| Delivery p50; p99, with no fault | 300 ms | 202; **451** | 189; **378** |
+| The same, of the generators that kept their schedule within 10 ms at p99 | | 199; **358**, of 32 | 186; 278, of 35 |
+| The longest wait: all; those generators | 2 s | **2.3**; 1.8 | **2.3**; 1.9 |
+| Writers; requests a month | $9,000 | 18; $8,300 | 14; $7,500 |
+| A power loss. The longest away, by the client's first node, if that is well: half; 90%; the last | 3 s | 2.4; 2.6; **3.4** | 2.5; 2.7; **4.2** |
+| A pause of 20 s | 4 s | 2.5; 2.6; 2.8 | 2.9; 3.0; 3.2 |
+| A zone | 8 s | 4.3; 5.5; **8.8** | 4.8; 5.3; 7.7 |
+| Those three for any client, less one attempt at an ejected node | | 3.0; 3.0; 6.7 | 3.5; 3.9; 5.4 |
+| Records that stock producers dropped | 0 at well nodes | 17, as the cut zone came back | 0 |
+
+A dismissed client goes to any node, so some clients of well nodes were at the hurt one. The refusals that were logged beside the 17 records are of a node of the cut zone. The real producers lost nothing.
+
+| Phase | The limit, counted as above | A: half; 90%; the last | B |
+|---|---|---|---|
+| Create 38 million streams | 14 s | Of the generators: 59; 60; 61 s | |
+| Create 2 million singly, and attach the tails | 6 s | 18; 18; 24 s | |
+| The generators' p99s | 223 ms with 18 writers, and 202 with 14 | 359; 553; 1,090 ms | 275; 373; 863 ms |
+| A kill of all: from the start until all have joined | | Of the nodes: 1.4; 1.6; 1.7 s | 1.5; 1.8; 2.0 s |
+| Until the dead logs are fenced | | 2.5; 3.5; 3.7 s | 2.6; 6.3; 8.0 s |
+| Until the shards are served | About 1.5 s | Of 40 replacements: 3.9; 4.1; 4.1 s | 6.6; 8.4; 9.2 s |
+| Until every stream is served (must: 10 s) | About 3 s, or 7 with the stock clients' backoff | Of the generators: 7.1; 8.1; **10.4 s** | 15; 16; **16 s** |
+| Until every tail has caught up (must: 20 s) | The same | 7.5; 11; 12 s | 18; 19; 19.7 s |
+
+| An append of B, in ms | `wal` | `relay` | `queue`, `hold`, `load` | Elsewhere in the node | Outside the node |
+|---|---|---|---|---|---|
+| The typical one | 158 | 20 | 0 | 1 | 7 |
+| At the 99th percentile | 183 | 31 | 0 | 1 | 120 |
+| The slowest 1% | 175 | 29 | 0 | 1 | 206 |
+
+| Share of a machine's cores | Computing | Sending | Disk | Withheld by the host | Idle | What it waited for |
+|---|---|---|---|---|---|---|
+| Creating: 15 writers | 13% | 7% | 0 | 5% | 76% | Further writers, and the moves to them |
+| B, steady: the writers | 18% | 26% | 0 | 6% | 49% | The store. The request threads ran for 0.69 s a second, and stood in the run queue for 0.33 |
+| The standbys | 6% | 16% | 0 | 14% | 64% | Requests |
+| The generators | 17% | 28% | 0 | 12% | 44% | Their schedule: 0.7 ms late at the median, and 11 at p99. **Five had no slack,** and one had lost 2.4 of its 4 cores |
+| The store | 3% | 9% | 0 | 8% | 81% | Its own delays. A bare PUT took 153 ms at p99. |
+| PostgreSQL, of eight cores | 20% | 11% | 0 | 11% | 58% | Statements |
+| A, the 4 s after the shards were served: the replacements | 23% | 28% | 0 | 5% | 44% | Cold streams, and the clients' return |
+
+### Why the last were last
+
+**The slowest 1% now wait outside the nodes,** and mostly in a few starved generators. Writers are now the better machines: they lost 0.3 to 0.5 cores, and standbys 0.7.
+In A the typical generator missed the 300 ms too. Its 18 writers cut only 25 batches a second each, and had lost more of their cores than B's.
+
+**In A's restart the last streams were stock producers' of three generators,** 2 to 3 s after all others. We did not trace them.
+
+**In B's restart the store had no slack.** One of its eight machines lost 2.1 of its 3 cores throughout, and a tenth of the writers' PUTs took over 200 ms. Each of a recovery's many requests in a row can meet that machine, so the last was fenced after 8 s.
+The cluster was also still spread over 23 writers after the zone's cut. That allowed two replacements for each, although ten had most of the load, and theirs got up to 24 shards.
+
+**Reading everything back met a starved writer.** In A, 35,000 reads got 503 after 9.5 s. All that were logged had waited for one writer that had lost 3 of its 5 cores, and was not replaced within those 20 s.
+
+### An earlier run, on other machines
+
+That was `9f5ad791` with the renewal, the replacements and the generator's fix. A standby had lost 0.55 cores.
+
+| Writers | Delivery p50; p99 | Requests a month | A power loss; a pause; a zone, at the last well node | A kill of all |
+|---|---|---|---|---|
+| 33, which creating the streams had raised | 187; 283 ms, and 192; 400 later | $14,500; $15,300 | | 6.1 s |
+| 9, which we forced by weights, and which rose to 11 | 169; 272 ms, for 29 s | $8,600 | 4.6; 2.9; 5.7 s | 7.0 s |
+
+It found three faults, which were then mended. Each of relief's moves restarted the wait before writers are removed, so the 33 stayed. A replaced writer's whole load went to one standby, and streams were away for 9.5 s.
+And a node that woke from its pause was ready while it refused all changes, for which stock producers dropped 1,263 records. In A and B they dropped none then.
+
 ## What stands in the way
 
-1. **Every stream waits for its one writer, so the slowest machine sets the p99.** One writer of 18 has 5% of the appends. In each run a few machines had lost half of their cores, while dozens stood by.
-   Relief should go by the time that a writer's batches take, against its peers'. Neither new writers nor replacements should be chosen among machines that are short of CPU.
-2. **A move under load holds appends for seconds,** so relief has a price of its own.
-3. **$8,100 and 300 ms leave little room.** At 25 batches a second the limit is 220 ms, and the links and the clients' side add 43 to a typical append.
-4. **Sending is over half of a writer's work,** and seven eighths of all segments are now [the clients'](thin-links.md#what-stands-in-the-way).
+1. **The bill leaves 80 to 100 ms.** The limit is 202 ms with 14 writers and 223 with 18, and the links and the clients' side add 27 to a typical append. Fewer writers are quicker at the same bill: nine gave a median of 169 ms.
+   But creating the streams raises about 30, and they go by halves, two minutes apart.
+2. **The measurement needs steadier machines.** Generators and a store that lose half of their cores set the p99 and the slower restart.
+3. **A move holds appends for over a second,** which is most of the 2 s that the longest wait may take.
+4. **A restart spends 4 s before the first append,** in requests to the store and the database that follow one another. Replacements should be shared out by load, and not equally among the writers.
+5. **A power loss takes 2.4 s at the median,** of which 1.2 is the silence before the seal.
+6. **Sending is over half of a writer's work,** and most segments are [the clients'](thin-links.md#what-stands-in-the-way).
+
+The largest target was not run again, since this load misses its own.
