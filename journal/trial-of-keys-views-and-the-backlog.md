@@ -79,7 +79,7 @@ Five rounds killed or froze a writer in a burst of 1 MB records, with a lost or 
 |---|---|---|
 | The same, 1 or 2 GiB | 7.4 and 7.7 | 0.3.0: 5.6, 6.0 and 6.6 |
 | 4 GiB, with a checkpoint each minute; 1 GiB | 11.3 and 17.3 | Before `af58926f`: 17.4, twice |
-| That writer; 256 MiB or 1 GiB, with those faults, beside a run of CI | 13 to 43 | |
+| That writer; 256 MiB or 1 GiB, with those faults, beside a run of CI | 13 to 43 | One round at `7d013da9`, with 256 MiB: 49, and no loss |
 
 The successor used 1 to 2 s of CPU, so it was waiting. A recovery holds 1.3% of `--memory` in reads, so objects of 14 MB come one at a time.
 
