@@ -224,7 +224,7 @@ In A the typical generator missed the 300 ms too. Its 18 writers cut only 25 bat
 **In A's restart the last streams were stock producers' of three generators,** 2 to 3 s after all others. We did not trace them.
 
 **In B's restart the store had no slack.** One of its eight machines lost 2.1 of its 3 cores throughout, and a tenth of the writers' PUTs took over 200 ms. Each of a recovery's many requests in a row can meet that machine, so the last was fenced after 8 s.
-The cluster was also still spread over 23 writers after the zone's cut. That allowed two replacements for each, although ten had most of the load, and theirs got up to 24 shards.
+The cluster was also still spread over 23 writers after the zone's cut. That allowed two replacements for each, although eleven had most of the load, and theirs got up to 24 shards.
 
 **Reading everything back met a starved writer.** In A, 35,000 reads got 503 after 9.5 s. All that were logged had waited for one writer that had lost 3 of its 5 cores, and was not replaced within those 20 s.
 
