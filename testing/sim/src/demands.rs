@@ -8,7 +8,7 @@ use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
 use freshet_node::{Environment, Verification};
 use freshet_storage::keys;
 use freshet_storage::wal::FENCE_BYTES;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 
 use crate::clients::{FeedReader, Stream, Workload};
 use crate::cluster::Cluster;
@@ -93,21 +93,29 @@ pub async fn collection(cluster: &Cluster) -> Result<(), String> {
     let mut garbage = verification(cluster).await?.unreferenced;
     // No marker holds a stream object, but a manifest may until its next compaction.
     garbage.retain(|key| !key.starts_with(keys::STREAMS));
-    for _ in 0..SWEEPS_TO_COLLECT {
+    for sweep in 0..SWEEPS_TO_COLLECT {
         if garbage.is_empty() {
             break;
         }
-        sleep(cluster.plan.config.sweep_every.max(Duration::from_secs(5))).await;
+        let period = sleep(cluster.plan.config.sweep_every.max(Duration::from_secs(5)));
+        // A pack that is in use now may have died anew by the end, as a kept stream's does.
+        let check = (sweep == 1).then(|| forget_used_packs(cluster, &mut garbage));
+        join(period, OptionFuture::from(check)).await.1.transpose()?;
         let bucket = cluster.audit.objects.lock();
         // A WAL's fences stay.
         garbage.retain(|key| bucket.get(key).is_some_and(|body| body.len() as u64 != FENCE_BYTES));
     }
-    // A pack is unreferenced too while its compaction runs, and is no garbage once that has been committed.
+    forget_used_packs(cluster, &mut garbage).await?;
+    garbage.is_empty().then_some(()).ok_or(format!("{garbage:?} were never collected"))
+}
+
+/// A pack is unreferenced too while its compaction runs, and is no garbage once that has been committed.
+async fn forget_used_packs(cluster: &Cluster, garbage: &mut Vec<String>) -> Result<(), String> {
     if garbage.iter().any(|key| key.starts_with(keys::PACKS)) {
         let unreferenced = verification(cluster).await?.unreferenced;
         garbage.retain(|key| !key.starts_with(keys::PACKS) || unreferenced.contains(key));
     }
-    garbage.is_empty().then_some(()).ok_or(format!("{garbage:?} were never collected"))
+    Ok(())
 }
 
 /// `freshet verify`, run beside the cluster, finds nothing wrong.
