@@ -41,3 +41,15 @@ The read now looks for the swath itself.
 
 A walk through `include=last` needs a new record block of some shard on nearly every page, and waited for it each time. From the second page on, a listing fetches the swaths of the directory blocks that it reads ahead.
 What that gains by itself was not measured. A first page does not, since it would fetch the records of every run, and needs only the newest's.
+
+## The result
+
+Three runs of `b87afa50` in turns with 0.3.0, on four cores of a quiet machine:
+
+| | p50 in ms | p90 | GETs for a read |
+|---|---|---|---|
+| 0.3.0 | 364; 371; 374 | 421; 431; 418 | 19 to 20 |
+| Now | 152; 150; 152 | 268; 156; 156 | 19 to 20 |
+
+The directories and the swaths were not measured apart. The first row of `bench views --updates 1000 --idle-after 2s`, the 50 latest of 2,000 chats, took 151, 150 and 137 ms cold.
+The last values of 100,000 devices took 3.02, 3.08 and 2.98 s cold, against a target of 3. They take 2.5 to 2.6 s warm, so what is left is one page after another of 1,000 single reads, and not the store.

@@ -1,6 +1,6 @@
 # Large records beyond capacity
 
-**Status:** built. The aim of 700 MB/s is missed.
+**Status:** built. The targets of three times and of 700 MB/s are missed.
 
 ## The problem
 
@@ -38,7 +38,19 @@ One node on a simulated clock, where CPU takes no time, with 400 MB in flight. O
 |---|---|
 | **As built** | **503; 520** |
 | Room for eight checkpoints at once, and not three | 597 |
-| That, and batches of 12 MiB while the writer is behind (TRIAL) | 498 |
+| That, and batches of 12 MiB while the writer is behind (`3cd34d56`, which also has this measurement) | 498 |
 | Eight checkpoints, and a window of 64 | 632 |
 
 Eight checkpoints could take 1 GiB, where their share is 400 MB. A wider window slows every failover. Neither reaches 700, so neither was kept. More memory, or another writer, is the way to more.
+
+## The result
+
+Three runs of `b87afa50` in turns with 0.3.0. The node, the store and the load shared nine cores, and both servers had today's client and benchmark.
+
+| | MB/s | Items for each record | The node's CPU for a GB |
+|---|---|---|---|
+| 0.3.0 | 245; 316; 346 | 1.25 to 1.34 | 5.8 to 6.3 s |
+| Now | 349; 374; 369 | 1.00 | 4.2 to 4.8 s |
+
+**That is 1.2 times, and the target of three times is missed.** It is about three times the review's 87 to 129, but the mended client gave most of that, and 0.3.0 gains from it too.
+The figures include the start and 1.4 s of draining. The rest of the way to the simulated 510 was not traced. On busy cores, two fifths of a profile was the stand-in store clearing new pages.

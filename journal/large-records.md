@@ -19,6 +19,8 @@ stand-in store's memory. All figures are single runs of release builds without L
 
 Each byte is written 2.15 times, the WAL included, and 1% are read back. The last change to the lag limit, below, came after these runs.
 
+[Small appends beside them](small-beside-large.md) and [the capacity](large-beyond-capacity.md) have been taken further since.
+
 ## What each change bought
 
 Ingest is in MB/s, over 12 s in which 1,500 MB/s of 64 KB records are offered. The time includes the backlog at the end.

@@ -1,6 +1,6 @@
 # Read-ahead from a shared budget
 
-**Status:** built.
+**Status:** built. The target of 2.3 times is just missed.
 
 ## The problem
 
@@ -26,6 +26,11 @@ And each reader got that quarter, so five of them could evict each other's block
 After that, each chunk of 4 MiB is checked, framed and sent in turn.
 
 A node whose heads take their whole share of the caches has 32 MB to read ahead with, and so 210 MB/s.
+
+## The result
+
+In three runs in turns, on five cores of a quiet machine, `b87afa50` replayed 394, 411 and 440 MB/s, and 0.3.0 188, 186 and 192. That is 2.1 to 2.3 times, and 70% of the floor.
+The rest was not traced. A chunk takes 11 ms, and the next is read only once it is in a frame. The benchmark's client also keeps the whole gigabyte, in new pages.
 
 ## A side effect
 

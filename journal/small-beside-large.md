@@ -1,6 +1,6 @@
 # Small appends beside large records
 
-**Status:** built, with no new format. Small appends still share their batches with large ones.
+**Status:** built, with no new format. Small appends still share their batches with large ones, and real processes miss the target of 350 ms.
 
 ## The problem
 
@@ -56,3 +56,18 @@ Between about 50 and 500 MB/s, a byte is uploaded four times and not three, the 
 **It made the failover slower,** from 3.4 s to 5.4 in one pair of runs at 150 MB/s, on busy cores. A recovery fetched every object, and so every copy.
 Its first read of an object already shows which batches that holds. So it now fetches only enough objects to hold each batch once: every third, or every second where there are two copies.
 To the sealer the others are requests that have yet to be answered. They are fetched if no object is known to hold the next batch, or a fetch has taken 1 s.
+
+## The result
+
+Three runs of `b87afa50` in turns with 0.3.0. Two nodes, the store and the load shared nine cores, beside other benchmarks.
+
+| | Small appends' p50 in ms | p99 | The failover in s |
+|---|---|---|---|
+| 0.3.0 | 656; 334; 403 | 1,463; 805; 1,192 | 8.3; 7.6; 6.6 |
+| Now | 334; 331; 254 | 839; 798; 367 | 5.8; 6.2; 5.3 |
+
+**Only the third run is near the simulated 228 and 291.** In the others the median is that of full batches with two copies, so the writer was probably behind, and 400 to 590 MB awaited a checkpoint.
+Whether the shared cores, the stand-in's new pages or the node held it back was not traced. 0.3.0 also did far worse here than in the review. The next step is this command with 16 cores to itself, and a line for each cut.
+
+A trial lost no record in five failovers with lost, torn and hung objects. On nodes of 1 or 2 GiB, its burst of 170 MB was served again after 7.4 to 7.7 s, and on 0.3.0 after 5.6 to 6.6.
+By arithmetic, such a node has room to fetch only one object of 14 MB at a time.
