@@ -71,3 +71,5 @@ Whether the shared cores, the stand-in's new pages or the node held it back was 
 
 A trial lost no record in five failovers with lost, torn and hung objects. On nodes of 1 or 2 GiB, its burst of 170 MB was served again after 7.4 to 7.7 s, and on 0.3.0 after 5.6 to 6.6.
 By arithmetic, such a node has room to fetch only one object of 14 MB at a time.
+A reading shows a second cost. A reader without room still takes the *last* object with the next batch, drops that object's later batches, and reads them again.
+`choose_for` should take the first object unless a later one fits. That change was not measured, and is not made.
