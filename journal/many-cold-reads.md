@@ -46,3 +46,40 @@ Only half of the seeds draw that last step. With it forced on all 16, all pass, 
 the wait for the shards.
 
 Reads that share no blocks gain nothing. They are still limited to 3% of `--memory` for each round trip to the store.
+
+## Tens of thousands at once
+
+This is open. The reading back of `chaos bursts` got thousands of 503s with [the backlog](the-backlog.md#measurements), and none with 0.3.0, so we took it for a regression of the door.
+We also believed that it sent 4,000 reads at once. It sends 2,048 for each worker of each of its two loads, which is 32,768 with eight workers.
+
+At `7d013da9` the scenario got 62,552 of them, at a capacity of 91,000 appends a second. 0.3.0 then got 2,023, at 45,000. The scenario stores more on a faster node, so those two do not compare.
+This stores the same 3.2 million records with either version, and then reads back 512 streams at once for each worker:
+
+```sh
+freshet-lab up --nodes 1 --state state.json -- --threads=1 --memory=1500MiB &
+freshet-lab bench steady --state state.json --streams 150000 --rate 45000 --zipf 0 --tailers 0 \
+    --clients batching --workers 64 --warm-up 1s --duration 70s
+```
+
+Each pair ran side by side, on four cores each of a busy machine. No answer was wrong.
+
+| | Reads at once | Answers of 503 | Reads served a second, in the worst 2 s |
+|---|---|---|---|
+| 0.3.0 | 32,768 | 21,052; 27,797; 17,409 | 1,400; 1,200; 2,900 |
+| `7d013da9` | 32,768 | **57,509; 76,938; 20,278** | 830; 170; 2,100 |
+| `7d013da9`, once, on three cores | 4,096 | 0 | 4,400 |
+
+With 4 GiB and 2.8 million records, neither version refused any of 32,768 at once. The reading back then took about 16 s, against 0.3.0's 22.
+
+**So both versions collapse, and the new one did so further in each pair.** The number of reads at once decides it, and the memory.
+
+- The time goes in `store`, which grows steadily to 8 s. A refusal shows it as `relay` only because no answer has brought the owner's timings.
+- The door's window is not involved, since catch-up reads do not take a place in it. No read in these pairs was refused for memory.
+- These pairs never counted the store as congested. In `bursts` the nodes' cores were full, and the profile was flat but for 14% of decompression.
+- Compactions come due during the reading back, and end within it. Reads were still refused for 4 to 10 s after each shard was down to one run, so the debt is not the whole cause.
+
+**What we read in the code, and did not test.** Nothing bounds the reads that an owner has begun. Each waits up to 8 s for a turn to search directories, and up to 8 s again for memory,
+and `read_runs` never asks whether its caller still waits. So the node fetches and decompresses blocks for reads that have been refused, while their retries queue behind them.
+In `bursts`, 0.3.0's sampled reads spent up to 7 s in `queue`, where no deadline runs out, and the new ones under 4 s. Our guess is that its dearer requests shielded its owners.
+
+The next things to try are to give `RecordReader` its call's deadline, and to begin only a few thousand reads of runs at once, the others waiting whole in a fair queue.

@@ -85,7 +85,7 @@ The best rate of a run, 56,000 and 81,000, stands for the capacity, since a node
 **So several figures are worse, and both versions fail all three scenarios.** At an equal rate, a pause is no worse: of three nodes with 15,000 appends a second, the paused one's streams were away for 2.2, 2.5 and 2.3 s, against 2.4, 2.3 and 2.9 in alternating runs.
 So our guess is that fixed costs were a larger part of 0.3.0's 65%, which left its survivors more room.
 In `bursts`, one tenant has all three kinds of client. Its impatient ones start a storm, which then refuses the stock producers' HTTP/2 connections too, two million times. The drops were refusals for a full log.
-The scenario's final reading back also got thousands of 503s, and 0.3.0's none. Those are cold reads that had no answer from their owner for 8 s, which is not traced.
+The scenario's final reading back also got thousands of 503s, and 0.3.0's none. Those are [too many cold reads at once](many-cold-reads.md#tens-of-thousands-at-once), which 0.3.0 refuses too when it has stored more.
 
 **A restart of four nodes** at 72,000 appends a second, after 3 s, had a longest wait of 9.3 and 11.4 s, with at most 600 answers of 409 a second. If they start a second apart, it was 21 and 22 s, with up to 100,000.
 That generator then gives all of its connections to the first node, and fills hundreds at the same moment, so that the order of arrival says nothing.
