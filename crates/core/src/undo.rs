@@ -28,6 +28,8 @@ pub struct DeletedStream {
     pub next: Seq,
     /// Whether another stream has the name.
     pub in_use: bool,
+    /// When that other stream was brought back, if it has been.
+    pub other_undeleted_ms: Option<Timestamp>,
 }
 
 impl DeletedStream {

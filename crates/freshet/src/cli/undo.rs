@@ -1,8 +1,12 @@
 //! `freshet ls --deleted` and `freshet undelete`: the deleted streams that can be brought back.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use clap::Args;
 use freshet_client::{Client, DeletedStream, Error, StreamName, Timestamp, UndeletedPage};
+use freshet_core::stream::KeptStream;
 use futures::{Stream, TryStreamExt, stream};
 use serde_json::json;
 
@@ -41,7 +45,7 @@ pub fn deleted_pages(
 }
 
 pub fn print_deleted(stream: &DeletedStream, format: OutputFormat) -> Result<()> {
-    let DeletedStream { name, id, deleted_ms, kept_until_ms, by, first, next, in_use } = stream;
+    let DeletedStream { name, id, deleted_ms, kept_until_ms, by, first, next, in_use, .. } = stream;
     let json = json!({
         "stream": name,
         "id": id,
@@ -66,7 +70,13 @@ pub async fn undelete(
     let client = connection.open().await?;
     // The bar grows while the listing goes on.
     let bar = progress("{wide_bar} {human_pos} of {human_len} streams", Some(0));
+    let full_names = RefCell::new(BTreeSet::new());
     let undo = async |mut streams: Vec<DeletedStream>| {
+        // An earlier run has undone the first of these names' deletions.
+        streams.retain(|it| it.other_undeleted_ms < Some(since));
+        let names = streams.chunk_by(|a, b| a.name == b.name);
+        let full = names.filter(|all| all.len() >= KeptStream::MAX_PER_NAME);
+        full_names.borrow_mut().extend(full.map(|all| all[0].name.clone()));
         streams.dedup_by(|later, first| later.name == first.name);
         bar.inc_length(streams.len() as u64);
         let deletions = Vec::from_iter(streams.iter().map(DeletedStream::deletion));
@@ -99,7 +109,15 @@ pub async fn undelete(
     if all.in_use.is_empty() {
         return Ok(());
     }
-    let advice =
-        "delete the newer streams of those names if you want the older ones, and run this again";
+    let advice = match all.in_use.iter().find(|name| full_names.borrow().contains(*name)) {
+        Some(name) => format!(
+            "to get the older streams, end the newer ones for good with `freshet configure NAME --ttl 1s`, and run this again; \
+             do not delete them, since a name such as {name} can keep no further stream, and would lose the one that you want"
+        ),
+        None => {
+            "delete the newer streams of those names if you want the older ones, and run this again"
+                .to_owned()
+        }
+    };
     Err(FailureCode::Conflict.because(advice).into())
 }

@@ -121,6 +121,7 @@ impl PageBuilder {
                 first: own.first,
                 next: own.next,
                 in_use: !head.is_free(),
+                other_undeleted_ms: head.undeleted(),
             });
             listed = Some(ListedStream::new(
                 name.clone(),

@@ -44,3 +44,24 @@ async fn deleted_streams_come_back_unless_their_names_are_in_use_and_an_export_f
     assert_eq!(shell.json(&export).await["deletions"], 1);
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn the_advice_for_a_name_in_use_brings_back_its_first_stream_and_a_repeat_changes_nothing() {
+    let (cluster, shell) = start(1).await;
+    for life in 0..5 {
+        if life > 0 {
+            shell.text("rm order").await;
+        }
+        succeeded(shell.feed("append order --create", life.to_string()).await);
+    }
+    let undelete = "undelete order --since 1h";
+    let told = shell.feed(undelete, "").await;
+    assert!(String::from_utf8_lossy(&told.stderr).contains("`freshet configure NAME --ttl 1s`"));
+    shell.text("configure order --ttl 1s").await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for undeleted in [1, 0] {
+        assert_eq!(shell.json(undelete).await["undeleted"], undeleted);
+        assert_eq!(shell.text("read order").await, "0\n");
+    }
+    cluster.stop().await.unwrap();
+}
