@@ -766,6 +766,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [A trial of the upgrade from 0.3.0](trial-of-the-upgrade-from-0-3-0.md): clients' records through upgrades and outages show no loss, and version 2 asks former members again.
 - [A trial of one writer, restarts and upgrades](trial-of-writers-and-restarts.md): clients' records under faults show no lost append, but a newly joined node ended TTLs early.
 - [A trial of keys, views, moves and the backlog](trial-of-keys-views-and-the-backlog.md): LangGraph's fence lost turns, and a cancelled append in the backlog undid an erasure. The rest held.
+- [A trial of the undo](trial-of-the-undo.md): erasures, purges, restores and rights held, but the command's own advice lost a kept stream.
 - [What earlier releases did not store](what-earlier-releases-did-not-store.md): the proofs behind the upgrade steps and assumptions that concern old data and old clients.
 - [Seeds at peak load](peak-seeds.md): why they failed by chance, and what gives them room.
 - [The cost of the fixes after 0.3.0](cost-of-the-fixes-after-0-3-0.md): latency and CPU stay within their ranges, and memory and requests rise by up to 3%.

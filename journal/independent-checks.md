@@ -221,3 +221,4 @@ An independent tester later read these, old beside new. They were not run withou
 | `78e2d0e2`: late machines have 8 ms, and not 4 | Accepted as following the documented new threshold. That 4 ms ends within 5 s is no longer demanded. A small excess has a new test. |
 | `809c9b9d`: deletions that keep, in the simulation and in whole lives | Accepted. The earlier lives are unchanged, and the simulation now deletes as HTTP does. |
 | `5221d3d9`, `08d418e2`: the salvage of kept streams | Accepted. They change the set-up of a new test. |
+| `772ca6ab`: a pack that has been in use is no garbage | Accepted by a second tester, who did not run it. The sweeps and their periods stay, and it spares only a pack that `verify` has shown in use. |
