@@ -147,6 +147,9 @@ pub const DEFER_HANDOFFS_AFTER_SILENCE: Duration = Duration::from_millis(500);
 /// How long a checkpoint's batches stay in memory for the listing of its objects. After that, only its
 /// commit waits. It is also the pause before a checkpoint that has gone astray is written again.
 pub const UPLOAD_PROOF_PATIENCE: Duration = Duration::from_millis(500);
+
+/// How long an upload waits for the read barrier, before it also asks a slow database whether its epoch is live.
+pub const UPLOAD_CHECK_PATIENCE: Duration = Duration::from_millis(500);
 /// For how long, in all, a replay waits for the listings of the runs that it cannot hold in memory. After that,
 /// only its commit waits.
 pub const REPLAY_PROOF_PATIENCE: Duration = Duration::from_secs(2);

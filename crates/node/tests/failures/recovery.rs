@@ -6,6 +6,7 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::Job;
 use freshet_core::stream::Refusal;
 use freshet_host::Event;
+use freshet_node::NodeConfig;
 use freshet_rig::faults::Faults;
 use freshet_rig::wal::{Harm, WalObject, blank_keys, holders_of_change, wal_objects};
 use freshet_rig::{Rig, append, create, name, name_at, read_all, stamped};
@@ -317,4 +318,31 @@ async fn a_sealer_that_is_sealed_alive_does_not_count_as_a_crash() {
     };
     rig.until("a second attempt", async || has_begun_again()).await;
     rig.until("the report", async || sealer.map().jobs().crashes(job) == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_shards_adopts_a_log_that_it_cannot_hold_though_one_query_is_slow() {
+    let mut rig = Rig::new();
+    let checkpoint_every = Duration::from_secs(3600);
+    let (min_writers, writer_load) = (1, std::num::NonZero::new(40_000));
+    rig.config = NodeConfig { checkpoint_every, min_writers, writer_load, ..NodeConfig::default() };
+    let first = rig.start(1).await.remove(0);
+    rig.config.memory_bytes = 8 << 20;
+    let (new_owner, faults) = rig.start_faulty().await;
+    create(&first, &name(0)).await;
+    let text = |_| String::from_iter((0..1200).map(|_| format!("{:x}", rig.host.random())));
+    let expected = Vec::from_iter((0..100).map(text));
+    for (counter, record) in (0..).zip(&expected) {
+        append(&first, &name(0), counter, record).await;
+    }
+
+    assert_eq!(new_owner.map().owners(), [first.epoch().unwrap()].into());
+    let upload = faults.hold("put runs/");
+    drop(first);
+    upload.caught(1).await;
+    let query = faults.hold("sql catch up");
+    drop(upload);
+    rig.host.sleep(Duration::from_millis(200)).await;
+    drop(query);
+    assert!(read_all(&new_owner, &name(0)).await.unwrap() == expected);
 }

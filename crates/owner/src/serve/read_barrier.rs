@@ -12,6 +12,8 @@ use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_core::{NodeEpoch, Salts};
 use freshet_host::{Backoff, Event};
 use freshet_membership::context::NodeContext;
+use freshet_membership::timing::control::LONGEST_DATABASE_TIMEOUT;
+use freshet_membership::timing::owner::UPLOAD_CHECK_PATIENCE;
 use freshet_peer::Caller;
 use freshet_peer::admission::TrafficClass;
 use freshet_peer::waits::{CallWait, CallWaits};
@@ -136,10 +138,32 @@ impl ReadBarrier {
 
 impl EpochLiveness for ReadBarrier {
     fn confirm(&self) -> BoxFuture<'_, ()> {
-        Box::pin(async move {
+        let by_barrier = async {
             let mut backoff = Backoff::new(&self.context.host, "the check before an upload");
             while let Err(refusal) = self.wait().await {
                 backoff.wait(refusal).await;
+            }
+        };
+        // The barrier leaves its check to the WAL if the database is slow. But a node writes no batch until it
+        // has opened a shard, and that may wait for this upload.
+        let by_database = async {
+            let NodeContext { host, map_watcher, claims, .. } = &*self.context;
+            loop {
+                host.sleep(UPLOAD_CHECK_PATIENCE).await;
+                if let Some((map, incarnation)) =
+                    map_watcher.current_within(LONGEST_DATABASE_TIMEOUT).await
+                    && map.is_live(self.epoch)
+                    && claims.is_held_by(incarnation).await
+                {
+                    return;
+                }
+            }
+        };
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                () = by_barrier => {}
+                () = by_database => {}
             }
         })
     }
