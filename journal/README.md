@@ -733,6 +733,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Independent checks](independent-checks.md): what was tried against the fixes, and which proofs hold.
 - [Bug 518](bug-518-old-node-sealed-new-ones.md): silent runs count only from version 2.
 - [Bug 519](bug-519-slow-runs-delay-a-seal.md): the probe before a seal leaves out the runs if the stalled writer is stuck in its WAL too.
+- [An upload without a shard](upload-without-a-shard.md): after one slow query, a standby's adoption of a long WAL never ended.
 - [Bug 551](bug-551-dead-heartbeats.md): the heartbeats' key has the time, so that no statement passes their dead versions.
 - [Bug 558](bug-558-brief-isolation.md): a node that has lost only a few peers is sealed 3 s later, since one lost packet could silence a probe.
 - [Bug 520](bug-520-reboot-revives-a-fixed-expiry.md): with bug 533: only a jump that an uptime has seen puts a fixed expiry off.
