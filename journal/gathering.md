@@ -88,6 +88,9 @@ These are rows 1, 2 and 7 of the benchmarks, with 0.3.0 and `36fcecf3` in turn. 
 At 50,000 batched appends a second, `e2e107db` and `b87afa50` could not be told apart.
 
 **Row 7** was stopped after 130 s, on the crowded host. After 55 s the machine was four fifths idle, so the run may only have been slow to set up. At 75% of the load, two runs had a p99 of 240 and 225 ms, at 83 µs for an append.
+
+At `aaa4070e`, on a quiet machine, the whole load ran three times. One run did not end in 200 s. The others took 131 s, had no wrong answer, and cost 67 to 68 µs for an append, which is 17 of the 32 cores.
+One had a delivery p50 of 229 ms and a p99 of 482, of which 208 lay outside the nodes. The other had 752 ms and 10 s, of which 9.1 s were `queue`. Neither is traced.
 They ended with nine writers and a bill of over $10,000, and 18 to 44 ms of the p99 were `hold`. So writers were probably still being added. Next time, give it a longer warm-up and 300 s.
 
 **`scripts/optimise` still works,** and took 36 minutes on six busy cores. Its build and a plain one, both with gathering alone, ran side by side on those cores:

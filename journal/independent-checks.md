@@ -222,3 +222,6 @@ An independent tester later read these, old beside new. They were not run withou
 | `809c9b9d`: deletions that keep, in the simulation and in whole lives | Accepted. The earlier lives are unchanged, and the simulation now deletes as HTTP does. |
 | `5221d3d9`, `08d418e2`: the salvage of kept streams | Accepted. They change the set-up of a new test. |
 | `772ca6ab`: a pack that has been in use is no garbage | Accepted by a second tester, who did not run it. The sweeps and their periods stay, and it spares only a pack that `verify` has shown in use. |
+| `b77f10b7`: replacements after a restart | Accepted by a reader who did not write it. The writer that needs only one replacement is 15% busy, and not 35%, as the new rule has it. Two cases are added. |
+| `c21083f3`: two assertions of the queue | The same. One gains a field. The other went with the sum of costs that it checked. |
+| `449fb044`, `45cf59f3`, `669ab785` | The same. A test's changes get times of their own, a header that was refused is now refused only when empty, and the OpenAPI test demands more. |
