@@ -91,3 +91,10 @@ The table of balancers passed with 8.0 s at most. It leaves out a pause behind t
 ## Not tried
 
 Nodes near their CPU's limit in the recorded runs, and more than seven nodes. The rights of views, keys and the undo. A key's expiry. The clients' own `watch`, and `transport.follow`. Backups and restores of kept streams, and a TTL under a renewed deadline.
+
+## Again, at `449d2364`
+
+Another tester ran these once more, without the controls. The 30 scripts of the review's part 1 and the 13 of its part 2 showed no harm, in their mended copies. Neither did the undo's check, and none of 286 erased streams came back.
+The record through an upgrade and nine faults kept all 66,685 acknowledged appends. It broke the rule that healthy streams stall for at most 2 s, in 1,569 of 26,097 cases. All but 70 lay in a 13 s outage of the store. The worst of those 70, of 5.5 s, began in it, and the others were not traced.
+
+3,200 fresh seeds of the simulation's suites of faults passed. Of 140 of `peak`, 800055 and 800139 were still slow 10 s after a burst.
