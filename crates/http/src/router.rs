@@ -371,6 +371,8 @@ impl Application for ClientDoor {
             outline: RequestOutline::of(head),
             cors: router.origins.cors(head),
         };
+        // Other threads take and free memory all the time, so a second look could give another answer.
+        let has_room = handler::has_room(door, tenant);
         match route {
             Ok(ParsedRequest::Stream(StreamRequest::Change(name, change))) => {
                 if let Some(request) = Self::for_turn(door, client, (request, head), envelope, name)
@@ -378,15 +380,13 @@ impl Application for ClientDoor {
                     self.work.open_change(door, request, change);
                 }
             }
-            Ok(ParsedRequest::Stream(StreamRequest::Live(name, read)))
-                if handler::has_room(door, tenant) =>
-            {
+            Ok(ParsedRequest::Stream(StreamRequest::Live(name, read))) if has_room => {
                 if let Some(request) = Self::for_turn(door, client, (request, head), envelope, name)
                 {
                     self.work.open_reader(door, request, read);
                 }
             }
-            mut route if handler::has_room(door, tenant) => {
+            mut route if has_room => {
                 if !envelope.is_read && route.is_ok() && door.may_be_abandoned(request) {
                     route = Err(Refusal::Unavailable.into());
                 }
