@@ -1,14 +1,20 @@
 # From the repository's root: git archive HEAD | docker build -f deploy/Dockerfile -t freshet -
 # This file has been linted, but never built. See README.md beside it.
 
-FROM rust:1.95-bookworm AS build
+FROM rust:1.95-bookworm AS toolchain
+
+FROM toolchain AS build
 WORKDIR /src
 COPY . .
 RUN cargo build --profile dist --locked && strip target/dist/freshet
 
+# With `--build-context server=target/optimised`, the server of scripts/optimise takes this stage's place.
+FROM scratch AS server
+COPY --from=build /src/target/dist/freshet /
+
 FROM debian:bookworm-slim
-COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
-COPY --from=build /src/target/dist/freshet /usr/local/bin/
+COPY --from=toolchain /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=server /freshet /usr/local/bin/
 # Only a node with no --sql and no --store writes here.
 RUN install -d -o 10001 -g 10001 /var/lib/freshet
 WORKDIR /var/lib/freshet

@@ -9,7 +9,7 @@ image:
 store: ""
 # None, one or three fast buckets for the WAL, which make appends several times quicker. There are none
 # by default, since they must be set up and cost more. Give three where the store's latency is too
-# high. See docs/log-buckets.md and journal/three-zones.md.
+# high. See docs/log-buckets.md and journal/decisions/three-zones.md.
 logStores: []
 
 # A Secret whose keys become variables: FRESHET_SQL, and the store's credentials unless the
@@ -27,7 +27,7 @@ env: {}
 # Values of the machines' label topology.kubernetes.io/zone. Each gets a Deployment and an equal share
 # of the nodes, rounded up. With none, one Deployment is spread over all zones, and its nodes learn
 # theirs only from Kubernetes 1.35 on. The chart cannot know them, so give them on an older one, or a
-# zone's loss may take every writer. See journal/writers.md.
+# zone's loss may take every writer. See journal/decisions/writers.md.
 zones: []
 
 # The number of nodes in all zones together. For a fixed number, make the two equal.

@@ -41,7 +41,7 @@ import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS, SMALL_CALL_EVERY_MS } from "./
 export interface ProducerOptions extends StreamSettings {
   // Saves the caller from creating each stream first; that was not measured. Off because a wrong
   // name would make a stream. Turn it on if the writer is the first to know of a stream. See
-  // `journal/bug-46-retry-undid-an-erasure.md`.
+  // `journal/bugs/bug-46-retry-undid-an-erasure.md`.
   /** Create a stream with its first record, if it does not exist. */
   create?: boolean;
   /** How long a record waits for others to share its call: 5 ms by default. */

@@ -3,6 +3,7 @@
 import type { Cluster, NodeRequest } from "./cluster.js";
 import { type ErrorFields, FreshetError, hasCode } from "./error.js";
 import { Executor } from "./executor.js";
+import type { Meta } from "./info.js";
 import { info } from "./operations.js";
 import { decodeRecords, type PageRecords, type StreamRecord } from "./records.js";
 import { resumingLines } from "./tail.js";
@@ -23,17 +24,26 @@ export interface Change<T = unknown> {
   records: StreamRecord<T>[];
 }
 
+/** All of a stream's metadata, after one or more changes to it. */
+export interface ChangedMeta {
+  stream: string;
+  id: string;
+  meta: Meta;
+}
+
 export interface ChangeOptions {
   /** `"start"`, the default, for every stream that exists; `"now"`; or a saved position. */
   from?: "start" | "now" | (string & {});
   /** With `false`, changes come without their records. */
   records?: boolean;
   // Off because it costs the cluster a look-up of each stream. Turn it on if a record has an effect
-  // that must not be repeated, such as a mail. See `journal/bug-537-outbox-after-a-restore.md`.
+  // that must not be repeated, such as a mail. See `journal/bugs/bug-537-outbox-after-a-restore.md`.
   /** With `true`, each record has a `key`. */
   keys?: boolean;
+  /** Called between changes with metadata that has changed. A repeat can go back, but ends on the latest. */
+  onMeta?: (change: ChangedMeta) => unknown;
   // Lets a follower resume after a long absence. Off because a mirror would keep erased streams.
-  // Give it if the caller can find those. See `journal/bug-242-forgotten-deletions.md`.
+  // Give it if the caller can find those. See `journal/bugs/bug-242-forgotten-deletions.md`.
   /**
    * Called if the position is so old that some deletions are no longer known: compare what you hold
    * with a listing then. Without it, the feed fails with `deletions_forgotten`.
@@ -52,6 +62,7 @@ export interface FeedOptions extends ChangeOptions {
 interface FeedLine {
   change?: Omit<Change, "records" | "nextOffset"> &
     Partial<PageRecords> & { keys?: string[]; undeleted_ms?: number };
+  metadata?: ChangedMeta;
   position?: string;
   up_to_date?: boolean;
   warning?: { code: string; message: string };
@@ -61,12 +72,16 @@ interface FeedLine {
 interface SeenChange extends Pick<Change, "id" | "next" | "closed" | "undeletedMs"> {
   /** The timestamp of the record before `next`, or `Infinity` if the feed has not given that record. */
   lastMs: number;
+  /** Whether the stream's deletion is known to be undone, though the feed has yet to say so. */
+  isUndone?: boolean;
 }
 
 /** The most changes between two calls of `onPosition`, each of which may be a write. */
 const CHANGES_PER_SAVED_POSITION = 256;
 /** The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two. */
 const FILTER_ENTRIES = 200_000;
+/** Begins the position of a worker's retries. That feed has only parked changes, and tells of no undeletion. */
+const RETRY_MARK = "retry.";
 
 /** Drops what a feed repeats after a failure, for the streams that have changed most recently. */
 export class RepeatFilter {
@@ -114,16 +129,29 @@ export class RepeatFilter {
     }
   }
 
+  /** Notes an undeletion that the feed has yet to reach. */
+  expectUndeletion({ stream, id }: Pick<Change, "stream" | "id">): void {
+    const deletion = `${id}\n${stream}`;
+    const seen = this.#get(deletion);
+    if (seen) seen.isUndone = true;
+  }
+
   hasNews({ stream, id, next, closed, deleted }: Omit<Change, "records" | "nextOffset">): boolean {
     if (this.#get(`${id}\n${stream}`)) return false;
     const seen = this.#get(stream);
     return seen?.id !== id || deleted || next > seen.next || (closed && !seen.closed);
   }
 
-  /** Whether the change goes beyond all that was given of a stream before its deletion. */
+  /** Whether metadata is of a stream that has been given as deleted, or as replaced. */
+  isOutdated({ stream, id }: ChangedMeta): boolean {
+    return this.#get(`${id}\n${stream}`) !== undefined || (this.#get(stream)?.id ?? id) !== id;
+  }
+
+  /** Whether the change goes beyond all that was given of a stream before a deletion that is not known to be undone. */
   outgrowsDeletion({ stream, id, next, closed, deleted }: Change): boolean {
     const seen = this.#get(`${id}\n${stream}`);
-    return seen !== undefined && !deleted && (next > seen.next || (closed && !seen.closed));
+    if (!seen || seen.isUndone || deleted) return false;
+    return next > seen.next || (closed && !seen.closed);
   }
 
   #get(key: string): SeenChange | undefined {
@@ -151,11 +179,12 @@ export async function* feedEvents<T>(
   filter: RepeatFilter,
   limit: number | undefined,
 ): AsyncGenerator<Change<T> | string> {
-  const { records = true, keys, live = true, signal } = options;
+  const { records = true, keys, onMeta, live = true, signal } = options;
+  const query = [keys && "keys=true", onMeta && "meta=true"].filter(Boolean).join("&");
   let from = options.from;
   const request = (): NodeRequest => {
     const body = JSON.stringify({ prefix, from, records, live, limit });
-    return { method: "POST", path: keys ? "/v1/feed?keys=true" : "/v1/feed", body, signal };
+    return { method: "POST", path: query ? `/v1/feed?${query}` : "/v1/feed", body, signal };
   };
   const isProgress = ({ change, position }: FeedLine) =>
     change ? filter.hasNews(change) : position !== undefined && position !== from;
@@ -165,12 +194,13 @@ export async function* feedEvents<T>(
       const decoded = decodeChange<T>(line.change);
       if (keys) addKeys(decoded, line.change.keys);
       filter.noteUndeletion(decoded);
-      // A repeat can have records that were first joined into the deletion. But only an undeletion brings an ID back.
-      if (filter.outgrowsDeletion(decoded) && (await exists(cluster, decoded))) {
+      if (await showsRollback(cluster, { prefix, from, signal }, filter, decoded)) {
         throw rolledBack(decoded.stream);
       }
       const change = filter.news(decoded);
       if (change) yield change;
+    } else if (line.metadata) {
+      if (!filter.isOutdated(line.metadata)) await onMeta?.(line.metadata);
     } else if (line.position !== undefined) {
       from = line.position;
       yield from;
@@ -182,6 +212,37 @@ export async function* feedEvents<T>(
       await options.onDeletionsForgotten();
     }
   }
+}
+
+/**
+ * Whether the change is of a stream that has outlived its deletion without an undeletion.
+ *
+ * A repeat can have records that were first joined into the deletion, and the deletion may have been undone
+ * since. The rest of the feed then says so. This looks ahead for that, in a second feed from the same position.
+ */
+async function showsRollback(
+  cluster: Cluster,
+  { prefix, from, signal }: { prefix: string; from?: string; signal?: AbortSignal },
+  filter: RepeatFilter,
+  suspect: Change,
+): Promise<boolean> {
+  if (!filter.outgrowsDeletion(suspect) || from?.startsWith(RETRY_MARK)) return false;
+  if (!(await exists(cluster, suspect))) return false;
+  const request = (): NodeRequest => {
+    const body = JSON.stringify({ prefix, from, records: false, live: false });
+    return { method: "POST", path: "/v1/feed", body, signal };
+  };
+  const isProgress = ({ position }: FeedLine) => position !== undefined && position !== from;
+  let isLive = true;
+  for await (const line of resumingLines(cluster, request, isProgress)) {
+    if (line.error) throw new FreshetError(line.error);
+    const { change } = line;
+    if (change?.undeleted_ms) filter.expectUndeletion(change);
+    if (change?.stream === suspect.stream) isLive = change.id === suspect.id && !change.deleted;
+    if (line.up_to_date) break;
+    from = line.position ?? from;
+  }
+  return isLive && filter.outgrowsDeletion(suspect);
 }
 
 async function exists(cluster: Cluster, { stream, id }: Change): Promise<boolean> {

@@ -6,7 +6,7 @@ export type { ClientOptions } from "./cluster.js";
 export type { ProducerOptions } from "./dispatcher.js";
 export type { Erased } from "./erasure.js";
 export { type ErrorCode, FreshetError } from "./error.js";
-export type { Change, ChangeOptions, FeedOptions } from "./feed.js";
+export type { Change, ChangedMeta, ChangeOptions, FeedOptions } from "./feed.js";
 export type { ListedStream, Meta, StreamInfo } from "./info.js";
 export type { AppendResult, AtomicAppendOptions, MetaChange } from "./operations.js";
 export type { AppendOptions, Producer } from "./producer.js";

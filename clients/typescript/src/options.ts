@@ -6,7 +6,7 @@ const PRODUCER = [...SETTINGS, "create", "lingerMs", "maxInFlight", "slowCallMs"
 const START = ["from", "last", "since"];
 const RANGE = [...START, "before", "until", "limit", "backwards"];
 const LIST = ["meta", "last", "depth", "since"];
-const CHANGES = ["from", "records", "keys", "onDeletionsForgotten", "signal"];
+const CHANGES = ["from", "records", "keys", "onMeta", "onDeletionsForgotten", "signal"];
 const GROUP = [...CHANGES, "group", "worker", "leaseSeconds"];
 
 const KNOWN_OPTIONS = {

@@ -3,22 +3,30 @@
 //! As tasks of their own they would fill the runtime's queue, and every step of the WAL's writer or
 //! of a warm request would wait behind them all. Here they share one task for each thread, which
 //! polls a few of them, from each tenant in turn, and then yields.
+//!
+//! While jobs wait, that task runs for as long as the thread's other tasks have. Those take longer rounds when they are
+//! behind, so with a fixed number of polls, the streams of a failover would wait for seconds on a busy node.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Wake, Waker};
+use std::time::Duration;
 
 use freshet_host::{Host, Task, ThreadPool, yield_now};
 use slab::Slab;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::unconstrained;
 
 use crate::Tenant;
+use crate::timing::LONGEST_EXECUTOR_ROUND;
 
-/// How many polls a worker makes before it yields. For cold loads that is about a millisecond, like
+/// The fewest polls that a worker makes before it yields. For cold loads that is about a millisecond, like
 /// one round of the [`Scheduler`](crate::Scheduler).
-const POLLS_PER_ROUND: usize = 64;
+const FEWEST_POLLS: usize = 64;
+/// The most, which also ends a round on a clock that stands still.
+const MOST_POLLS: usize = 1024;
 
 type JobFuture = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -58,7 +66,9 @@ impl FairExecutor {
             let (inbox, messages) = unbounded_channel();
             let (jobs, ready, turns) = Default::default();
             let worker = Worker { inbox: inbox.clone(), jobs, ready, turns };
-            (inbox, host.spawn(ThreadPool::Requests, worker.run_forever(messages)))
+            // Beyond tokio's budget for one task, each further job would be polled in vain, and lose its place.
+            let work = unconstrained(worker.run_forever(host.clone(), messages));
+            (inbox, host.spawn(ThreadPool::Requests, work))
         };
         Self { workers: (0..threads).map(start_worker).collect(), spawned: 0.into() }
     }
@@ -72,9 +82,12 @@ impl FairExecutor {
 }
 
 impl Worker {
-    async fn run_forever(mut self, mut messages: UnboundedReceiver<WorkerMessage>) {
+    async fn run_forever(mut self, host: Host, mut messages: UnboundedReceiver<WorkerMessage>) {
+        let mut others_took = Duration::ZERO;
         loop {
-            for _ in 0..POLLS_PER_ROUND {
+            let round_ends = host.now() + others_took.min(LONGEST_EXECUTOR_ROUND);
+            let mut polls = 0;
+            while polls < FEWEST_POLLS || polls < MOST_POLLS && host.now() < round_ends {
                 if self.turns.is_empty() {
                     self.receive(messages.recv().await.expect("the worker has a sender itself"));
                 }
@@ -84,8 +97,11 @@ impl Worker {
                 if let Some(key) = self.take_turn() {
                     self.poll_job(key);
                 }
+                polls += 1;
             }
+            let yielded = host.now();
             yield_now().await;
+            others_took = host.now() - yielded;
         }
     }
 
@@ -179,5 +195,28 @@ mod tests {
             order.extend(endings.recv().await);
         }
         assert_eq!(order[..200].iter().filter(|&&name| name != "flood").count(), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_jobs_is_worked_off_in_order_beside_a_task_that_takes_long_turns() {
+        let host = Host::new(RealMachine::on_current_runtime());
+        let executor = FairExecutor::new(&host, 1);
+        let (ended, mut endings) = unbounded_channel();
+        for number in 0..10_000 {
+            let ended = ended.clone();
+            executor.spawn(Tenant::DEFAULT, async move {
+                // Every channel and lock of tokio's does this.
+                tokio::task::consume_budget().await;
+                ended.send(number).unwrap();
+            });
+        }
+
+        let mut turns = 0;
+        while endings.len() < 10_000 {
+            tokio::time::advance(Duration::from_millis(5)).await;
+            turns += 1;
+        }
+        assert!(turns < 40, "the other task has had {turns} turns");
+        assert!(std::iter::from_fn(|| endings.try_recv().ok()).is_sorted());
     }
 }

@@ -26,6 +26,10 @@ pub const MAX_RETRY_AFTER_S: u32 = 4;
 /// second.
 pub const SERVICE_RATE_WINDOW: Duration = Duration::from_millis(500);
 
+/// The longest for which the executor's jobs keep their thread, however long its other tasks have taken. It is half of the
+/// shortest interval between two batches of a WAL.
+pub const LONGEST_EXECUTOR_ROUND: Duration = Duration::from_millis(10);
+
 /// How often a pool with waiters checks whether memory has come free for them. It polls, because
 /// memory is freed on every request's path, where waking a task would cost too much.
 pub const GRANT_INTERVAL: Duration = Duration::from_millis(5);

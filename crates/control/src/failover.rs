@@ -144,7 +144,7 @@ impl Failover {
                     || is_turn_to_recover(map, self.own, node, now - sealed.unchanged_since))
             {
                 room -= 1;
-                let task = host.spawn(ThreadPool::Compute, recover(self.dialer.clone(), node));
+                let task = host.spawn(ThreadPool::Recovery, recover(self.dialer.clone(), node));
                 sealed.running = Some((now, task));
             }
         }

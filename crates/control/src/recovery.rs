@@ -193,7 +193,7 @@ impl Recovery<'_> {
         let _announcement =
             (is_database_quick && map.jobs().unaccepted_gap(job).is_none()).then(|| {
                 let (context, heartbeats) = (context.clone(), self.heartbeats.clone());
-                self.context.host.spawn(ThreadPool::Compute, async move {
+                self.context.host.spawn(ThreadPool::Recovery, async move {
                     new_owners::announce(&context, node, &heartbeats).await
                 })
             });

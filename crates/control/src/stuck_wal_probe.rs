@@ -2,7 +2,7 @@
 //! the store.
 //!
 //! They are the keys that the writer waits for, and that its recovery would begin with. If they do not
-//! answer this node either, a seal cannot help. `journal/slow-partition.md` has the alternatives.
+//! answer this node either, a seal cannot help. `journal/decisions/slow-partition.md` has the alternatives.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -10,9 +10,13 @@
 //! | A piece | Later requests of that connection, which the framing has set aside undecoded |
 //! | A read | Bytes that stay in the socket, since there is no memory for pieces either |
 //!
+//! In a [storm](crate::storm), the connections that are not patient have a second line, which the storm keeps short. The
+//! two take turns.
+//!
 //! The doors of a port keep in step, so that the order holds between them too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
@@ -29,16 +33,28 @@ const MOST_PASSES: u32 = 64;
 
 /// One door's backlogs.
 pub(crate) struct Backlogs {
-    lines: BTreeMap<Tenant, BacklogLine>,
+    lines: BTreeMap<LineId, BacklogLine>,
     /// The keys of `lines`, in the order of their turns.
-    rota: VecDeque<Tenant>,
+    rota: VecDeque<LineId>,
     fronts: Arc<BacklogFronts>,
     door: usize,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LineId {
+    pub tenant: Tenant,
+    pub is_stormy: bool,
+}
+
+impl LineId {
+    fn both(tenant: Tenant) -> RangeInclusive<Self> {
+        Self { tenant, is_stormy: false }..=Self { tenant, is_stormy: true }
+    }
+}
+
 /// When the first place of each line of a port has joined it, with the number of the line's door.
 #[derive(Default)]
-pub(crate) struct BacklogFronts(Mutex<BTreeSet<(Tenant, Instant, usize)>>);
+pub(crate) struct BacklogFronts(Mutex<BTreeSet<(LineId, Instant, usize)>>);
 
 #[derive(Default)]
 struct BacklogLine {
@@ -82,18 +98,18 @@ impl Backlogs {
         Self { lines: BTreeMap::new(), rota: VecDeque::new(), fronts, door }
     }
 
-    /// The number of tenants that have one.
+    /// The number of lines.
     pub fn len(&self) -> usize {
         self.rota.len()
     }
 
     pub fn has(&self, tenant: Tenant) -> bool {
-        self.lines.contains_key(&tenant)
+        !self.lines.is_empty() && self.lines.range(LineId::both(tenant)).next().is_some()
     }
 
-    pub fn push(&mut self, tenant: Tenant, place: BacklogPlace) {
-        let line = self.lines.entry(tenant).or_insert_with(|| {
-            self.rota.push_back(tenant);
+    pub fn push(&mut self, id: LineId, place: BacklogPlace) {
+        let line = self.lines.entry(id).or_insert_with(|| {
+            self.rota.push_back(id);
             BacklogLine::default()
         });
         match place.kind {
@@ -102,35 +118,41 @@ impl Backlogs {
         }
     }
 
-    /// Lets a request pass the tenant's line, unless too many have.
+    /// Lets a request pass the tenant's lines, unless too many have.
     pub fn try_pass(&mut self, tenant: Tenant) -> bool {
-        let line = self.lines.get_mut(&tenant).filter(|it| it.passing_credit >= PLACES_PER_PASS);
+        let mut lines = self.lines.range_mut(LineId::both(tenant)).map(|(_, line)| line);
+        let line = lines.find(|it| it.passing_credit >= PLACES_PER_PASS);
         line.map(|line| line.passing_credit -= PLACES_PER_PASS).is_some()
     }
 
-    /// Gives the next tenant its turn, and returns when its first place has joined. A line that is empty ends instead.
-    pub fn begin_turn(&mut self) -> Option<(Tenant, Instant)> {
-        let tenant = self.rota.pop_front()?;
-        let line = self.lines.get_mut(&tenant).expect("the rota lists the lines");
+    /// Has the next round begin with another line. The first of a tenant's two would otherwise get all memory that comes free.
+    pub fn end_round(&mut self) {
+        self.rota.rotate_left(self.rota.len().min(1));
+    }
+
+    /// Gives the next line its turn, and returns when its first place has joined. A line that is empty ends instead.
+    pub fn begin_turn(&mut self) -> Option<(LineId, Instant)> {
+        let id = self.rota.pop_front()?;
+        let line = self.lines.get_mut(&id).expect("the rota lists the lines");
         let mut fronts = self.fronts.0.lock();
         if let Some(before) = line.front {
-            fronts.remove(&(tenant, before, self.door));
+            fronts.remove(&(id, before, self.door));
         }
         line.front = line.first_joined();
         let Some(front) = line.front else {
-            self.lines.remove(&tenant);
+            self.lines.remove(&id);
             return None;
         };
-        fronts.insert((tenant, front, self.door));
-        let oldest = fronts.range((tenant, Instant::default(), 0)..).next();
+        fronts.insert((id, front, self.door));
+        let oldest = fronts.range((id, Instant::default(), 0)..).next();
         line.horizon = oldest.expect("this line is among them").1 + BACKLOG_SKEW;
-        self.rota.push_back(tenant);
-        Some((tenant, front))
+        self.rota.push_back(id);
+        Some((id, front))
     }
 
-    /// The tenant's first place, unless another door has much older ones.
-    pub fn pop(&mut self, tenant: Tenant) -> Option<BacklogPlace> {
-        let line = self.lines.get_mut(&tenant)?;
+    /// The line's first place, unless another door has much older ones.
+    pub fn pop(&mut self, id: LineId) -> Option<BacklogPlace> {
+        let line = self.lines.get_mut(&id)?;
         let joined = line.first_joined().filter(|&it| it <= line.horizon)?;
         line.passing_credit = (line.passing_credit + 1).min(MOST_PASSES * PLACES_PER_PASS);
         // A request may have joined in the same instant as the pieces behind it.
@@ -139,8 +161,8 @@ impl Backlogs {
 
     /// A place of undecoded requests that a storm refuses. Once the oldest has waited for too long, that is all of them.
     /// The younger ones would otherwise fill the window, waiting for their refused predecessors.
-    pub fn pop_refused(&mut self, tenant: Tenant, now: Instant) -> Option<BacklogPlace> {
-        let line = self.lines.get_mut(&tenant)?;
+    pub fn pop_refused(&mut self, id: LineId, now: Instant) -> Option<BacklogPlace> {
+        let line = self.lines.get_mut(&id)?;
         let oldest = line.undecoded.front()?.joined;
         if Some(oldest) > line.refused_up_to && now - oldest >= REFUSE_BACKLOG_AFTER {
             line.refused_up_to = Some(now);

@@ -6,9 +6,12 @@ use freshet_admission::Tenant;
 use freshet_host::{Instant, Task};
 use http::Version;
 
+use crate::backlog::LineId;
 use crate::framing::{self, Head};
 use crate::mailbox::{ConnectionActivity, ConnectionStatus, NEW_CONNECTION_BYTES};
 use crate::socket::{BoundedWriter, Socket};
+use crate::storm::{ClientConduct, Storms};
+use crate::timing::CANCELLATIONS_UNSEEN_AFTER;
 use crate::{Arrival, RequestId};
 
 /// What a connection that has shown a valid token is charged besides what it holds. It covers the kernel's socket.
@@ -19,6 +22,8 @@ const CHARGE_STEP_BYTES: usize = 4 << 10;
 const REQUEST_SLOT_BYTES: usize = 256;
 /// The most output that is charged to a connection. The rest is its responses'.
 const OWN_OUTPUT_BYTES: usize = 320 << 10;
+/// A socket that holds less than this has not closed its window. Linux begins with twice as much.
+const FULL_SOCKET_BYTES: usize = 32 << 10;
 /// More requests at once than this, none of which has a valid token, are a flood.
 const FLOOD_REQUESTS: u32 = 16;
 
@@ -46,8 +51,12 @@ pub(crate) struct DoorConnection {
     pub queued_at: Option<Instant>,
     /// Since when it has had unread input without a break.
     pub behind_since: Option<Instant>,
+    /// Set when a read has found the socket full and long unread. Bytes that were sent since the first time may then have
+    /// waited on the client's side for TCP's window, and they come until the second.
+    pub backed_up: Option<(Instant, Instant)>,
     /// Whether its further requests are [refused unread](crate::storm).
     pub is_refused: bool,
+    pub conduct: ClientConduct,
     /// `None` unless some of its requests wait in a backlog, or have just left it.
     pub backlog: Option<Box<BacklogShare>>,
     /// Until then, it may bring cancellations that were sent long ago.
@@ -81,7 +90,7 @@ pub(crate) struct DoorConnection {
 
 /// A connection's part in a [backlog](crate::backlog).
 pub(crate) struct BacklogShare {
-    pub tenant: Tenant,
+    pub line: LineId,
     pub places: u32,
     /// Those of its places that are for reads of its socket.
     pub reads: u32,
@@ -124,15 +133,35 @@ impl DoorConnection {
         self.has_flooded |= self.turn_requests.max(self.requests.len() as u32) > FLOOD_REQUESTS;
         let (received_at, behind_since) = match &self.backlog {
             Some(share) => (share.received_at, share.behind_since),
-            None => (self.queued_at.unwrap_or(now), self.behind_since.unwrap_or(now)),
+            None => (self.queued_at.unwrap_or(now), self.earliest_arrival(now)),
         };
         Arrival {
             received_at,
             behind_since,
+            unblocked_at: Instant::default(),
             is_multiplexed: head.version() == Version::HTTP_2,
             is_alone: self.requests.len() == 1,
             has_accept_backlog: now < self.backlog_until,
             declared_bytes: head.declared_bytes(),
+        }
+    }
+
+    /// The earliest time at which the bytes that are read next can have been kept waiting by this node.
+    pub fn earliest_arrival(&self, now: Instant) -> Instant {
+        match self.backed_up {
+            Some((since, until)) if now < until => since,
+            _ => self.behind_since.unwrap_or(now),
+        }
+    }
+
+    /// Notes a read of so many bytes. Over HTTP/1.1 no request follows another before that has been answered.
+    pub fn note_read(&mut self, count: usize, now: Instant) {
+        (self.has_spoken, self.last_read) = (true, now);
+        if count >= FULL_SOCKET_BYTES
+            && self.behind_since.is_some_and(|since| now - since >= CANCELLATIONS_UNSEEN_AFTER)
+            && self.framing.version() != Some(Version::HTTP_11)
+        {
+            self.backed_up = Some((self.earliest_arrival(now), now + CANCELLATIONS_UNSEEN_AFTER));
         }
     }
 
@@ -155,8 +184,10 @@ impl DoorConnection {
     }
 
     /// Whether a storm of its tenant holds it back.
-    pub fn heeds_storms(&self) -> bool {
-        !self.is_refused && self.framing.version() == Some(Version::HTTP_2)
+    pub fn is_in_storm(&self, storms: &Storms, now: Instant) -> bool {
+        storms.began(self.reader, now).is_some_and(|began| !self.conduct.is_patient(began, now))
+            && !self.is_refused
+            && self.framing.version() == Some(Version::HTTP_2)
     }
 
     /// Whether its next read costs a signature.

@@ -28,6 +28,8 @@ pub(crate) struct Newcomer {
     /// The group with which it is dismissed.
     pub group: u8,
     pub was_backlogged: bool,
+    /// The earliest time at which its client can have connected.
+    pub waiting_since: Instant,
 }
 
 pub(crate) type BodySender = oneshot::Sender<Result<Body<'static>, BodyError>>;

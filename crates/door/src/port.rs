@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshet_admission::{Admission, Holder, MemoryPermit, Tenant};
 use freshet_core::cluster::relief::CLIENT_GROUPS;
-use freshet_host::{Duplex, Newcomers, Task, ThreadPool};
+use freshet_host::{Duplex, Instant, Newcomers, Task, ThreadPool};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -80,14 +80,18 @@ impl Doors {
     /// While there is no memory for one connection, the next ones wait in the kernel's backlog.
     pub async fn serve(mut self, listener: TcpListener, closing: CancellationToken) {
         let listener = adopt(listener);
-        let mut backlog_waited = Duration::ZERO;
+        // The second is when the kernel's queue of connections was last known to be empty.
+        let (mut backlog_waited, mut queued_since) = (Duration::ZERO, self.admission.host.now());
         while !closing.is_cancelled() {
             let stream = match listener.get_ref().accept() {
                 Ok((stream, _)) => stream,
-                Err(_) => {
+                Err(error) => {
                     backlog_waited = Duration::ZERO;
                     let next = closing.run_until_cancelled(self.accept(&listener));
                     let Some(stream) = next.await else { break };
+                    if error.kind() == ErrorKind::WouldBlock {
+                        queued_since = self.admission.host.now();
+                    }
                     stream
                 }
             };
@@ -102,7 +106,7 @@ impl Doors {
             tokio::select! {
                 biased;
                 memory = self.take_memory() => match memory {
-                    Some(memory) => drop(self.give(tuned(stream), memory, backlog_waited > ACCEPT_BACKLOG_AFTER)),
+                    Some(memory) => drop(self.give(tuned(stream), memory, backlog_waited > ACCEPT_BACKLOG_AFTER, queued_since)),
                     None => self.note_kept_away(),
                 },
                 () = note_long_wait => {}
@@ -115,7 +119,7 @@ impl Doors {
         // would reset them.
         while let Ok((stream, _)) = listener.get_ref().accept() {
             if let Some(Some(memory)) = self.take_memory().now_or_never() {
-                self.give(tuned(stream), memory, false);
+                self.give(tuned(stream), memory, false, queued_since);
             }
         }
         drop(listener);
@@ -161,7 +165,8 @@ impl Doors {
                 && self.shed(&served).await
             {}
             if let Some(memory) = self.take_memory().await {
-                served.push(Arc::downgrade(&self.give(tuned(stream), memory, false)));
+                let now = self.admission.host.now();
+                served.push(Arc::downgrade(&self.give(tuned(stream), memory, false, now)));
             }
         }
     }
@@ -188,11 +193,11 @@ impl Doors {
         &self,
         duplex: D,
     ) -> impl Future<Output = ()> + use<D> {
-        let (_on_close, closed) = oneshot::channel();
+        let ((_on_close, closed), since) = (oneshot::channel(), self.admission.host.now());
         let socket =
             MemorySocket { duplex: Box::new(duplex), waker: Waker::noop().clone(), _on_close };
         if let Some(memory) = self.take_memory().await {
-            self.give(Socket::Memory(socket.into()), memory, false);
+            self.give(Socket::Memory(socket.into()), memory, false, since);
         }
         closed.map(drop)
     }
@@ -208,6 +213,7 @@ impl Doors {
         socket: Socket,
         memory: MemoryPermit,
         was_backlogged: bool,
+        waiting_since: Instant,
     ) -> Arc<ConnectionStatus> {
         let accepted = self.accepted.fetch_add(1, Relaxed);
         let in_turn = self.doors.iter().cycle().skip(accepted % self.doors.len());
@@ -217,7 +223,8 @@ impl Doors {
         let (status, group) =
             (ConnectionStatus::new(door, memory), (accepted % CLIENT_GROUPS) as u8);
         door.post(Order::Open(
-            Newcomer { socket, status: status.clone(), group, was_backlogged }.into(),
+            Newcomer { socket, status: status.clone(), group, was_backlogged, waiting_since }
+                .into(),
         ));
         status
     }

@@ -45,7 +45,7 @@ pub const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(5);
 /// append that overtakes its predecessor by so little waits for that at its owner.
 pub const BACKLOG_SKEW: Duration = Duration::from_millis(100);
 
-/// Once a backlog has left a socket unread for so long, a client may have cancelled a request there, and gone on to delete
+/// Once a socket has been left unread for so long, a client may have cancelled a request there, and gone on to delete
 /// its stream. The doubt outlasts the socket's turn by as long, in which the rest of its bytes come.
 pub const CANCELLATIONS_UNSEEN_AFTER: Duration = Duration::from_secs(1);
 
@@ -60,6 +60,12 @@ pub const REFUSE_BACKLOG_AFTER: Duration = Duration::from_secs(1);
 
 /// It outlasts the timeout and the backoff of the clients, between which they give no sign.
 pub const STORM_OUTLASTS_ITS_SIGNS_BY: Duration = Duration::from_secs(5);
+
+/// For how long a connection counts as one whose client gives up. It outlasts the lulls of one overload.
+pub const GIVING_UP_REMEMBERED_FOR: Duration = Duration::from_secs(60);
+
+/// A connection that begins in a storm counts as patient once it has lasted so long. It outlasts the timeouts that cause one.
+pub const PATIENCE_SHOWN_AFTER: Duration = Duration::from_secs(5);
 
 // Accepting and closing connections.
 

@@ -118,14 +118,18 @@ impl<A: Application> Turns<A> {
     fn work_off_backlogs(&mut self) {
         let mut spent = 0;
         for _ in 0..self.door.backlogs.len() {
-            let Some(tenant) = self.door.next_backlog() else { continue };
-            while let Some(place) = self.door.next_place(tenant, self.application.has_room(tenant))
+            let Some(line) = self.door.next_backlog() else { continue };
+            while let Some(place) =
+                self.door.next_place(line, self.application.has_room(line.tenant))
             {
-                spent += self.resume(tenant, place);
+                spent += self.resume(line.tenant, place);
                 if spent >= TURN_COST {
                     return self.door.hurry();
                 }
             }
+        }
+        if spent > 0 {
+            self.door.backlogs.end_round();
         }
     }
 

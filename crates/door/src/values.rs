@@ -35,8 +35,11 @@ impl RequestId {
 pub struct Arrival {
     /// When the door saw that its bytes were there, which may be some turns before it read them.
     pub received_at: Instant,
-    /// Since when its connection has had unread bytes without a break. It may have lain in its socket from before then.
+    /// The earliest time at which it can have come, unless the whole process was paused. That is when its connection last
+    /// began to have unread bytes, or to wait to be accepted.
     pub behind_since: Instant,
+    /// When its body last ended a wait for memory. Until then, it was not its client that was slow.
+    pub unblocked_at: Instant,
     /// Whether it came over HTTP/2.
     pub is_multiplexed: bool,
     /// Whether no other request was open on its connection.

@@ -16,13 +16,13 @@ pub struct AdoptCopyFlags {
     locations: LocationFlags,
     // Lets a cluster move to another bucket; that was not measured. Off because the original
     // database would be paired with a copy by mistake. Give it only for such a move, or a copy at
-    // that address. See `journal/bug-27-missing-volume-and-adopt-copy.md`.
+    // that address. See `journal/bugs/bug-27-missing-volume-and-adopt-copy.md`.
     /// Accept a database at the original's address: a copy that is there, or the restarted original,
     /// which then leaves its bucket for good
     #[arg(long)]
     same_address: bool,
     // Lets a drill copy a busy cluster. Off because the incomplete copy of a stopped cluster looks the
-    // same, and would lose acknowledged records. See `journal/bug-272-copy-that-lacked-keys.md`.
+    // same, and would lose acknowledged records. See `journal/bugs/bug-272-copy-that-lacked-keys.md`.
     /// The original was running while it was copied: end each WAL at the first batch that the copy
     /// lacks, and drop the later records
     #[arg(long)]

@@ -1,9 +1,55 @@
 //! jemalloc, which keeps freed pages for some seconds, unless the node is close to its limit.
 
+use std::alloc::{GlobalAlloc, Layout};
+
+use tikv_jemallocator::Jemalloc;
+
 /// The global allocator. Its background threads return memory even when every other thread is
 /// asleep.
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// The largest block that jemalloc cuts from a slab, and so cannot extend where it lies.
+const LARGEST_SMALL_BYTES: usize = 14 << 10;
+
+/// jemalloc, except that a small block grows by a copy into a new one. jemalloc's `realloc` does that too, but is not told
+/// the block's size. Looking it up misses the processor's cache twice.
+struct Allocator;
+
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+// SAFETY: every block comes from jemalloc, and goes back to it with its own layout.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        if layout.size() > LARGEST_SMALL_BYTES.min(bytes) {
+            return unsafe { Jemalloc.realloc(block, layout, bytes) };
+        }
+        // SAFETY: the caller promises that `bytes` is valid with this alignment, and it is no less than the old size.
+        unsafe {
+            let grown = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
+            if !grown.is_null() {
+                grown.copy_from_nonoverlapping(block, layout.size());
+                self.dealloc(block, layout);
+            }
+            grown
+        }
+    }
+}
 
 #[cfg(target_os = "linux")]
 pub use linux::purge_near_memory_limit;

@@ -46,7 +46,7 @@ pub struct BackupFlags {
     allow_plaintext: bool,
     // Finds damage in old copies while it can still be repaired. Off because it reads the whole
     // backup; neither gain nor cost was measured. Turn it on now and then, and after `backup
-    // verify` has failed. See `journal/bug-18-unchecked-second-copy.md`.
+    // verify` has failed. See `journal/bugs/bug-18-unchecked-second-copy.md`.
     /// Also read the objects that earlier backups have copied, and replace those that are damaged
     #[arg(long)]
     recheck: bool,

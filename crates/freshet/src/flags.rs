@@ -39,7 +39,7 @@ pub struct LocationFlags {
     store_name: Option<String>,
     // Spares the certificates, about 1 µs of each request, and 8 KB of each waiting reader. Off because
     // whoever sees the traffic gets tokens, records and the cluster's secret. Turn it on where the
-    // network encrypts by itself or is trusted. See `journal/bug-240-plaintext-by-default.md`.
+    // network encrypts by itself or is trusted. See `journal/bugs/bug-240-plaintext-by-default.md`.
     /// Go without verified TLS beyond loopback: for tokens, between nodes, and to the database
     #[arg(long, env = "FRESHET_ALLOW_PLAINTEXT")]
     pub allow_plaintext: bool,
@@ -104,19 +104,19 @@ pub struct ServeFlags {
     pub locations: LocationFlags,
 
     // Spares a throwaway cluster its `freshet init`. Off because missing data looks like a first start, and the
-    // node would serve an empty cluster. Give it for the first start only. See `journal/bug-304-missing-data.md`.
+    // node would serve an empty cluster. Give it for the first start only. See `journal/bugs/bug-304-missing-data.md`.
     /// Create a new cluster if there is none, as `freshet init` does. Give it only once
     #[arg(long, env = "FRESHET_CREATE", conflicts_with = "must_exist")]
     create: bool,
     // Gains an error in place of an empty cluster, for a node without --sql. Off because a first trial looks the
-    // same, and needs no flag. The package, the image and the chart turn it on. See `journal/bug-304-missing-data.md`.
+    // same, and needs no flag. The package, the image and the chart turn it on. See `journal/bugs/bug-304-missing-data.md`.
     /// Create no cluster in freshet-data/ either, if that folder is missing
     #[arg(long, env = "FRESHET_MUST_EXIST")]
     must_exist: bool,
 
     // Three buckets take delivery's p99 from 176 ms to 23. Off because they must be set up, and a busy
     // writer then costs $900 a month, not $650. Turn it on where 176 ms is too slow. See
-    // `journal/three-zones.md` and `journal/wal-rings.md`.
+    // `journal/decisions/three-zones.md` and `journal/decisions/wal-rings.md`.
     /// A fast bucket for the write-ahead log alone, as for --store. Give three in different zones, of
     /// which one may fail, or else one [default: the log is in --store]
     #[arg(long, env = "FRESHET_LOG_STORE", value_name = "URL", value_delimiter = ',')]
@@ -168,13 +168,13 @@ pub struct ServeFlags {
     weight: u16,
     // Keeps the loss of a zone from taking all the writers; that was not measured against no zones.
     // Off because a node cannot know its zone. Give it wherever there are several. See
-    // `journal/writers.md`.
+    // `journal/decisions/writers.md`.
     /// This node's availability zone, or any other set of machines that may fail together. The nodes
     /// that own shards are spread over the zones
     #[arg(long, env = "FRESHET_ZONE", value_name = "NAME")]
     zone: Option<String>,
     // The default bounds what a failover must load and replay. With large records it is 160 MB a second, which is
-    // about half of what one WAL takes. See `journal/one-rule-for-writers.md`.
+    // about half of what one WAL takes. See `journal/decisions/one-rule-for-writers.md`.
     /// The requests a second that a node should own before another is given shards. That happens
     /// sooner if it is short of CPU or memory. Only nodes with shards write a log, which is most of
     /// the bill. With 0 all have shards. Give every node the same
@@ -196,7 +196,7 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
     log_puts_per_s: Option<NonZeroU32>,
     // Gains 33 ms at the median and 23 at p99. Off because one forgotten write then loses records in
-    // silence. Turn it on only for a store that you trust never to. See `journal/wal-rings.md`.
+    // silence. Turn it on only for a store that you trust never to. See `journal/decisions/wal-rings.md`.
     /// Acknowledge an append once one write-ahead object holds it, and not two. It is quicker, but a
     /// store that forgets a write then loses records without a report
     #[arg(long, env = "FRESHET_LOG_SINGLE_COPY")]

@@ -15,13 +15,13 @@ pub struct RebuildFlags {
     #[command(flatten)]
     locations: LocationFlags,
     // Lets a stale database be rebuilt in place; that was not measured. Off because it destroys
-    // what that database holds. Give it once you know that it is stale. See `journal/rebuild.md`.
+    // what that database holds. Give it once you know that it is stale. See `journal/decisions/rebuild.md`.
     /// Overwrite the cluster that the database holds, such as one from an old backup
     #[arg(long)]
     replace: bool,
     // Gains a cluster that serves again; that was not measured. Off because it gives up
     // acknowledged records. Give it only if the lost objects cannot be put back. See
-    // `journal/rebuild.md` and `journal/bug-08-resume-reuses-numbers.md`.
+    // `journal/decisions/rebuild.md` and `journal/bugs/bug-08-resume-reuses-numbers.md`.
     /// Go on even if objects of a write-ahead log are lost, without the records from there on
     #[arg(long)]
     accept_loss: bool,

@@ -20,7 +20,7 @@ pub struct TraceExport(SdkTracerProvider);
 
 impl TraceExport {
     // Gains a trace of each sampled request. Off because it needs a collector, which
-    // OTEL_EXPORTER_OTLP_ENDPOINT names. Turn it on wherever there is one. See `journal/explaining-requests.md`.
+    // OTEL_EXPORTER_OTLP_ENDPOINT names. Turn it on wherever there is one. See `journal/decisions/explaining-requests.md`.
     /// Starts the export if the environment asks for it. It must be called outside any runtime.
     pub fn from_environment() -> anyhow::Result<Option<Self>> {
         // The log names a caller's trace even if nothing is exported.

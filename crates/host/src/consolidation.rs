@@ -3,7 +3,7 @@
 //! The runtime wakes another thread whenever two tasks are ready at once. On a lightly loaded node, the doors and the links
 //! therefore wander among the threads, and each finds its code and its data in another core's cache. So while the
 //! pool's load is *light*, a task that is woken is polled by one *runner*, which the runtime sees as a single task.
-//! Otherwise it is polled by a task of its own, as if this module were not there. See `journal/gathering.md`.
+//! Otherwise it is polled by a task of its own, as if this module were not there. See `journal/decisions/gathering.md`.
 #![allow(clippy::disallowed_methods, reason = "this is a part of the real machine")]
 
 use std::collections::VecDeque;
@@ -90,7 +90,6 @@ impl Consolidator {
     async fn run_while_light(&self) {
         let (mut window_began, mut busy) = (Instant::now(), Duration::ZERO);
         poll_fn(|context| {
-            self.runner.register(context.waker());
             let began = Instant::now();
             let until = self.micros_at(began + LONGEST_SHARED_RUN);
             self.shares_until.store(until, Relaxed);
@@ -110,7 +109,15 @@ impl Consolidator {
             busy += began.elapsed();
             let is_light = busy * LIGHT_DIVISOR <= LIGHT_LOAD_WINDOW;
             self.shares_until.store(if is_light { ALWAYS } else { NEVER }, Relaxed);
-            if is_light { Poll::Pending } else { Poll::Ready(()) }
+            if !is_light {
+                return Poll::Ready(());
+            }
+            // The runner listens only now. If it were woken while it runs, the runtime would rouse another thread.
+            self.runner.register(context.waker());
+            if !self.ready.lock().is_empty() {
+                self.runner.wake();
+            }
+            Poll::Pending
         })
         .await
     }

@@ -66,7 +66,10 @@ pub enum ThreadPool {
     /// for. Each takes about a millisecond, and must queue neither behind a checkpoint nor behind requests. A node with one
     /// thread for requests uses that one, and so does a node whose load is light.
     Helpers,
-    /// Long computations that something is waiting for, such as checkpoints and recoveries.
+    /// The fencing of a sealed node's WAL. It is a dozen short steps in a row, each of which would queue behind a
+    /// checkpoint or a replay in the next pool.
+    Recovery,
+    /// Long computations that something is waiting for, such as checkpoints and replays.
     Compute,
     /// Long computations at low priority, such as compactions.
     Background,

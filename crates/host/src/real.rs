@@ -34,6 +34,7 @@ pub struct RealMachine {
     store: Handle,
     requests: Handle,
     helpers: Handle,
+    recovery: Handle,
     compute: Handle,
     background: Handle,
     /// For the tasks of the requests and of the helpers. `None` if those have only one thread.
@@ -52,6 +53,7 @@ impl RealMachine {
             control: requests.clone(),
             store: requests.clone(),
             helpers: requests.clone(),
+            recovery: requests.clone(),
             compute: requests.clone(),
             background: requests.clone(),
             requests,
@@ -79,6 +81,7 @@ impl RealMachine {
             control: prompt_pool("control", ThreadPool::Control, 1)?,
             store: prompt_pool("store", ThreadPool::Store, threads.div_ceil(2))?,
             helpers,
+            recovery: pool("recovery", threads, 0)?,
             compute,
             background,
             wall_start: None,
@@ -185,6 +188,7 @@ impl Machine for RealMachine {
             ThreadPool::Store => (&self.store, None),
             ThreadPool::Requests => (&self.requests, self.consolidator.as_ref()),
             ThreadPool::Helpers => (&self.helpers, self.consolidator.as_ref()),
+            ThreadPool::Recovery => (&self.recovery, None),
             ThreadPool::Compute => (&self.compute, None),
             ThreadPool::Background => (&self.background, None),
         };

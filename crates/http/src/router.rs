@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Context;
 use std::time::Duration;
 
-use freshet_admission::{MIN_RETRY_AFTER_S, Tenant};
+use freshet_admission::{MIN_RETRY_AFTER_S, Patience, Tenant};
 use freshet_core::stream::Refusal;
 use freshet_core::{Bodies, StreamName};
 use freshet_door::framing::{Head, Name};
@@ -358,10 +358,14 @@ impl Application for ClientDoor {
             Ok((route, access)) => (route.check_inputs(head).map(|()| route), access),
             Err(error) => (Err(error), Access::EVERYTHING),
         };
+        let patience = handler::declared_patience(head);
+        if patience == Some(Patience::Waits) {
+            door.note_patience(request);
+        }
         let envelope = Envelope {
             access,
             requester: Requester {
-                patience: handler::patience(head),
+                patience: patience.unwrap_or(Patience::Waits),
                 arrived: Some(door.now()),
                 ..tenant.into()
             },
@@ -482,7 +486,7 @@ impl ClientRouter {
             // A proxy need not pass on that its client has hung up, and a late deletion could hit a later stream.
             let may_be_late = || match deletes || matches!(route, Ok(ParsedRequest::Erasure(_))) {
                 true => {
-                    node.host().now() - envelope.received_at >= MAY_HAVE_GIVEN_UP_AFTER
+                    node.host().now() - envelope.behind_since >= MAY_HAVE_GIVEN_UP_AFTER
                         || node.may_have_held_briefly(context.behind_since())
                 }
                 false => node.may_have_held(context.behind_since()),

@@ -62,7 +62,7 @@ pub struct NodeConfig {
     pub log_puts_follow_load: bool,
     /// Whether a WAL in one bucket acknowledges a batch that only one object holds. That saves about one
     /// interval between batches. It is off because a store that forgets one write then loses records
-    /// without a report. Turn it on only where the store is trusted never to: see `journal/wal-rings.md`.
+    /// without a report. Turn it on only where the store is trusted never to: see `journal/decisions/wal-rings.md`.
     pub log_single_copy: bool,
     /// A request that takes this long is logged.
     pub slow_request: Duration,
@@ -329,7 +329,8 @@ impl NodeConfig {
         (self.share(memory::RECOVERY) * 2 / 3).clamp(1 << 20, 1 << 30)
     }
 
-    /// The memory for the runs that are made of those WALs, until they are uploaded.
+    /// The memory for the runs that are made of those WALs, until they are uploaded. They may
+    /// [borrow](CacheBudget::lendable) more.
     pub fn held_run_bytes(&self) -> usize {
         self.share(memory::RECOVERY) / 3
     }

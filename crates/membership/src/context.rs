@@ -54,7 +54,7 @@ pub struct NodeContext {
     pub reach_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
     /// The latest epoch in which any node has connected to this one. The map may not have reached its `Join`.
     pub newest_caller: Mutex<NodeEpoch>,
-    /// The last purge that had completed while this node was live, or 0. `None` before its first epoch.
+    /// The last purge that had completed while this node was live, or 0. `None` before its first epoch, and from version 3 on.
     pub last_purge_seen: Mutex<Option<LogPosition>>,
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,

@@ -101,6 +101,20 @@ impl CacheBudget {
         CacheParts { indexes, heads, blocks: blocks.min(MOST_BLOCK_BYTES) }
     }
 
+    /// The most that a replay's runs may borrow, while the parts hold what is `used`. It is two thirds of the room for blocks.
+    pub fn lendable(self, used: CacheParts) -> usize {
+        (self.bytes.saturating_sub(used.indexes + used.heads) + self.surplus) / 3 * 2
+    }
+
+    /// The [limits](Self::limits) while so much is `lent`. It counts as blocks that cannot be evicted.
+    pub fn limits_while_lent(self, used: CacheParts, lent: usize) -> CacheParts {
+        let beyond_surplus = lent.saturating_sub(self.surplus);
+        let limits = self.limits(CacheParts { blocks: used.blocks + beyond_surplus, ..used });
+        let left = self.bytes.saturating_sub(used.indexes.min(limits.indexes) + beyond_surplus);
+        let (heads, blocks) = (limits.heads.min(left), limits.blocks.saturating_sub(lent));
+        CacheParts { heads, blocks, ..limits }
+    }
+
     /// The limits on a node with many streams, whose heads and blocks both want more than they get. Sizes that
     /// cannot follow the limits, such as that of a read-ahead, go by these. They leave out the surplus.
     pub fn usual_limits(self) -> CacheParts {
@@ -128,6 +142,19 @@ mod tests {
         assert_eq!(limits([0, 1700, 100]), [1200, 1700, 600]);
         assert_eq!(limits([0, 1700, 1700]), [1200, 1200, 600]);
         assert_eq!(limits([1200, 1200, 600]), [1200, 400, 200]);
+    }
+
+    #[test]
+    fn a_loan_comes_out_of_the_blocks_and_evicts_no_head() {
+        let budget = CacheBudget { bytes: 1800, surplus: 0 };
+        let after_loan = |heads, blocks| {
+            let used = CacheParts { indexes: 0, heads, blocks };
+            let lent = budget.lendable(used);
+            let limits = budget.limits_while_lent(used, lent);
+            [lent, limits.heads, limits.blocks]
+        };
+        assert_eq!(after_loan(0, 0), [1200, 600, 600]);
+        assert_eq!(after_loan(1200, 600), [400, 1200, 200]);
     }
 
     #[test]

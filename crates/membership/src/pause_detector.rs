@@ -3,6 +3,7 @@
 //! A timer on a thread pool measures how late that pool runs its tasks, as jHiccup and Hadoop's
 //! `JvmPauseMonitor` do.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,9 +27,10 @@ struct Ticker {
     host: Host,
     /// The time of the last tick, and the gap between that tick and the one before.
     last: Mutex<(Instant, Duration)>,
-    /// The time of the first tick after the last pause.
-    woke_at: Mutex<Option<Instant>>,
-    /// The same for the last [`LONG_PAUSE`].
+    /// The ticks before and after the last pause. A pause that begins while another's requests are still being read
+    /// counts as part of the other.
+    pause: Mutex<Option<Range<Instant>>>,
+    /// The time of the first tick after the last [`LONG_PAUSE`].
     woke_from_long_at: Mutex<Option<Instant>>,
 }
 
@@ -53,14 +55,15 @@ impl PauseDetector {
         self.control.gap() >= PAUSED_TICK_GAP
     }
 
-    /// When the process last woke from a pause, or a little later.
-    fn last_wake(&self) -> Option<Instant> {
-        if self.was_just_paused() { Some(self.host.now()) } else { *self.control.woke_at.lock() }
+    /// If a request that was received at this time may have waited out a pause, a time before that pause.
+    pub fn held_since(&self, received_at: Instant) -> Option<Instant> {
+        let pause = self.control.pause_as_of(*self.control.last.lock(), self.host.now())?;
+        (received_at < pause.end + HELD_REQUESTS_READ_WITHIN).then_some(pause.start)
     }
 
     /// Like [`Self::may_have_held`], for a pause of any length that shows.
     pub fn may_have_held_briefly(&self, received_at: Instant) -> bool {
-        self.last_wake().is_some_and(|at| received_at < at + HELD_REQUESTS_READ_WITHIN)
+        self.held_since(received_at).is_some()
     }
 
     /// Whether a request that was received at this time may have waited out a long pause, in a socket or in a queue.
@@ -88,7 +91,7 @@ impl Ticker {
         Arc::new(Self {
             host: host.clone(),
             last,
-            woke_at: Mutex::default(),
+            pause: Mutex::default(),
             woke_from_long_at: Mutex::default(),
         })
     }
@@ -99,6 +102,16 @@ impl Ticker {
         gap.max(self.host.now() - tick)
     }
 
+    /// The last pause, given the `last` tick and its gap. A pause lasts until one tick has come in time again.
+    fn pause_as_of(&self, last: (Instant, Duration), now: Instant) -> Option<Range<Instant>> {
+        let ((tick, gap), before) = (last, self.pause.lock().clone());
+        if gap.max(now - tick) < PAUSED_TICK_GAP {
+            return before;
+        }
+        let joined = before.filter(|it| tick < it.end + HELD_REQUESTS_READ_WITHIN);
+        Some(joined.map_or(tick, |it| it.start)..now)
+    }
+
     async fn run_forever(&self) -> ! {
         // The time that the node took to start must not count as a delay of the first tick.
         self.last.lock().0 = self.host.now();
@@ -106,10 +119,11 @@ impl Ticker {
             self.host.sleep(PAUSE_DETECTOR_TICK).await;
             let now = self.host.now();
             let mut last = self.last.lock();
-            *last = (now, now - last.0);
-            if last.1 >= PAUSED_TICK_GAP {
-                *self.woke_at.lock() = Some(now);
+            if now - last.0 >= PAUSED_TICK_GAP {
+                let pause = self.pause_as_of(*last, now);
+                *self.pause.lock() = pause;
             }
+            *last = (now, now - last.0);
             if last.1 >= LONG_PAUSE {
                 *self.woke_from_long_at.lock() = Some(now);
             }

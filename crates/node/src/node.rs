@@ -279,6 +279,11 @@ impl Node {
         self.supervisor.context.pause_detector.may_have_held_briefly(received_at)
     }
 
+    /// If a request [may have waited out a pause](Self::may_have_held_briefly), a time before that pause.
+    pub fn held_since(&self, received_at: freshet_host::Instant) -> Option<freshet_host::Instant> {
+        self.supervisor.context.pause_detector.held_since(received_at)
+    }
+
     /// For how long the database has not answered this node's reads, heartbeats or commits. It does
     /// not affect readiness: appends go on without the database, and an outage affects every node.
     pub fn database_silence(&self) -> Duration {

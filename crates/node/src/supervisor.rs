@@ -158,7 +158,7 @@ impl Supervisor {
             // The node's peers have most likely recovered the epoch, but it may have no peers.
             _recovery = context
                 .host
-                .spawn(ThreadPool::Compute, recover(self.relay.peers.dialer.clone(), epoch));
+                .spawn(ThreadPool::Recovery, recover(self.relay.peers.dialer.clone(), epoch));
             context.host.note(Event::Rejoined);
             let has_peers = context.map().live().any(|(node, _)| node != epoch);
             probation = if has_peers { PROBATION } else { Duration::ZERO };

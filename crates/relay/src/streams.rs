@@ -17,7 +17,8 @@ use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
 use freshet_core::undo::{DeletedPage, Deletion, UndeletedPage};
 use freshet_core::view::{PageOfView, View, ViewError, ViewQuery};
-use freshet_core::{Offset, StreamId, StreamName, StreamTag, Timestamp};
+use freshet_core::{LogicalTime, Offset, StreamId, StreamName, StreamTag, Timestamp};
+use freshet_host::Instant;
 use freshet_membership::refusals::RefusedStreams;
 use freshet_peer::admission::Requester;
 use freshet_peer::wire::CallKind;
@@ -55,6 +56,12 @@ impl<'a> Streams<'a> {
         inbox: &Arc<AnswerInbox>,
     ) -> SubmittedCalls {
         self.relay.calls.submit_to_inbox(self.requester, calls, inbox)
+    }
+
+    /// A [last deletion](Terms::last_deletion) that a client could have named at the time `at`. A change with that term
+    /// is refused if its name has been deleted since.
+    pub fn last_deletion_as_of(self, at: Instant, name: &StreamName) -> LogicalTime {
+        self.relay.calls.reached_by(at, name)
     }
 
     /// Notes that a request has been refused, and its client told to try again after `retry_after`. The TTLs of its

@@ -45,9 +45,15 @@ pub const PROOF_LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a background read is retried. It is longer because a compaction that gives up wastes
 /// all that it has done.
 pub const BACKGROUND_READ_PATIENCE: Duration = Duration::from_secs(60);
-/// How long a read waits for memory for its blocks. A client that waits is refused no sooner than
+/// How long a read waits for its turn, or for memory for its blocks. A client that waits is refused no sooner than
 /// this. Waiting longer would have the node work through a queue of reads that have timed out.
 pub const READ_MEMORY_WAIT: Duration = Patience::Waits.longest_wait();
+/// A read that has waited so long for its turn may not end in time. Its owner cannot see how long it queued at its relay.
+pub const READ_IS_LATE_AFTER: Duration = Duration::from_secs(6);
+/// The waiting reads that have arrived within this time are served shard by shard. A read can be overtaken for as long.
+pub const READ_SWEEP: Duration = Duration::from_secs(2);
+/// How long a read keeps its turn at most. A healthy store answers its few rounds of GETs well within that.
+pub const LONGEST_READ_TURN: Duration = Duration::from_secs(2);
 /// The pause before a throttled WAL object is sent again. The few PUTs that the store allows are
 /// better spent on later objects, which carry its batch too. One has usually landed by then.
 pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);

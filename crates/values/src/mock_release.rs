@@ -5,7 +5,7 @@
 //! values are [scrambled](scramble), so that a build without the feature can read none of them.
 //!
 //! The feature is off because no real release will ever read that data. Only `scripts/build-next-release`
-//! turns it on. See `journal/cluster-version.md`.
+//! turns it on. See `journal/decisions/cluster-version.md`.
 
 /// A constant, not `#[cfg]`, so that every build checks the mock's code and then drops it.
 pub const IS_BUILT: bool = cfg!(feature = "mock-next-release");

@@ -123,9 +123,12 @@ impl Offset {
         let mut text = [b'_'; _];
         let numbers = [self.seq.0, self.tag.0.saturating_mul(TAG_UNIT)];
         for (half, mut rest) in text.chunks_mut(DIGITS + 1).zip(numbers) {
-            for digit in half[..DIGITS].iter_mut().rev() {
-                *digit = b'0' + (rest % 10) as u8;
-                rest /= 10;
+            // Each division waits for the one before, so there is only one for four digits.
+            for digits in half[..DIGITS].rchunks_exact_mut(4) {
+                let group = (rest % 10_000) as u32;
+                digits
+                    .copy_from_slice(&[1000, 100, 10, 1].map(|it| b'0' + (group / it % 10) as u8));
+                rest /= 10_000;
             }
         }
         text

@@ -19,6 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Seq;
 
@@ -145,6 +146,12 @@ impl Salts {
 
     /// The salts of the offsets from `first` to `last`.
     pub fn within(&self, first: Seq, last: Seq) -> Self {
+        // Nearly every acknowledgement has just the latest salt.
+        if let Some(latest) = self.latest.filter(|it| it.first <= first && last <= it.last)
+            && first <= last
+        {
+            return Self { earlier: None, latest: Some(SaltRange { first, last, ..latest }) };
+        }
         let reaching = self.ranges().rev().take_while(|it| first <= it.last).count();
         let skipped = self.earlier.as_ref().map_or(0, |earlier| earlier.len()) + 1 - reaching;
         let overlapping = self.ranges().skip(skipped).take_while(|it| it.first <= last);
@@ -178,7 +185,7 @@ impl FromIterator<SaltRange> for Salts {
 
 /// For each range, how far it begins after the end of the one before, how much later it ends, and its salt.
 #[derive(Serialize, Deserialize)]
-struct EncodedSalts(Vec<(u64, u64, Salt)>);
+struct EncodedSalts(SmallVec<[(u64, u64, Salt); 1]>);
 
 impl From<Salts> for EncodedSalts {
     fn from(salts: Salts) -> Self {

@@ -169,8 +169,9 @@ async def connections_and_sizes_are_bounded(node):
     node.kill()
     key = await Key(node.folder / "key.pem", node.folder / "keys.json").make()
     sizing = " ".join((ROOT / "docs/operating.md").read_text().split())
-    top, percent = (int(re.search(pattern, sizing)[1]) for pattern in (r"(\d+) MiB come off the top", r"(\d+) \| Connections \(32 KiB"))
-    room = int((12 + (256 - top) * percent / 100) * (0.75 if "may fill three quarters" in sizing else 1) * MIB / 32768)
+    patterns = (r"(\d+) MiB come off the top", r"Connections and tails share (\d+)%", r"idle connection counts as (\d+) KiB")
+    top, percent, kib = (int(re.search(pattern, sizing)[1]) for pattern in patterns)
+    room = int((12 + (256 - top) * percent / 100) * 1024 / kib)
     for flags, token in ((["--auth-keys", key.key_set], await key.token(read="*")), ([], None)):
         await node.start("--memory=256MiB", *flags)
         crowd = []

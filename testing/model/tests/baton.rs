@@ -1,5 +1,5 @@
 //! A move that is committed while the old owner still serves, and then completed by one message between the nodes,
-//! the *baton*. It is not built: `journal/bug-339-move-during-a-database-outage.md` says what it would take.
+//! the *baton*. It is not built: `journal/bugs/bug-339-move-during-a-database-outage.md` says what it would take.
 
 use stateright::{Checker, Model, Property};
 

@@ -1,5 +1,5 @@
 //! One planned move while the database may fail for good, under the present design and under three others.
-//! `journal/bug-339-move-during-a-database-outage.md` draws the conclusions. No code of the node runs here.
+//! `journal/bugs/bug-339-move-during-a-database-outage.md` draws the conclusions. No code of the node runs here.
 
 use stateright::{Checker, Model, Property};
 

@@ -8,7 +8,10 @@ use freshet_host::Event;
 use crate::Fault::*;
 use crate::plan::{Plan, Plot, WrongClocks};
 use crate::world::Mishaps;
-use crate::{Tally, run_plan};
+use crate::{Tally, run_plan, run_seeds};
+
+/// The tests with the most seeds would otherwise be the last of all to end.
+const SEEDS_FOR_A_THREAD: u64 = 150;
 
 /// Runs a brief storm with no fault but those that `focus` adds.
 fn holds(seeds: u64, focus: fn(&mut Plan)) {
@@ -28,9 +31,13 @@ fn holds_with(seeds: u64, focus: fn(&mut Plan), demand: fn(Tally) -> Result<(), 
         focus(&mut plan);
         plan
     };
-    let failure =
-        |seed| Some(format!("seed {seed}: {}", run_plan(seed, plan).0.and_then(demand).err()?));
-    let failures: Vec<_> = (0..seeds).filter_map(failure).collect();
+    let mut failures = Vec::new();
+    let threads = seeds.div_ceil(SEEDS_FOR_A_THREAD) as usize;
+    let run = move |seed| run_plan(seed, plan).0;
+    run_seeds(0..seeds, threads, run, |seed, verdict| {
+        failures
+            .extend(verdict.and_then(demand).err().map(|error| format!("seed {seed}: {error}")));
+    });
     assert!(failures.is_empty(), "{} seeds failed, first {}", failures.len(), failures[0]);
 }
 

@@ -5,7 +5,7 @@ from ._client import AsyncClaim, AsyncFreshet, AsyncProducer
 from ._dispatcher import ProducerOptions
 from ._erasure import Erased
 from ._error import FreshetError
-from ._feed import Change, ChangeOptions
+from ._feed import Change, ChangedMeta, ChangeOptions
 from ._json import UnparsedJson
 from ._operations import Appended, AppendOptions
 from ._plain import Claim, Freshet, Producer
@@ -34,6 +34,7 @@ __all__ = [
     "BatchResult",
     "Change",
     "ChangeOptions",
+    "ChangedMeta",
     "Claim",
     "CreateOptions",
     "Erased",

@@ -47,7 +47,7 @@ class ProducerOptions(StreamSettings, total=False):
 
     # Saves the caller from creating each stream first; that was not measured. Off because a wrong
     # name would make a stream. Turn it on if the writer is the first to know of a stream. See
-    # `journal/bug-46-retry-undid-an-erasure.md`.
+    # `journal/bugs/bug-46-retry-undid-an-erasure.md`.
     create: bool
     """Create a stream with its first record, if it does not exist."""
     linger: float

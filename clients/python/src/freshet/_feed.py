@@ -21,6 +21,9 @@ CHANGES_PER_SAVED_POSITION = 256
 CHANGES_PER_WORKER_POSITION = 32
 # The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two.
 _FILTER_ENTRIES = 200_000
+# Begins the position of a worker's retries. That feed has only parked changes, and tells of no
+# undeletion.
+_RETRY_MARK = "retry."
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,17 +47,29 @@ class Change:
     """Its place among a worker's changes."""
 
 
+@dataclass(frozen=True, slots=True)
+class ChangedMeta:
+    """All of a stream's metadata, after one or more changes to it."""
+
+    stream: str
+    id: str
+    meta: dict[str, Any]
+
+
 class ChangeOptions(TypedDict, total=False):
     from_position: str
     """`"start"`, the default, for every stream that exists; `"now"`; or a saved position."""
     records: bool
     """With False, changes come without their records."""
     # Off because it costs the cluster a look-up of each stream. Turn it on if a record has an effect
-    # that must not be repeated, such as a mail. See `journal/bug-537-outbox-after-a-restore.md`.
+    # that must not be repeated, such as a mail. See `journal/bugs/bug-537-outbox-after-a-restore.md`.
     keys: bool
     """With True, each record has a `key`."""
+    on_meta: Callable[[ChangedMeta], object]
+    """Called between changes with metadata that has changed. A repeat can go back, but ends on the
+    latest."""
     # Lets a follower resume after a long absence. Off because a mirror would keep erased streams.
-    # Give it if the caller can find those. See `journal/bug-242-forgotten-deletions.md`.
+    # Give it if the caller can find those. See `journal/bugs/bug-242-forgotten-deletions.md`.
     on_deletions_forgotten: Callable[[], object]
     """Called if the position is so old that some deletions are no longer known:
     compare what you hold with a listing then. Without it, the feed fails with `deletions_forgotten`."""
@@ -67,6 +82,8 @@ class _SeenChange(NamedTuple):
     last_ms: float
     """The timestamp of the record before `next`, or infinity if the feed has not given that record."""
     undeleted_ms: int | None
+    is_undone: bool = False
+    """Whether the stream's deletion is known to be undone, though the feed has yet to say so."""
 
 
 class RepeatFilter:
@@ -118,6 +135,11 @@ class RepeatFilter:
                 generation.pop(deletion, None)
                 generation.pop(change.stream, None)
 
+    def expect_undeletion(self, change: Change) -> None:
+        """Notes an undeletion that the feed has yet to reach."""
+        if seen := self._get(_deletion_key(change)):
+            self._recent[_deletion_key(change)] = seen._replace(is_undone=True)
+
     def has_news(self, change: Change) -> bool:
         if self._get(_deletion_key(change)):
             return False
@@ -126,10 +148,16 @@ class RepeatFilter:
             return True
         return change.deleted or change.next > seen.next or change.closed > seen.closed
 
+    def is_outdated(self, change: ChangedMeta) -> bool:
+        """Whether metadata is of a stream that has been given as deleted, or as replaced."""
+        seen = self._get(change.stream)
+        return bool(self._get(_deletion_key(change)) or (seen and seen.id != change.id))
+
     def outgrows_deletion(self, change: Change) -> bool:
-        """Whether the change goes beyond all that was given of a stream before its deletion."""
+        """Whether the change goes beyond all that was given of a stream before a deletion that is
+        not known to be undone."""
         seen = self._get(_deletion_key(change))
-        if not seen or change.deleted:
+        if not seen or seen.is_undone or change.deleted:
             return False
         return change.next > seen.next or change.closed > seen.closed
 
@@ -145,6 +173,44 @@ def _rolled_back(change: Change) -> FreshetError:
     )
 
 
+async def _shows_rollback(
+    cluster: Cluster, prefix: str, position: str, repeats: RepeatFilter, suspect: Change
+) -> bool:
+    """Whether the change is of a stream that has outlived its deletion without an undeletion.
+
+    A repeat can have records that were first joined into the deletion, and the deletion may have
+    been undone since. The rest of the feed then says so. This looks ahead for that, in a second feed
+    from the same position.
+    """
+    if not repeats.outgrows_deletion(suspect) or position.startswith(_RETRY_MARK):
+        return False
+    if not await _exists(cluster, suspect):
+        return False
+
+    def request() -> Request:
+        body = {"prefix": prefix, "from": position, "records": False, "live": False}
+        return Request("POST", "/v1/feed", json.dumps(body))
+
+    def is_progress(line: dict[str, Any]) -> bool:
+        return bool(line.get("position", position) != position)
+
+    is_live = True
+    async with aclosing(resuming_lines(cluster, request, is_progress)) as lines:
+        async for line in lines:
+            if "error" in line:
+                raise parse_error(line["error"])
+            if "change" in line:
+                change = _to_change(line["change"], [])
+                if change.undeleted_ms is not None:
+                    repeats.expect_undeletion(change)
+                if change.stream == suspect.stream:
+                    is_live = change.id == suspect.id and not change.deleted
+            if line.get("up_to_date"):
+                break
+            position = line.get("position", position)
+    return is_live and repeats.outgrows_deletion(suspect)
+
+
 async def _exists(cluster: Cluster, change: Change) -> bool:
     try:
         return (await Executor(cluster).one(Inspect(change.stream))).id == change.id
@@ -154,7 +220,7 @@ async def _exists(cluster: Cluster, change: Change) -> bool:
         raise
 
 
-def _deletion_key(change: Change) -> str:
+def _deletion_key(change: Change | ChangedMeta) -> str:
     return f"{change.id}\n{change.stream}"
 
 
@@ -169,16 +235,17 @@ async def feed_events(
     """Yields a feed's changes and positions. After a failure it resumes at the last position."""
     if unknown := options.keys() - ChangeOptions.__optional_keys__:
         raise TypeError(f"a feed has no option {unknown.pop()}")
-    body = {
+    body: dict[str, Any] = {
         "prefix": prefix,
         "from": options.get("from_position", "start"),
         "records": options.get("records", True),
         "live": live,
     } | ({"limit": limit} if limit else {})
-    with_keys = options.get("keys", False)
+    with_keys, on_meta = options.get("keys", False), options.get("on_meta")
+    query = "&".join(f"{name}=true" for name, on in [("keys", with_keys), ("meta", on_meta)] if on)
 
     def request() -> Request:
-        return Request("POST", "/v1/feed?keys=true" if with_keys else "/v1/feed", json.dumps(body))
+        return Request("POST", f"/v1/feed?{query}" if query else "/v1/feed", json.dumps(body))
 
     def is_progress(line: dict[str, Any]) -> bool:
         if "change" in line:
@@ -194,12 +261,14 @@ async def feed_events(
                 if with_keys:
                     _add_keys(decoded, line["change"].get("keys", []))
                 repeats.note_undeletion(decoded)
-                # A repeat can have records that were first joined into the deletion. But only an
-                # undeletion brings an ID back.
-                if repeats.outgrows_deletion(decoded) and await _exists(cluster, decoded):
+                if await _shows_rollback(cluster, prefix, body["from"], repeats, decoded):
                     raise _rolled_back(decoded)
                 if change := repeats.news(decoded):
                     yield change
+            elif on_meta and (fields := line.get("metadata")):
+                meta = ChangedMeta(fields["stream"], fields["id"], fields["meta"])
+                if not repeats.is_outdated(meta) and inspect.isawaitable(handled := on_meta(meta)):
+                    await handled
             elif "position" in line:
                 body["from"] = line["position"]
                 yield line["position"]

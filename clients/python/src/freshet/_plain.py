@@ -324,7 +324,9 @@ class Freshet:
 
 
 def _off_the_loop(options: ChangeOptions) -> ChangeOptions:
-    """Gives `on_deletions_forgotten` a thread of its own, from which it can call the client."""
+    """Gives each handler a thread of its own, from which it can call the client."""
     if handler := options.get("on_deletions_forgotten"):
-        return {**options, "on_deletions_forgotten": partial(asyncio.to_thread, handler)}
+        options = {**options, "on_deletions_forgotten": partial(asyncio.to_thread, handler)}
+    if on_meta := options.get("on_meta"):
+        options = {**options, "on_meta": lambda change: asyncio.to_thread(on_meta, change)}
     return options

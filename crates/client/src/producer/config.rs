@@ -13,7 +13,7 @@ pub struct ProducerConfig {
     pub content_type: ContentType,
     // Saves the caller from creating each stream first; that was not measured. Off because a wrong
     // name would make a stream. Turn it on if the writer is the first to know of a stream. See
-    // `journal/bug-46-retry-undid-an-erasure.md`.
+    // `journal/bugs/bug-46-retry-undid-an-erasure.md`.
     /// Create the streams that do not exist, with this expiry.
     pub or_create: Option<Expiry>,
     /// The retention of the streams that the producer creates.

@@ -20,7 +20,7 @@ const MIN_SHARD_WIDTH: f64 = 1.0 / 128.0;
 /// A shard is split when its runs hold more bytes than this, to bound the cost of compacting them.
 const MAX_SHARD_RUN_BYTES: u64 = 8 << 30;
 /// Shards are moved for balance while some node's load is further than this fraction from fair.
-const IMBALANCE_TOLERANCE: f64 = 0.2;
+pub(super) const IMBALANCE_TOLERANCE: f64 = 0.2;
 /// New owners are chosen among this many nodes, or among two for each shard if that is more.
 const MIN_CANDIDATES: usize = 32;
 /// Shards that are moving may carry at most one in this many of the cluster's requests. A move

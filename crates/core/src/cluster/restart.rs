@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::failure_detector::fit_nodes;
+use super::placement::IMBALANCE_TOLERANCE;
 use super::{ClusterMap, Heartbeats, Member, Plan, PlanChange, Shard, wake_delay};
 use crate::NodeEpoch;
 
@@ -22,7 +23,7 @@ const FEWEST_OPS_PER_S_TO_WAIT: f64 = 1000.0;
 /// A writer has a replacement for each so many percent of its CPU. The appends of the outage come all at once, their
 /// streams are cold, and a replacement must relay its own clients' backlog meanwhile.
 const BUSY_PERCENT_PER_REPLACEMENT: u8 = 20;
-/// Further replacements leave out one node in so many. So neither the last to start nor the worst machines are needed.
+/// Further replacements leave out about one node in so many. So neither the last to start nor the worst machines are needed.
 const ONE_NODE_SPARED_IN: usize = 4;
 
 /// The size of a cluster before it stopped.
@@ -33,14 +34,17 @@ pub struct FormerSize {
 }
 
 impl FormerSize {
-    fn most_replacements(self) -> usize {
-        let wanted = self.nodes - self.nodes.div_ceil(ONE_NODE_SPARED_IN);
-        wanted.checked_div(self.writers).unwrap_or(0).max(1)
-    }
-
-    /// How many nodes no writer needs.
-    fn spare_nodes(self) -> usize {
-        self.nodes.saturating_sub(self.writers * self.most_replacements())
+    /// How many replacements a `writer` gets. The standbys are shared out by the writers' hashes, since an earlier
+    /// failover may have left many writers with a few shards each.
+    fn replacements(self, map: &ClusterMap, heartbeats: &Heartbeats, writer: NodeEpoch) -> usize {
+        let usable = self.nodes - self.nodes.div_ceil(ONE_NODE_SPARED_IN);
+        let standbys = usable.saturating_sub(self.writers) as f64;
+        let share: f64 = map.shards_of(writer).map(|shard| shard.range.share()).sum();
+        // A writer that is a little under its fair share must not lose a standby to rounding.
+        let most = 1 + (standbys * share * (1.0 + IMBALANCE_TOLERANCE)) as usize;
+        let busy_percent = heartbeats.get(&writer).map_or(0, |it| it.report.busy_percent);
+        let wanted = usize::from(busy_percent.div_ceil(BUSY_PERCENT_PER_REPLACEMENT));
+        wanted.min(most).min(map.shards_of(writer).count()).max(1)
     }
 }
 
@@ -114,7 +118,9 @@ impl StoppedNodes {
         let mut empty = Vec::from_iter(fit.difference(&holders).filter(|it| member(it).weight > 0));
         empty.sort_by_key(|node| heartbeats.get(node).map(|it| it.report.wake_delay.grade()));
         let late = wake_delay::late_among(heartbeats, fit.iter().copied());
-        for _ in 0..size.spare_nodes() {
+        let further = |writer| size.replacements(map, heartbeats, writer) - 1;
+        let needed = holders.len() + waiting.iter().copied().map(further).sum::<usize>();
+        for _spare_node in needed..size.nodes {
             empty.pop_if(|node| late.contains(node));
         }
 
@@ -139,10 +145,7 @@ impl StoppedNodes {
         for (writer, first) in
             first_replacements.into_iter().filter(|(writer, _)| member(writer).sealed)
         {
-            let busy_percent = heartbeats.get(&writer).map_or(0, |it| it.report.busy_percent);
-            let wanted = usize::from(busy_percent.div_ceil(BUSY_PERCENT_PER_REPLACEMENT))
-                .min(size.most_replacements());
-            let further = wanted.saturating_sub(1);
+            let further = further(writer);
             if further > empty.len() {
                 continue;
             }

@@ -2,7 +2,7 @@
 //!
 //! A host that withholds its cores delays each of the dozens of wake-ups on an append's way. The node's threads
 //! need not look busy for that, and a standby has no appends of its own to time. A sleeper shows the delay on both, and the
-//! node's own load adds little to it. `journal/late-machines.md` has the
+//! node's own load adds little to it. `journal/decisions/late-machines.md` has the
 //! measurements.
 
 use std::collections::BTreeSet;

@@ -53,14 +53,19 @@ const MOST_RELAYING_PERCENT: u8 = 50;
 /// A new number of writers leaves room for the load to grow by this factor. It is also the
 /// hysteresis between adding a writer and removing it again.
 const HEADROOM: f64 = 1.1;
-/// A busy CPU calls for at most this many times the writers that the requests need. Much of a
-/// writer's CPU goes to its links, whatever it owns. In a large cluster that alone can be half, and would ask for
-/// ever more writers. Only a backlog proves that they are needed.
+/// A busy CPU calls for at most this many times the writers that the requests need. Only a backlog proves that more
+/// are needed.
 const MOST_CPU_PER_REQUEST: f64 = 2.0;
-/// That limit is never below this, which with the headroom is three writers.
+/// The same in a cluster of [`MANY_NODES`]. Much of a writer's CPU then goes to its links, whatever it owns. So each
+/// further writer adds to the demand, and leaves the others fewer batches.
+const MOST_CPU_PER_REQUEST_AMONG_MANY: f64 = 4.0 / 3.0;
+const MANY_NODES: usize = 40;
+/// Neither limit is ever below this, which with the headroom is three writers.
 const MOST_CPU_OF_SMALL_LOAD: f64 = 2.7;
 /// Standbys whose CPU falls into one step of this size count as equally busy.
 const BUSY_PERCENT_STEP: u8 = 10;
+/// So many writers are slack enough to be left after a removal of more than half.
+const MANY_WRITERS: usize = 12;
 const ONE_IN_EACH_ZONE: usize = 3;
 
 /// How many half-full writers the load needs, at one moment.
@@ -126,7 +131,11 @@ impl Demand {
             true => cpu(report).max(FULLNESS_WITH_BACKLOG),
             false => 0.0,
         };
-        let most_cpu = (latest * MOST_CPU_PER_REQUEST).max(MOST_CPU_OF_SMALL_LOAD);
+        let per_request = match map.members.len() {
+            ..MANY_NODES => MOST_CPU_PER_REQUEST,
+            MANY_NODES.. => MOST_CPU_PER_REQUEST_AMONG_MANY,
+        };
+        let most_cpu = (latest * per_request).max(MOST_CPU_OF_SMALL_LOAD);
         let cpu = in_writers(&cpu).min(most_cpu);
 
         let is_moving = map.is_failing_over()
@@ -223,8 +232,9 @@ impl WriterCount {
         let knows_strain = self.strain_counted_for >= STRAIN_AVERAGE_WINDOW * 3;
         if self.below.is_some() && knows_strain && now - since >= REMOVE_WRITERS_AFTER {
             self.removed = Some((now, self.wanted));
-            // About half go at once at most, in case the demand understates the work.
-            self.set(now, most.max(self.wanted / 2));
+            // Half stay, or a third of many, in case the demand understates the work or the load has only paused.
+            let staying = (self.wanted / 2).min(MANY_WRITERS).max(self.wanted / 3);
+            self.set(now, most.max(staying));
         }
     }
 

@@ -1,7 +1,7 @@
 //! The change feed: every stream under a prefix that has changed since a position.
 //!
 //! `position` says how far a reader has got, and `group` how workers share a feed. This file has
-//! what clients and nodes send each other. `journal/change-feed.md` explains the design.
+//! what clients and nodes send each other. `journal/decisions/change-feed.md` explains the design.
 
 mod group;
 mod history;

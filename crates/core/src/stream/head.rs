@@ -47,8 +47,8 @@ pub struct StreamHead {
     pub changed: Timestamp,
     /// Whether the delta has a write to a JSON stream. Only the delta with the creation has the settings.
     pub is_json: bool,
-    /// The last writer's sequence (`Stream-Seq`) that was accepted.
-    pub writer_seq: Option<Bytes>,
+    /// The last writer's sequence (`Stream-Seq`) that was accepted. Boxed, since few streams have one.
+    pub writer_seq: Option<Box<Bytes>>,
     /// The stream's first few producers.
     pub producers: Producers,
     /// Whether the stream has further producers, each in a row of its own.
@@ -124,8 +124,8 @@ impl StreamHead {
                 self.closed |= write.close;
                 self.appended_bytes = self.appended_bytes.saturating_add(write.span.bodies.bytes());
                 self.is_json |= write.is_json;
-                if write.writer_seq.is_some() {
-                    self.writer_seq.clone_from(&write.writer_seq);
+                if let Some(writer_seq) = &write.writer_seq {
+                    **self.writer_seq.get_or_insert_default() = writer_seq.clone();
                 }
                 self.overflowed |= write.overflow;
                 if let Some(stamp) = write.stamp.as_ref().filter(|_| !write.overflow) {

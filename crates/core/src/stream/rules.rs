@@ -380,7 +380,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         }
         Some(StampCheck::Next) | None => {}
     }
-    if append.writer_seq.is_some() && append.writer_seq <= head.writer_seq {
+    if append.writer_seq.is_some() && append.writer_seq.as_ref() <= head.writer_seq.as_deref() {
         return refuse(Refusal::WriterSeqRegressed);
     }
     let must_wait = match head.unfinished_restore(context.era()) {

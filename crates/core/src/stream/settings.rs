@@ -116,7 +116,9 @@ impl Default for ContentType {
 /// Case and parameters make no difference.
 impl PartialEq for ContentType {
     fn eq(&self, other: &Self) -> bool {
-        self.0 == other.0 || self.essence().eq_ignore_ascii_case(other.essence())
+        // Only the constants are borrowed, and no two of them are alike.
+        let are_constants = matches!((&self.0, &other.0), (Cow::Borrowed(_), Cow::Borrowed(_)));
+        self.0 == other.0 || !are_constants && self.essence().eq_ignore_ascii_case(other.essence())
     }
 }
 

@@ -33,10 +33,21 @@ fn replacements_among(
     started: &[&str],
     delays: &[(&str, u16)],
 ) -> Vec<String> {
-    let size = FormerSize { nodes, writers: writers.len() };
     let mut fleet = Fleet { even_ops_per_s: ops_per_s, ..Fleet::default() };
     join(&mut fleet, writers);
     fleet.settle();
+    restart(fleet, nodes, started, delays)
+}
+
+/// The same for the writers of a `fleet`.
+fn restart(
+    mut fleet: Fleet,
+    nodes: usize,
+    started: &[&str],
+    delays: &[(&str, u16)],
+) -> Vec<String> {
+    let size = FormerSize { nodes, writers: fleet.map.owners().len() };
+    let ops_per_s = fleet.even_ops_per_s;
     let mut last_heartbeats = fleet.heartbeats();
     let writers = Vec::from_iter(last_heartbeats.keys().copied());
     for heartbeat in last_heartbeats.values_mut() {
@@ -93,6 +104,18 @@ fn the_writers_of_a_quiet_cluster_need_no_replacements() {
 fn a_writer_without_cpu_for_a_backlog_waits_for_as_many_replacements_as_it_may_have() {
     assert_eq!(replacements(90e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1 c1", "-"]);
     assert_eq!(replacements(15e3, &["a1", "b1"], &["a1", "b1", "c1"]), ["a1", "b1"]);
+}
+
+#[test]
+fn writers_with_few_shards_leave_the_standbys_to_those_with_many() {
+    let mut fleet = Fleet { even_ops_per_s: 70e3, ..Fleet::default() };
+    let started = ["a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4", "b5", "b6", "b7"];
+    join(&mut fleet, &started[..5]);
+    for node in [1, 2].map(NodeEpoch) {
+        fleet.map.apply(Command::SetWeight { node, weight: 12 });
+    }
+    fleet.settle();
+    assert_eq!(restart(fleet, 12, &started, &[]), ["a1 b1 b2", "a2 b3 b4", "a3", "a4", "a5"]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::writers::{self, Demand, WriterCount};
 use freshet_core::cluster::{
-    ClusterVersion, Command, Job, JobEvent, Member, NodeReport, SupportedVersions,
+    ClusterVersion, Command, Heartbeat, Job, JobEvent, Member, NodeReport, SupportedVersions,
 };
 
 use crate::fleet::{Fleet, gap, member};
@@ -173,6 +173,7 @@ fn the_clusters_puts_follow_its_load_and_not_its_writers() {
     };
     assert_eq!([1.0, 1_000.0, 10_000.0, 30_000.0].map(|load| puts(1, load)), [21, 21, 50, 50]);
     assert_eq!([puts(3, 1_000.0), puts(3, 10_000.0), puts(3, 100_000.0)], [63, 150, 150]);
+    assert_eq!([4, 5, 6, 7, 8].map(|writers| puts(writers, 250_000.0)), [332, 335, 336, 350, 400]);
     assert!((9..=16).all(|writers| (405..425).contains(&puts(writers, 250_000.0))));
     assert!((50..=100).all(|writers| puts(writers, 2_000_000.0) < 2_750));
     assert_eq!([20e6, 80e6, 300e6].map(|it| writers::batches_per_s(1, 20.0, it)), [50, 80, 100]);
@@ -279,6 +280,26 @@ fn busy_demand(ops_per_s: f64, writers_percent: u8, standbys_percent: u8) -> Dem
 fn cpu_that_no_requests_explain_adds_no_writers() {
     let strain = |ops_per_s| busy_demand(ops_per_s, 80, 30).strain.round();
     assert_eq!([0.0, 80_000.0, 200_000.0].map(strain), [3.0, 4.0, 9.0]);
+}
+
+/// The figures are those of a run on 80 machines, whose writers were about as busy whatever they owned.
+#[test]
+fn eighty_nodes_go_from_a_bulk_loads_writers_to_a_dozen_in_one_step() {
+    let demand = |writers| {
+        let mut fleet =
+            Fleet { writers: Some(writers), even_ops_per_s: 310_000.0, ..Fleet::default() };
+        fleet.join([1; 80]);
+        fleet.settle();
+        let mut heartbeats = fleet.heartbeats();
+        for Heartbeat { report, .. } in heartbeats.values_mut() {
+            report.busy_percent = if report.loads.is_empty() { 20 } else { 55 };
+        }
+        Demand::measure(&fleet.map, &heartbeats, NonZero::new(40_000).unwrap()).unwrap()
+    };
+    let (many, few) = (demand(35), demand(12));
+    let mut scaler = Scaler::new(35);
+    assert_eq!(scaler.run_with(600, |writers| if writers == 35 { many } else { few }), 12);
+    assert_eq!(scaler.changes, [121]);
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! How a connection joins its tenant's [backlog](crate::backlog), and leaves it.
 
-use freshet_admission::Tenant;
+use freshet_admission::{ClientPool, Tenant};
 
 use super::{Door, PendingNews};
-use crate::backlog::{BacklogPlace, PlaceKind};
+use crate::backlog::{BacklogPlace, LineId, PlaceKind};
 use crate::connection::BacklogShare;
 use crate::timing::{CANCELLATIONS_UNSEEN_AFTER, NOTE_KEPT_AWAY_EVERY};
 use crate::values::ConnectionId;
@@ -12,6 +12,17 @@ use crate::{Notice, RequestId, priority};
 /// The places that a socket gets when it is left unread. So many reads empty most sockets, and a socket that is read
 /// to its end keeps its requests in step with those of other sockets.
 const READS_IN_A_ROW: u32 = 4;
+
+/// What a backlog leaves free in the pool for connections, unless that is most of the pool. It holds 1,500 of them.
+const ROOM_FOR_CONNECTIONS_BYTES: usize = 18 << 20;
+
+/// A client of HTTP/1.1 opens a connection for each request that waits. If those filled the pool, idle connections would
+/// be evicted, and a request that crosses an eviction is lost.
+fn may_set_aside(pool: &ClientPool, tenant: Tenant) -> bool {
+    let (used, limit) = (pool.memory().used(), pool.memory().limit());
+    pool.admits(tenant, priority::SET_ASIDE)
+        && used + ROOM_FOR_CONNECTIONS_BYTES.min(limit / 8 * 5) < limit
+}
 
 impl Door {
     /// Whether some requests of the tenant wait for room. Later ones should then [wait](Self::wait_for_room) too.
@@ -42,11 +53,11 @@ impl Door {
         if connection.backlog.is_some() || is_quiet && self.backlogs.try_pass(tenant) {
             return false;
         }
-        let (connection, behind_since) =
-            (&mut self.connections[index as usize], arrival.behind_since);
+        let behind_since = arrival.behind_since;
+        let connection = &mut self.connections[index as usize];
         connection.framing.set_aside();
         connection.backlog = Some(Box::new(BacklogShare {
-            tenant,
+            line: LineId { tenant, is_stormy: connection.is_in_storm(&self.storms, self.now) },
             places: 0,
             reads: 0,
             received_at: arrival.received_at,
@@ -68,13 +79,13 @@ impl Door {
 
     fn add_place(&mut self, index: u32, kind: PlaceKind) {
         let own = &mut *self.connections[index as usize];
+        let behind_since = own.earliest_arrival(self.now);
         let share = own.backlog.as_mut().expect("only a connection in a backlog has places");
         share.places += 1;
         share.reads += u32::from(matches!(kind, PlaceKind::Read));
         let connection = ConnectionId { index, generation: own.generation };
-        let behind_since = own.behind_since.unwrap_or(self.now);
         let place = BacklogPlace { connection, kind, joined: self.now, behind_since };
-        self.backlogs.push(share.tenant, place);
+        self.backlogs.push(share.line, place);
     }
 
     /// Finds places for what the framing has just set aside. If the read has `had_its_turn`, all of that is released.
@@ -83,7 +94,8 @@ impl Door {
         let Some(share) = &connection.backlog else { return };
         let news = connection.framing.take_aside_news();
         // The cancellations show a storm now. They would be decoded only after all that they cancel had been served.
-        self.storms.count(share.tenant, news.requests, news.cancellations, self.now);
+        self.storms.count(share.line.tenant, news.requests, news.cancellations, self.now);
+        connection.conduct.count(news.requests, news.cancellations, self.now);
         for _ in 0..news.pieces {
             match had_its_turn {
                 true => self.connections[index as usize].framing.release_piece(),
@@ -99,30 +111,33 @@ impl Door {
         if connection.framing.aside_bytes().is_some()
             && connection.is_readable
             && share.reads == 0
-            && !self.mailbox.admission.connections.admits(share.tenant, priority::SET_ASIDE)
+            && !may_set_aside(&self.mailbox.admission.connections, share.line.tenant)
         {
             (0..READS_IN_A_ROW).for_each(|_| self.add_place(index, PlaceKind::Read));
         }
     }
 
-    /// The tenant whose backlog is looked at next.
-    pub(crate) fn next_backlog(&mut self) -> Option<Tenant> {
-        let (tenant, since) = self.backlogs.begin_turn()?;
+    /// The line that is looked at next.
+    pub(crate) fn next_backlog(&mut self) -> Option<LineId> {
+        let (line, since) = self.backlogs.begin_turn()?;
         if self.now - since >= NOTE_KEPT_AWAY_EVERY / 2 {
             self.note_kept_away();
         }
-        Some(tenant)
+        Some(line)
     }
 
-    /// The next place that is to leave the tenant's backlog. If a storm refuses it, it needs no room.
-    pub(crate) fn next_place(&mut self, tenant: Tenant, has_room: bool) -> Option<BacklogPlace> {
-        let has_storm = self.storms.has_storm(tenant, self.now);
-        let refused = has_storm.then(|| self.backlogs.pop_refused(tenant, self.now));
+    /// The next place that is to leave the line. If a storm refuses it, it needs no room.
+    pub(crate) fn next_place(&mut self, line: LineId, has_room: bool) -> Option<BacklogPlace> {
+        let has_storm = line.is_stormy && self.storms.began(line.tenant, self.now).is_some();
+        let refused = has_storm.then(|| self.backlogs.pop_refused(line, self.now));
         let Some(place) = refused.flatten() else {
-            return has_room.then(|| self.backlogs.pop(tenant))?;
+            return has_room.then(|| self.backlogs.pop(line))?;
         };
-        if self.connection(place.connection).is_some_and(|it| it.heeds_storms()) {
-            self.refuse_unless_quiet(place.connection.index, 0);
+        let index = place.connection.index;
+        if self.connection(place.connection).is_some()
+            && self.connections[index as usize].is_in_storm(&self.storms, self.now)
+        {
+            self.refuse_unless_quiet(index, 0);
         }
         Some(place)
     }
@@ -141,7 +156,8 @@ impl Door {
             PlaceKind::Piece => connection.framing.release_piece(),
             PlaceKind::Read => {
                 share.reads -= 1;
-                if now - place.behind_since >= CANCELLATIONS_UNSEEN_AFTER {
+                if connection.behind_since.is_some_and(|it| now - it >= CANCELLATIONS_UNSEEN_AFTER)
+                {
                     connection.stale_until = now + CANCELLATIONS_UNSEEN_AFTER;
                 }
             }
@@ -155,7 +171,7 @@ impl Door {
     pub(super) fn settle_backlog(&mut self, index: u32) {
         let connection = &mut *self.connections[index as usize];
         let Some(share) = &connection.backlog else { return };
-        let is_gateway = connection.payer != share.tenant;
+        let is_gateway = connection.payer != share.line.tenant;
         if share.places == 0 && !connection.framing.has_events() {
             connection.framing.stop_setting_aside();
             (connection.backlog, connection.paused_at) = (None, self.now);

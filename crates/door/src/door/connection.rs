@@ -13,11 +13,12 @@ use crate::connection::{ConnectionPhase, DoorConnection};
 use crate::framing::{self, Limits};
 use crate::mailbox::{Newcomer, Order};
 use crate::socket::{Poller, Socket, SocketReadiness};
+use crate::storm::ClientConduct;
 use crate::timers::Timer;
 use crate::timing::{
-    ACCEPT_BACKLOG_LASTS, CLOSE_TIMEOUT, HANDSHAKES_BACKLOGGED_AFTER, IDLE_TIMEOUT, LINGER,
-    NOTE_KEPT_AWAY_EVERY, REFUSE_BACKLOG_AFTER, SHUTDOWN_GRACE, STALL_TIMEOUT,
-    TLS_HANDSHAKE_TIMEOUT,
+    ACCEPT_BACKLOG_LASTS, CANCELLATIONS_UNSEEN_AFTER, CLOSE_TIMEOUT, HANDSHAKES_BACKLOGGED_AFTER,
+    IDLE_TIMEOUT, LINGER, NOTE_KEPT_AWAY_EVERY, REFUSE_BACKLOG_AFTER, SHUTDOWN_GRACE,
+    STALL_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
 };
 use crate::values::ConnectionId;
 
@@ -52,7 +53,7 @@ pub(crate) struct Tally {
 impl Door {
     pub(super) fn open_connection(
         &mut self,
-        Newcomer { mut socket, status, group, was_backlogged }: Newcomer,
+        Newcomer { mut socket, status, group, was_backlogged, waiting_since }: Newcomer,
     ) {
         let (index, now) = (self.connections.vacant_key() as u32, self.now);
         let id = ConnectionId { index, generation: self.next_generation() };
@@ -74,6 +75,8 @@ impl Door {
         } else {
             ConnectionPhase::Broken
         };
+        // Its first request may have waited with it, unless a handshake has to come first.
+        let has_waited = self.tls.is_none() && now - waiting_since >= CANCELLATIONS_UNSEEN_AFTER;
         self.connections.insert(Box::new(DoorConnection {
             generation: id.generation,
             socket,
@@ -87,11 +90,13 @@ impl Door {
             measured_at: now,
             payer: self.first_tenant,
             reader: self.first_tenant,
-            is_readable: false,
+            is_readable: has_waited,
             has_hung_up: false,
             queued_at: None,
-            behind_since: None,
+            behind_since: has_waited.then_some(waiting_since),
+            backed_up: None,
             is_refused: false,
+            conduct: ClientConduct::new(now),
             backlog: None,
             stale_until: Instant::default(),
             is_touched: false,
@@ -179,7 +184,7 @@ impl Door {
         if connection.queued_at.is_some() {
             return;
         }
-        let is_behind = has_input || connection.is_readable && connection.is_left_unread();
+        let is_behind = has_input || connection.is_readable;
         connection.behind_since = is_behind.then(|| connection.behind_since.unwrap_or(self.now));
         if !has_input {
             return;
@@ -188,7 +193,7 @@ impl Door {
         let id = ConnectionId { index, generation: connection.generation };
         if connection.awaits_signature() {
             self.handshakes.push_back((id, self.now));
-        } else if connection.heeds_storms() && self.storms.has_storm(connection.reader, self.now) {
+        } else if connection.is_in_storm(&self.storms, self.now) {
             self.storms.push(connection.reader, id, self.now);
         } else {
             self.ready.push(connection.reader, id);
@@ -228,10 +233,7 @@ impl Door {
         let (connection, now) = (&mut *self.connections[index as usize], self.now);
         let is_overdue =
             connection.behind_since.is_some_and(|since| now - since >= REFUSE_BACKLOG_AFTER);
-        if !is_overdue
-            || !connection.heeds_storms()
-            || !self.storms.has_storm(connection.reader, now)
-        {
+        if !is_overdue || !connection.is_in_storm(&self.storms, now) {
             return connection.is_refused;
         }
         self.refuse_unless_quiet(index, count)
@@ -279,7 +281,7 @@ impl Door {
                 let is_drained =
                     count < buffer.len() && connection.socket.reports_after_short_read();
                 connection.is_readable = !is_drained || connection.has_hung_up;
-                (connection.has_spoken, connection.last_read) = (true, self.now);
+                connection.note_read(count, self.now);
                 if !connection.blocked.is_empty() || connection.framing.is_handshaking() {
                     self.gathering.note_conversation(self.now);
                 }
@@ -317,11 +319,9 @@ impl Door {
     /// stops at its first request if that shows it to be part of a storm.
     pub(crate) fn may_decode(&self, index: u32, tenant: Tenant) -> bool {
         let connection = &self.connections[index as usize];
-        let joins_storm =
-            || connection.heeds_storms() && self.storms.has_storm(connection.reader, self.now);
         connection.pauses == 0
             && connection.phase != ConnectionPhase::Broken
-            && (connection.reader == tenant || !joins_storm())
+            && (connection.reader == tenant || !connection.is_in_storm(&self.storms, self.now))
     }
 
     /// Ends the connection's read. If it has more, it lines up again.
@@ -331,7 +331,14 @@ impl Door {
         let cancellations =
             connection.framing.take_cancellations().saturating_sub(tally.cancelled_reads);
         self.storms.count(connection.reader, tally.requests, cancellations, self.now);
+        connection.conduct.count(tally.requests, cancellations, self.now);
         connection.queued_at = None;
+        // Its requests wait among those of patient clients, and would be cancelled before their turn.
+        if connection.backlog.as_ref().is_some_and(|it| !it.line.is_stormy)
+            && connection.is_in_storm(&self.storms, self.now)
+        {
+            self.refuse_unless_quiet(index, 0);
+        }
         self.queue_for_reading(index);
     }
 
@@ -462,6 +469,8 @@ impl Door {
 
     fn settle(&mut self, index: u32, budget_bytes: usize) -> ConnectionPhase {
         let (connection, now) = (&mut *self.connections[index as usize], self.now);
+        // The status is published below, and its trip to memory can be made during the write.
+        freshet_host::prefetch(&*connection.status);
         connection.write(budget_bytes, now);
         connection.turn_requests = 0;
         let is_inside_head = connection.framing.is_inside_head();

@@ -111,6 +111,7 @@ impl Door {
     pub fn prefetch_stream(&self, request: RequestId) {
         if let Some(open) = self.find(request).filter(|it| it.is_open()) {
             let connection = &self.connections[open.connection as usize];
+            prefetch(&**connection);
             connection.framing.prefetch(open.stream);
             if !open.is_live {
                 connection.requests.get(&open.stream).into_iter().for_each(prefetch);
@@ -126,6 +127,13 @@ impl Door {
         if let Some((request, connection)) = self.open(request) {
             request.tenant = tenant;
             connection.note_tenant(tenant);
+        }
+    }
+
+    /// Notes that the request's client has said that it waits, which spares a new connection in a storm of retries.
+    pub fn note_patience(&mut self, request: RequestId) {
+        if let Some((_, connection)) = self.open(request) {
+            connection.conduct.note_promise();
         }
     }
 

@@ -29,6 +29,8 @@ pub(super) struct Line<T> {
     /// The lowest and the highest counter that have been cancelled or refused, and have not come again. All between
     /// them that are not here count as missing too.
     vacancy: Option<(u64, u64)>,
+    /// Whether a request of this line has been refused. Its client has then sent the next ones without knowing.
+    pub has_refusal: bool,
     /// How many more requests begin in the present turn. A turn is for those that were there when it began, so that
     /// a line which never runs empty cannot keep its lane for ever.
     turn_left: usize,
@@ -50,6 +52,7 @@ impl<T> Line<T> {
             requests,
             has_counters,
             vacancy: None,
+            has_refusal: false,
             turn_left: 0,
         }
     }
@@ -82,6 +85,10 @@ impl<T> Line<T> {
         }
         let index = self.requests.partition_point(|it| it.counter <= request.counter);
         let counter = request.counter;
+        if self.requests.is_empty() && !self.has_refusal {
+            // Its client has cancelled all that it had here, and has gone on since. So another node has had the retries.
+            self.vacancy.take_if(|&mut (_, highest)| highest < counter);
+        }
         self.requests.insert(index, request);
         if let Some((_, highest)) = self.vacancy.filter(|&(lowest, _)| lowest == counter) {
             let mut filled = counter;

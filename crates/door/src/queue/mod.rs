@@ -263,7 +263,9 @@ impl<T> Queue<T> {
     pub fn note_refusal(&mut self, entry: QueueEntry) {
         if let Some(counter) = entry.counter.filter(|_| self.vacant_lines < MAX_VACANT_LINES) {
             let id = self.line_for(entry);
-            self.lines[id as usize].leave_vacancy(counter);
+            let line = &mut self.lines[id as usize];
+            line.has_refusal = true;
+            line.leave_vacancy(counter);
         }
     }
 

@@ -66,6 +66,18 @@ fn a_retry_takes_the_place_of_its_cancelled_request_and_is_waited_for() {
 }
 
 #[test]
+fn a_producer_that_has_retried_at_another_node_does_not_wait_for_that_retry_here() {
+    let mut queue = Queue::new(WIDE);
+    let places = [(1, 0), (1, 1), (2, 0), (2, 1)]
+        .map(|(line, counter)| queue.push(entry(line, counter), "cancelled", at(0)));
+    places.into_iter().for_each(|place| _ = queue.cancel(place));
+    assert!(take(&mut queue, 9, at(3000)).is_empty());
+    queue.push(entry(1, 1), "the second of two retries", at(3500));
+    queue.push(entry(2, 2), "a later append", at(3500));
+    assert_eq!(take(&mut queue, 9, at(3520)), ["a later append"]);
+}
+
+#[test]
 fn a_line_waits_only_so_long_for_a_refused_request() {
     let mut queue = Queue::new(WIDE);
     queue.note_refusal(entry(1, 0));

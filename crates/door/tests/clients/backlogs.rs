@@ -1,9 +1,11 @@
 //! Requests for which the application has no room.
 
+use std::pin::pin;
+
 use freshet_admission::ClientMemory;
 use futures::future::join_all;
 use h2::client::ResponseFuture;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split};
 use tokio::time::{sleep, timeout};
 
 use crate::rig::*;
@@ -159,4 +161,91 @@ async fn cancellations_that_are_still_undecoded_show_a_storm() {
     assert!(refusal.is_go_away(), "{refusal}");
     assert_all_answered(&rig, responses).await;
     assert_eq!(rig.seen.lock().numbers, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_keeps_its_own_clients_backlog_short_and_refuses_no_patient_client() {
+    let rig = Rig::with(PLENTY, None, 1);
+    let (old, hasty) = (rig.http2(65_535).await, rig.http2(65_535).await);
+    let mut patient = join_all((0..500).map(|number| queue(&old, number, 10))).await;
+    let cancelled = join_all((1000..2000).map(|number| queue(&hasty, number, 10))).await;
+    sleep(3 * SECOND).await;
+    drop(cancelled);
+    sleep(MOMENT).await;
+    // Of the connections that begin in the storm, one says that it waits.
+    let (unknown, promising) = (rig.http2(65_535).await, rig.http2(65_535).await);
+    assert_eq!(promising.get("/patient").await.unwrap().await.unwrap().status(), 204);
+    patient.extend(join_all((500..1000).map(|number| queue(&promising, number, 10))).await);
+
+    let retries = join_all((2000..3000).map(|number| queue(&unknown, number, 10))).await;
+    let refused = timeout(2 * SECOND, join_all(retries.into_iter().skip(1))).await.unwrap();
+    assert!(refused.into_iter().all(|it| it.unwrap_err().is_go_away()));
+
+    // Once there is room, the next retries do not wait for all of the patient clients' older requests.
+    let next = rig.http2(65_535).await;
+    patient.extend(join_all((3000..3100).map(|number| queue(&next, number, 10))).await);
+    assert_all_answered(&rig, patient).await;
+    let numbers = &rig.seen.lock().numbers;
+    assert_eq!(numbers.last(), Some(&999));
+    assert!(numbers.iter().filter(|&&it| it < 1000).copied().eq(0..1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_nodes_backlog_leaves_room_for_the_connections_of_http1_clients() {
+    let rig = Rig::new(ClientMemory { connections: 30 << 20, ..PLENTY });
+    let mut idle = rig.post(1, 1).await;
+    assert_eq!(status(&mut idle).await, "200");
+    let (clients, mut responses) = (join_all((0..6).map(|_| rig.http2(65_535))).await, Vec::new());
+    for number in 0..2000 {
+        responses.push(queue(&clients[number % 6], number, 10_000).await);
+    }
+    sleep(2 * SECOND).await;
+    let mut waiting = Vec::new();
+    for _ in 0..1200 {
+        let request = "POST /queued HTTP/1.1\r\ncontent-length: 1\r\n\r\nx";
+        waiting.push(timeout(SECOND, rig.send(request)).await.expect("it is accepted"));
+        sleep(MOMENT).await;
+    }
+    idle.write_all(b"GET / HTTP/1.1\r\n\r\n").await.expect("it has not been evicted");
+    assert_eq!(status(&mut idle).await, "204");
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_has_waited_behind_a_full_socket_is_dated_no_later_than_it_was_sent() {
+    let rig = Rig::new(ClientMemory { connections: 1 << 18, ..PLENTY });
+    let ((mut from_door, mut to_door), (near, far)) =
+        (split(rig.connect(48 << 10).await.0), duplex(4 << 20));
+    let (mut from_client, mut to_client) = split(far);
+    tokio::spawn(async move { copy(&mut from_door, &mut to_client).await });
+    // The socket is refilled only after a round trip, so the door finds it empty in between.
+    tokio::spawn(async move {
+        let mut bytes = vec![0; 48 << 10];
+        while let Ok(count @ 1..) = from_client.read(&mut bytes).await {
+            to_door.write_all(&bytes[..count]).await.unwrap();
+            sleep(MOMENT).await;
+        }
+    });
+    let (sender, driver) = h2::client::handshake(near).await.unwrap();
+    tokio::spawn(driver);
+    sleep(5 * MOMENT).await;
+    let client = Http2(sender);
+    // The heads are large, since this client sends all of them before any body.
+    let send = async |number: usize| {
+        let (response, mut body) =
+            client.begin_upload(&format!("/queued?{number:01000}"), None).await;
+        body.send_data("x".into(), true).unwrap();
+        response.await.unwrap().status()
+    };
+    let mut statuses = pin!(join_all((0..1000).map(send)));
+    assert!(timeout(SECOND, &mut statuses).await.is_err());
+    let sent_by = rig.admission.host.now();
+    sleep(3 * SECOND).await;
+    rig.seen.lock().room = usize::MAX;
+    assert!(statuses.await.into_iter().all(|it| it == 200));
+    assert!(rig.seen.lock().dates.iter().all(|&it| it <= sent_by));
+
+    sleep(2 * SECOND).await;
+    let later = rig.admission.host.now();
+    assert_eq!(client.upload(1).await, 200);
+    assert!(rig.seen.lock().dates.last() >= Some(&later), "the doubt ends");
 }

@@ -11,7 +11,7 @@ use freshet_door::{
     Application, Body, BodyError, Door, Doors, HandlerResponse, Notice, RequestHandle, RequestId,
     ResponseBody,
 };
-use freshet_host::{Host, RealMachine};
+use freshet_host::{Host, Instant, RealMachine};
 use futures::{FutureExt, StreamExt, stream};
 use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
@@ -48,6 +48,8 @@ pub struct Seen {
     pub numbers: Vec<usize>,
     /// Those of the numbers whose clients might have given up unseen.
     pub doubtful: Vec<usize>,
+    /// For each body, the earliest time at which its request can have come.
+    pub dates: Vec<Instant>,
     behind_for: Option<RequestId>,
 }
 
@@ -57,6 +59,7 @@ pub struct Seen {
 /// | `/queued` | The same, once there is room |
 /// | `/wait` | 204 after ten seconds, or at shutdown, without a handler |
 /// | `/behind` | None. The application has work left for as long as the request is open. |
+/// | `/patient` | 204, and the client has said that it waits |
 /// | `/pushed` | Pieces without end, without a handler |
 /// | Any other | That of [`handle`] |
 struct TestApplication(Arc<Mutex<Seen>>);
@@ -87,6 +90,9 @@ impl Application for TestApplication {
 
     fn head(&mut self, door: &mut Door, (): &mut (), request: RequestId, head: &Head) {
         door.admit(request, Tenant::DEFAULT);
+        if head.path() == "/patient" {
+            door.note_patience(request);
+        }
         match head.path() {
             "/upload" => door.receive_body(request, LIMIT_BYTES),
             "/queued" => {
@@ -112,6 +118,7 @@ impl Application for TestApplication {
         let text = body.iter().flat_map(|it| str::from_utf8(&it.bytes));
         let number = text.flat_map(str::parse::<usize>).next();
         seen.numbers.extend(number);
+        seen.dates.push(door.arrival(request).behind_since);
         seen.doubtful.extend(number.filter(|_| door.may_be_abandoned(request)));
         door.respond(request, &ResponseHead::new(status_for(&body)), &[]);
     }

@@ -32,7 +32,7 @@ pub struct FeedFlags {
     once: bool,
     // Lets a follower resume after a long absence. Off because a mirror would keep erased streams.
     // Give it once what is held has been compared with a listing. See
-    // `journal/bug-242-forgotten-deletions.md`.
+    // `journal/bugs/bug-242-forgotten-deletions.md`.
     /// Go on if the position is so old that some deletions are no longer known
     #[arg(long)]
     allow_forgotten_deletions: bool,

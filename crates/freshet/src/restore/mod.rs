@@ -57,7 +57,7 @@ pub struct RestoreFlags {
     #[command(flatten)]
     choice: BackupChoiceFlags,
     // Undoes a mistaken erasure. Off because it brings back records that somebody was told are gone for
-    // good. Give it with the narrowest prefix. See `journal/bug-225-second-run-undid-an-erasure.md`.
+    // good. Give it with the narrowest prefix. See `journal/bugs/bug-225-second-run-undid-an-erasure.md`.
     /// Also restore the streams that have been erased since the backup
     #[arg(long)]
     include_erased: bool,
@@ -69,7 +69,7 @@ pub struct RestoreFlags {
     original: OriginalFlags,
     // Keeps a rehearsal from counting as the cluster that served last. Off because a later restore would then undo the
     // new cluster's erasures. Give it for a cluster that is thrown away. See
-    // `journal/bug-497-second-restore-undoes-erasures.md`.
+    // `journal/bugs/bug-497-second-restore-undoes-erasures.md`.
     /// The new cluster will not take over, so later restores need not ask it for erasures and revocations
     #[arg(long, conflicts_with = "prefix")]
     drill: bool,
@@ -90,7 +90,7 @@ struct StreamSelectionFlags {
     new_prefix: Option<String>,
     // Brings a spoiled stream back under its own name; that was not measured. Off because it
     // destroys what was appended since the backup. Give it when that is what you want undone. See
-    // `journal/bug-19-prefix-restore.md`.
+    // `journal/bugs/bug-19-prefix-restore.md`.
     /// Delete a live stream that has the name of a restored one. Otherwise it is left as it is
     #[arg(long, requires = "prefix")]
     overwrite: bool,

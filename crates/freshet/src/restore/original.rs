@@ -20,7 +20,7 @@ pub struct OriginalFlags {
     #[arg(long, value_name = "URL")]
     original: Option<String>,
     // Lets a restore go on without that bucket. Off because erased streams and revoked tokens then come back. Give it
-    // when the bucket is lost. See `journal/bug-361-restores-undo-erasures.md`.
+    // when the bucket is lost. See `journal/bugs/bug-361-restores-undo-erasures.md`.
     /// That bucket is lost, so undo the erasures and revocations since the latest backup
     #[arg(long, conflicts_with = "original")]
     without_original: bool,

@@ -26,13 +26,13 @@ use self::watch::watch;
 #[command(next_help_heading = "Security", group(ArgGroup::new("authentication").multiple(true)))]
 pub struct SecurityFlags {
     // Gains access control, for about 1 µs of a request's 11. Off because a first node on loopback
-    // should need no keys. Turn it on before anyone else can reach a port. See `journal/tokens.md`.
+    // should need no keys. Turn it on before anyone else can reach a port. See `journal/decisions/tokens.md`.
     /// Ask every request for a token signed by one of these keys (see `freshet key`). Changes to
     /// the file take effect within seconds
     #[arg(long, env = "FRESHET_AUTH_KEYS", value_name = "FILE", group = "authentication")]
     auth_keys: Option<PathBuf>,
     // Bounds the harm of a leaked token; that was not measured. Off because it ends tokens before
-    // their issuer meant to. Turn it on if you do not control their expiry. `journal/tenants.md` is
+    // their issuer meant to. Turn it on if you do not control their expiry. `journal/decisions/tenants.md` is
     // about leaked tokens, though not this flag.
     /// End every token this long after it was issued, whatever its own expiry
     #[arg(long, env = "FRESHET_MAX_TOKEN_LIFETIME", value_name = "TIME")]
@@ -40,20 +40,20 @@ pub struct SecurityFlags {
     max_token_lifetime: Option<Duration>,
     // Gains limits and usage. Off because every request is then counted, and each node appends its
     // counts every 10 s: an append took 52.2 µs against 48.9, within the runs' spread. Turn it on
-    // when customers share a cluster. See `journal/tenants.md`.
+    // when customers share a cluster. See `journal/decisions/tenants.md`.
     /// Record each subject's usage, and enforce its limits (see `freshet tenant`). Give it to every
     /// node or to none
     #[arg(long, env = "FRESHET_TENANTS", requires = "authentication")]
     tenants: bool,
     // Spares the keys, and a token's 1 µs or so of each request. Off so that no node is left open
     // by mistake. Turn it on only where the network or a proxy keeps strangers out. See
-    // `journal/tokens.md` and `journal/browsers.md`.
+    // `journal/decisions/tokens.md` and `journal/decisions/browsers.md`.
     /// Listen beyond loopback without --auth-keys. Whoever reaches a port can do anything
     #[arg(long, env = "FRESHET_ALLOW_ANONYMOUS")]
     allow_anonymous: bool,
     // Gains webhooks on one machine; that was not measured. Off because a client could run admin
     // commands that way. Turn it on only for development. See
-    // `journal/bug-37-loopback-webhooks.md`.
+    // `journal/bugs/bug-37-loopback-webhooks.md`.
     /// Let subscriptions send webhooks to `http://localhost`, for development. Whoever may create one
     /// can then make this node post to any port on its machine
     #[arg(long, env = "FRESHET_ALLOW_LOOPBACK_WEBHOOKS")]
@@ -69,7 +69,7 @@ pub struct SecurityFlags {
 
     // Gains encryption, for about 1 µs a request, and 14 KB for a waiting reader in place of 6. Off
     // because it needs a certificate. Turn it on wherever the network is not trusted. See
-    // `journal/tokens.md` and `journal/waiting-readers.md`.
+    // `journal/decisions/tokens.md` and `journal/decisions/waiting-readers.md`.
     /// Speak TLS with this chain of certificates, in PEM. It is read again when it changes
     #[arg(long, env = "FRESHET_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,

@@ -21,7 +21,7 @@ const MAX_DOCUMENT_BYTES: usize = 1 << 20;
 pub struct OidcFlags {
     // Spares a second service that mints tokens; that was not measured. Off because it needs a
     // provider and rules. Turn it on if your users already sign in with one. See
-    // `journal/tenants.md`.
+    // `journal/decisions/tenants.md`.
     /// Also accept the tokens of this OpenID Connect provider. Give it exactly as their `iss` has it
     #[arg(long, env = "FRESHET_OIDC_ISSUER", value_name = "URL", group = "authentication")]
     #[arg(requires = "oidc_audience", requires = "oidc_grant")]

@@ -35,7 +35,7 @@ use crate::cluster_id;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
 use crate::handler::{ReceivedBody, RequestContext, Upload};
-use crate::held::{is_unsafe_when_late, refuse_if_held};
+use crate::held::{is_unsafe_when_late, refuse_if_held, tie_changes, untie};
 use crate::notation;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
@@ -210,7 +210,7 @@ impl BatchCall {
                 // A call waits for its turn before it is decoded, and so takes a third of the memory meanwhile.
                 let mut work = context.begin_long_work(cost::of_batch(body.len()))?;
                 work.acquire_cpu(cost::of_reading(body.len())).await;
-                let (mut items, terms) = encoding.items(&body)?;
+                let (mut items, mut terms) = encoding.items(&body)?;
                 if let Some(memory) = &mut memory {
                     memory.resize(body.len() + size_of_val(&items[..]) + size_of_val(&terms[..]));
                 }
@@ -249,6 +249,8 @@ impl BatchCall {
                 if with_terms.any(|(item, terms)| is_unsafe_when_late(&item.op, terms)) {
                     refuse_if_held(node, context).inspect_err(|_| note())?;
                 }
+                let tied =
+                    tie_changes(node, context, &items, &mut terms).inspect_err(|_| note())?;
                 let calls = submit(items, terms, work, access, node, context).await?;
                 drop(memory);
                 let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
@@ -257,6 +259,7 @@ impl BatchCall {
                 }
                 // The token ended before the last items were submitted.
                 outcomes.resize(count, Err(Refusal::Unavailable));
+                tied.into_iter().for_each(|place| untie(&mut outcomes[place]));
                 let refusal = freshet_metrics::count_batch(&outcomes);
                 let results = encoding.results(&outcomes).into();
                 drop(outcomes);

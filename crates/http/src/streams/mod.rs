@@ -25,10 +25,12 @@ mod undo;
 pub mod view;
 mod write;
 
+use std::slice;
 use std::sync::Arc;
 
 use freshet_admission::cost;
 use freshet_core::StreamName;
+use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, Op, ProducerId, Terms};
 use freshet_door::framing::{Head, Name};
 use freshet_node::{Node, RefusedStreams};
@@ -45,6 +47,7 @@ use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
 use crate::handler::{RequestContext, Upload};
+use crate::held::{tie_changes, untie};
 use crate::notation;
 use crate::response::ResponseBuilder;
 pub use freshet_request::stream_path::name_in;
@@ -162,7 +165,13 @@ impl OrdinaryRequest {
         access.check_current().await?;
         access.sign_deletion(&op, &mut terms, || node.map().version());
         let streams = node.streams(context.requester());
-        let (outcome, tag) = streams.call_conditional(self.name, op, terms).tagged().await;
+        let (item, mut terms) = (Item { name: self.name, op }, vec![terms]);
+        let is_tied = !tie_changes(node, context, slice::from_ref(&item), &mut terms)?.is_empty();
+        let mut call = streams.call_conditional(item.name, item.op, terms.remove(0));
+        let (mut outcome, tag) = call.tagged().await;
+        if is_tied {
+            untie(&mut outcome);
+        }
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
             Answer::Claimed { epoch, info } => Ok(describe::describe(StatusCode::OK, &info)
                 .text(Name::ProducerId, ProducerId::of_claims(info.id).as_str())

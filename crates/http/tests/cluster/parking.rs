@@ -3,6 +3,7 @@
 use freshet_node::Node;
 use freshet_rig::Rig;
 use freshet_rig::ttl_in_outages::join_as_earlier_release;
+use freshet_rig::undo::{list_deleted, undelete};
 use serde_json::{Value, json};
 
 use crate::http::{Lines, ask, batch, json_of, post};
@@ -160,6 +161,31 @@ async fn a_change_stays_parked_until_its_retry_is_committed_without_being_parked
         [(&json!("o/fails"), &json!(false))]
     );
     assert_eq!(parking(node, json!({"drop": numbers(node).await})).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_are_in_the_order_of_their_records_and_leave_out_a_deletion_that_is_undone() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    ask(node, "PUT", "o/1", &[], "[]").await;
+    let mut worker = Worker::join(node, "a").await;
+    let mut changes = Vec::new();
+    for (method, body) in [("POST", "0"), ("POST", "1"), ("POST", "2"), ("DELETE", "")] {
+        ask(node, method, "o/1", &[], body).await;
+        changes.extend(worker.work().await.pop());
+    }
+    let last = json!({"stream": "o/1", "id": changes[2]["id"], "first": 2, "next": 3, "closed": false, "deleted": false});
+    assert_eq!(changes[3]["deleted"], true);
+    for change in [&changes[3], &last, &changes[0]] {
+        park(node, change).await.unwrap();
+    }
+    undelete(node, &list_deleted(node).await[0]).await;
+    assert!(worker.work().await.iter().any(|it| it["undeleted_ms"].is_u64()));
+
+    parking(node, json!({"retry": numbers(node).await})).await.unwrap();
+    worker.commit().await;
+    let retried = worker.take().await;
+    assert_eq!(Value::from_iter(retried.iter().map(|it| it["records"].clone())), json!([[0], [2]]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -103,6 +103,10 @@ pub const FORK_REF_CHECK_PAUSE: Duration = Duration::from_millis(20);
 /// The same after a round in which a check failed, most likely because of a failover.
 pub const FORK_REF_CHECK_PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
+/// The shortest time between two notes of how far each shard has got. A late change is also refused for a deletion that
+/// came up to one such interval before it.
+pub const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(100);
+
 // The liveness of peers, counted in ticks.
 
 /// The unit in which a peer's silence is counted. Ticks, unlike a clock, stop while this node is

@@ -28,7 +28,7 @@ use self::hosts::PostgresHosts;
 use self::literal::Literal;
 use self::padding::{PaddingSchedule, padding};
 use self::server::Server;
-use self::session::PostgresSession;
+use self::session::{Argument, PostgresSession};
 use crate::columns::{self, count};
 use crate::rows::*;
 use crate::{Answered, Database, DatabaseLineage, Incarnation, OpenError, Pairing, Unavailable};
@@ -54,13 +54,13 @@ const HAS_EARLIER_HEARTBEATS: &str = "exists (select from pg_index join pg_class
 /// up.
 pub struct Postgres {
     /// For heartbeats, whose delay would get the node sealed.
-    control: PostgresSession,
+    control: Arc<PostgresSession>,
     /// For following the command log, which read barriers wait for.
-    urgent: PostgresSession,
+    urgent: Arc<PostgresSession>,
     /// For the writes that wait for the disk, and for locks.
-    durable: PostgresSession,
+    durable: Arc<PostgresSession>,
     /// For reads and writes that may be large.
-    bulk: PostgresSession,
+    bulk: Arc<PostgresSession>,
     /// For the control session.
     padding: PaddingSchedule,
     hosts: Arc<PostgresHosts>,
@@ -121,7 +121,7 @@ impl Database for Postgres {
             select from pg_tables where schemaname = 'freshet' and tablename = 'cluster'),
             {LACKS_REPLICA_IDENTITIES} or {HAS_EARLIER_MAKE_DURABLE} or {HAS_EARLIER_HEARTBEATS}"
         );
-        let rows = self.bulk.read(&sql, &[]).await?;
+        let rows = self.bulk.read(&sql, Vec::new()).await?;
         let row = rows.first().ok_or_else(malformed)?;
         let (is_read_only, has_schema): (bool, bool) = (get(row, 0)?, get(row, 1)?);
         if is_read_only {
@@ -136,7 +136,7 @@ impl Database for Postgres {
         }
         let sql = "select version || ' ' || encode(identity, 'hex'), freshet.make_durable()
             from freshet.cluster";
-        let rows = self.bulk.read(sql, &[]).await?;
+        let rows = self.bulk.read(sql, Vec::new()).await?;
         parse_identity(get(rows.first().ok_or_else(malformed)?, 0)?).map(Some)
     }
 
@@ -175,7 +175,7 @@ impl Database for Postgres {
         // The function waits for the standby only if it has news, but "no news" can be as stale.
         let sql = "select *, freshet.incarnation(), freshet.make_durable()
             from freshet.catch_up($1)";
-        let rows = self.urgent.read(sql, &[(&count(after.0), Type::INT8)]).await?;
+        let rows = self.urgent.read(sql, vec![(Box::new(count(after.0)), Type::INT8)]).await?;
         let row = rows.first().ok_or_else(malformed)?;
         Ok(CatchUp {
             incarnation: Incarnation(get::<i64>(row, 5)?.cast_unsigned()),
@@ -254,16 +254,16 @@ impl Database for Postgres {
             objects.iter().map(|id| (id.node.0.cast_signed(), id.serial.cast_signed())).unzip();
         let all_tables = *wanted == Wanted::Everything;
         let sql = "select * from freshet.ledger($1, $2, $3, $4, $5)";
-        let arguments = [
-            (&node as _, Type::INT8),
-            (&all_tables as _, Type::BOOL),
-            (&shards as _, Type::INT8_ARRAY),
-            (&nodes as _, Type::INT8_ARRAY),
-            (&serials as _, Type::INT8_ARRAY),
+        let arguments: Vec<Argument> = vec![
+            (Box::new(node), Type::INT8),
+            (Box::new(all_tables), Type::BOOL),
+            (Box::new(shards), Type::INT8_ARRAY),
+            (Box::new(nodes), Type::INT8_ARRAY),
+            (Box::new(serials), Type::INT8_ARRAY),
         ];
 
         let mut snapshot = MetadataSnapshot::default();
-        for row in &self.bulk.read(sql, &arguments).await? {
+        for row in &self.bulk.read(sql, arguments).await? {
             match (get(row, 0)?, &get::<Vec<i64>>(row, 1)?[..]) {
                 ("end", &[end, fingerprint, incarnation]) => {
                     snapshot.incarnation = Incarnation(incarnation.cast_unsigned());
@@ -325,7 +325,7 @@ impl Database for Postgres {
         recorded: Option<DatabaseLineage>,
     ) -> Answered<Option<DatabaseLineage>> {
         let sql = "select has_function_privilege('pg_control_system()', 'execute')";
-        let rows = self.bulk.read(sql, &[]).await?;
+        let rows = self.bulk.read(sql, Vec::new()).await?;
         let server = match get(rows.first().ok_or_else(malformed)?, 0)? {
             true => "(pg_control_system()).system_identifier",
             false => "0",
@@ -338,7 +338,7 @@ impl Database for Postgres {
 
     async fn time(&self) -> Answered<Timestamp> {
         let sql = "select floor(extract(epoch from clock_timestamp()) * 1000)::bigint";
-        let rows = self.bulk.read(sql, &[]).await?;
+        let rows = self.bulk.read(sql, Vec::new()).await?;
         Ok(Timestamp(get::<i64>(rows.first().ok_or_else(malformed)?, 0)?.cast_unsigned()))
     }
 
@@ -352,7 +352,8 @@ impl Database for Postgres {
         };
         let sql = "select *, case when ordinality = 1 then $1 end
             from freshet.survey() with ordinality";
-        let read = async |padding| self.control.read(sql, &[(&padding, Type::TEXT)]).await;
+        let read =
+            async |padding| self.control.read(sql, vec![(Box::new(padding), Type::TEXT)]).await;
         self.padding.run(read).await?.iter().map(heartbeat).collect()
     }
 }

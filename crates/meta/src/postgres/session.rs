@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
+use tokio::task::JoinSet;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row, SimpleQueryMessage};
 
@@ -22,9 +23,12 @@ use super::hosts::PostgresHosts;
 use crate::timing::SILENT_CONNECTION_AFTER;
 use crate::{Answered, Unavailable};
 
+/// The value of a statement's parameter.
+pub type Argument = (Box<dyn ToSql + Send + Sync>, Type);
+
 pub struct PostgresSession {
     hosts: Arc<PostgresHosts>,
-    /// The runtime that sockets are registered with, whichever task opens them. A caller's own
+    /// The runtime that sockets are registered with, and that calls run on. A caller's own
     /// runtime may have no I/O driver, or be too busy to look after a connection that others will
     /// use.
     runtime: Option<Handle>,
@@ -110,36 +114,38 @@ impl PostgresSession {
         hosts: Arc<PostgresHosts>,
         own: &Arc<ConnectionSlot>,
         lenders: [&Arc<ConnectionSlot>; 3],
-    ) -> Self {
+    ) -> Arc<Self> {
         let lenders = lenders.into_iter().cloned().collect();
-        Self {
+        Arc::new(Self {
             hosts,
             runtime: Some(Handle::current()),
             own: own.clone(),
             lenders,
             reopened_at: None.into(),
-        }
+        })
     }
 
     /// A session for callers whose runtime has an I/O driver, and who must not depend on any other
     /// runtime. So it borrows no connection.
-    pub fn on_callers_runtime(hosts: Arc<PostgresHosts>, own: &Arc<ConnectionSlot>) -> Self {
-        Self {
+    pub fn on_callers_runtime(hosts: Arc<PostgresHosts>, own: &Arc<ConnectionSlot>) -> Arc<Self> {
+        Arc::new(Self {
             hosts,
             runtime: None,
             own: own.clone(),
             lenders: Vec::new(),
             reopened_at: None.into(),
-        }
+        })
     }
 
     /// Runs a statement that takes no lock that another waits for.
-    pub async fn read(
-        &self,
-        sql: &str,
-        arguments: &[(&(dyn ToSql + Sync), Type)],
-    ) -> Answered<Vec<Row>> {
-        self.call(async |client| client.query_typed(sql, arguments).await).await
+    pub async fn read(self: &Arc<Self>, sql: &str, arguments: Vec<Argument>) -> Answered<Vec<Row>> {
+        let (session, sql) = (self.clone(), sql.to_owned());
+        self.run(async move {
+            let arguments =
+                Vec::from_iter(arguments.iter().map(|(value, kind)| (&**value as _, kind.clone())));
+            session.call(async |client| client.query_typed(&sql, &arguments).await).await
+        })
+        .await
     }
 
     /// Runs statements as one transaction, unless they commit, and returns the last short value that they select.
@@ -147,13 +153,28 @@ impl PostgresSession {
     /// This is a single protocol message: the server starts only when it has all of it, and commits
     /// without hearing from us again. With bound parameters it would hold its locks from `Execute`
     /// until `Sync`, and a node can be paused between the two.
-    pub async fn write(&self, sql: &str) -> Answered<String> {
-        let messages = self.call(async |client| client.simple_query(sql).await).await?;
+    pub async fn write(self: &Arc<Self>, sql: &str) -> Answered<String> {
+        let (session, sql) = (self.clone(), sql.to_owned());
+        let call =
+            async move { session.call(async |client| client.simple_query(&sql).await).await };
+        let messages = self.run(call).await?;
         let value = messages.iter().rev().find_map(|message| match message {
             SimpleQueryMessage::Row(row) => row.try_get(0).ok()?,
             _ => None,
         });
         value.map(str::to_owned).ok_or_else(|| Unavailable("it selected no value".into()))
+    }
+
+    /// Runs a call on the session's runtime, until this future is dropped. A call holds the connection, and its caller may
+    /// share a thread of low priority with a compaction. A failover's calls would then wait seconds for that thread.
+    async fn run<T: Send + 'static>(
+        &self,
+        call: impl Future<Output = Answered<T>> + Send + 'static,
+    ) -> Answered<T> {
+        let Some(runtime) = &self.runtime else { return call.await };
+        let mut task = JoinSet::new();
+        task.spawn_on(call, runtime);
+        task.join_next().await.expect("it has just been spawned").map_err(Unavailable::because)?
     }
 
     async fn call<T>(&self, ask: impl AsyncFnOnce(&Client) -> Result<T, Error>) -> Answered<T> {

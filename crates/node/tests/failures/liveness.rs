@@ -16,9 +16,10 @@ use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-/// A machine on which only the control pool runs while `is_starved` is set.
+/// A machine on which the pools that it `can_starve` stand still while `is_starved` is set.
 struct Starvable {
     machine: SeededMachine,
+    can_starve: fn(ThreadPool) -> bool,
     is_starved: watch::Sender<bool>,
 }
 
@@ -36,12 +37,12 @@ impl Machine for Starvable {
     }
 
     fn spawn(&self, pool: ThreadPool, mut task: BoxFuture<'static, ()>) {
-        let is_starved = self.is_starved.clone();
+        let (is_starved, can_starve) = (self.is_starved.clone(), (self.can_starve)(pool));
         let gated = async move {
             loop {
-                wait_for(&is_starved, |&starved| !starved || pool == ThreadPool::Control).await;
+                wait_for(&is_starved, |&starved| !starved || !can_starve).await;
                 let until_starved = poll_fn(|context| {
-                    if pool != ThreadPool::Control && *is_starved.borrow() {
+                    if can_starve && *is_starved.borrow() {
                         return std::task::Poll::Ready(false);
                     }
                     task.as_mut().poll(context).map(|()| true)
@@ -71,7 +72,8 @@ async fn cluster_with(
 ) -> (Vec<Node>, Node, watch::Sender<bool>) {
     let others = rig.start(2).await;
     let (machine, is_starved) = (SeededMachine::new(), watch::Sender::new(false));
-    let own = Host::new(Starvable { machine, is_starved: is_starved.clone() });
+    let can_starve = |pool| pool != ThreadPool::Control;
+    let own = Host::new(Starvable { machine, can_starve, is_starved: is_starved.clone() });
     let shared = std::mem::replace(&mut rig.host, own);
     let starvable = rig.try_start_with(store, rig.database.clone()).await.unwrap();
     rig.until("balance", async || starvable.is_balanced()).await;
@@ -110,6 +112,24 @@ async fn a_node_whose_requests_get_no_turn_at_all_loses_its_shards_in_time() {
     is_starved.send_modify(|it| *it = true);
     append(&others[0], &name, 1, "after").await;
     assert_eq!(read_all(&others[1], &name).await.unwrap(), ["before", "after"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_nodes_wal_is_fenced_while_the_survivors_are_busy_with_checkpoints() {
+    let mut rig = Rig::new();
+    let (machine, is_starved) = (SeededMachine::new(), watch::Sender::new(false));
+    let can_starve = |pool| pool == ThreadPool::Compute;
+    rig.host = Host::new(Starvable { machine, can_starve, is_starved: is_starved.clone() });
+    let mut nodes = rig.start(3).await;
+    let name = name_at(&nodes[2]);
+    create(&nodes[0], &name).await;
+    append(&nodes[0], &name, 0, "before").await;
+
+    is_starved.send_modify(|it| *it = true);
+    nodes.pop();
+    rig.until("the recovery", async || nodes[0].map().members.len() == 2).await;
+    is_starved.send_modify(|it| *it = false);
+    assert_eq!(read_all(&nodes[1], &name).await.unwrap(), ["before"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ use freshet_host::Event;
 use freshet_node::Node;
 use freshet_rig::faults::Faults;
 use freshet_rig::{Rig, append, create, history_from, impatient, name, read_all, stamped};
+use freshet_storage::timing::LONGEST_READ_TURN;
 use futures::future::join_all;
 
 #[tokio::test(start_paused = true)]
@@ -104,6 +105,39 @@ async fn a_read_of_cached_records_does_not_queue_behind_reads_that_wait_for_the_
     rig.host.sleep(Duration::from_millis(10)).await;
     let records = rig.host.timeout(Duration::from_millis(100), read_all(&node, cached)).await;
     assert!(records == Some(Ok(vec![record])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_reads_takes_turns_and_those_that_hang_give_theirs_up() {
+    let mut rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    let names = Vec::from_iter((0..=3000).map(name));
+    join_all(names.iter().map(|name| create(&first, name))).await;
+    let (cached, cold) = names.split_first().unwrap();
+    let (short, long) = ("short".repeat(1000), "long".repeat(100_000));
+    join_all(cold.iter().map(|name| append(&first, name, 0, &short))).await;
+    for counter in 0..2 {
+        append(&first, cached, counter, &long).await;
+    }
+    first.leave().await;
+
+    (rig.config.memory_bytes, rig.config.idle_after) = (512 << 20, Duration::from_secs(20));
+    let (node, faults) = rig.start_faulty().await;
+    cool_down(&rig, &node, &faults).await;
+    rig.host.sleep(rig.config.idle_after).await;
+    join_all(names.iter().map(|name| node.call(name.clone(), Op::Inspect))).await;
+    let read_cached = || history_from(&node, cached, Start::At(Seq(1)));
+    read_cached().await;
+
+    let store_down = faults.hold("get ");
+    let reads = join_all(cold.iter().map(|name| node.call(name.clone(), Op::read(Start::Oldest))));
+    rig.host.sleep(ROUND_TRIP).await;
+    let began = rig.host.now();
+    assert!(read_cached().await == [long]);
+    let waited = rig.host.now() - began;
+    assert!((LONGEST_READ_TURN / 2..=LONGEST_READ_TURN).contains(&waited), "{waited:?}");
+    drop(store_down);
+    assert!(reads.await.iter().all(Result::is_ok));
 }
 
 #[tokio::test(start_paused = true)]

@@ -208,13 +208,10 @@ async fn a_writer_that_cuts_more_batches_makes_its_keys_further_ahead() {
     assert!(keys - (puts - keys) > 200, "{keys} keys for {puts} PUTs");
 }
 
-/// Kills a node whose WAL has 120 MB, in batches of 3 MB that each have three objects. Returns the bytes that its successor
-/// has read of the WAL once it serves all records. The large reads of every `stuck`th key get no answer.
-async fn recover_large_batches(stuck: Option<usize>) -> usize {
-    let mut rig = Rig::new();
+/// Kills a node whose WAL has 120 MB, in batches of 3 MB that each have three objects.
+async fn leave_large_batches(rig: &mut Rig) {
     (rig.config.checkpoint_every, rig.config.memory_bytes) = (Duration::from_secs(3600), 8 << 30);
     rig.config.tuning.checkpoint_bytes = 1 << 30;
-    let store = ShortStore::install(&mut rig);
     let dead = rig.start(1).await.remove(0);
     create(&dead, &name(0)).await;
     let op = random_append(&rig.host, 1_000_000);
@@ -223,7 +220,14 @@ async fn recover_large_batches(stuck: Option<usize>) -> usize {
         dead.call(name(0), op.clone()).await.unwrap();
     };
     join_all((0..120).map(append)).await;
-    drop(dead);
+}
+
+/// Returns the bytes that such a node's successor has read of the WAL once it serves all records. The large reads of every
+/// `stuck`th key get no answer.
+async fn recover_large_batches(stuck: Option<usize>) -> usize {
+    let mut rig = Rig::new();
+    let store = ShortStore::install(&mut rig);
+    leave_large_batches(&mut rig).await;
 
     store.limits.lock().large_log_gets_stuck_at = stuck;
     let (node, began) = (rig.start(1).await.remove(0), rig.host.now());
@@ -265,4 +269,21 @@ async fn a_recovery_writes_the_checkpoints_of_a_long_log_in_parallel() {
     assert_eq!(faults.calls("put runs/").len(), records.len());
     drop(uploads);
     assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_little_memory_soon_takes_over_large_records() {
+    let mut rig = Rig::new();
+    leave_large_batches(&mut rig).await;
+
+    (rig.config.memory_bytes, rig.config.tuning.checkpoint_bytes) = (1 << 30, 32 << 20);
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.delay_reads(A_MOMENT);
+    faults.delay_writes(A_MOMENT);
+    let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let began = rig.host.now();
+    let found = node.call(name(0), Op::Inspect).await;
+    assert!(matches!(found, Ok(Answer::Found(info)) if info.next == Seq(120)));
+    let took = rig.host.now() - began;
+    assert!(took < Duration::from_secs(2), "{took:?}");
 }

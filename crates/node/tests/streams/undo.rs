@@ -149,3 +149,26 @@ async fn an_erasure_takes_every_kept_stream_also_one_that_goes_or_returns_after_
     assert_eq!(streams.list("streams/", None, 1000).await.unwrap().streams, []);
     assert_eq!(undelete(node, &deleted[1]).await.gone, [name(0)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn neither_an_undo_nor_its_follower_waits_for_a_rare_checkpoint() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(300);
+    let node = &rig.start(2).await[0];
+    create_with_record(node, &name(0), "a").await;
+    let mut feed = open(node, FeedStart::Now).await;
+    delete_and_keep(node, &name(0)).await;
+    let start = rig.host.now();
+    assert_eq!(undelete(node, &list_deleted(node).await[0]).await.undeleted, 1);
+    while !soon(feed.next()).await.unwrap().changes.iter().any(|it| it.undeleted.is_some()) {
+        assert!(rig.host.now() - start < Duration::from_secs(20));
+    }
+
+    // Checkpoints are rare again afterwards.
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let runs = rig.keys("runs/").await;
+    assert!(!runs.is_empty());
+    append(node, &name(0), 1, "b").await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    assert!(rig.keys("runs/").await.iter().all(|it| runs.contains(it)));
+}

@@ -51,7 +51,10 @@ impl CheckpointPipeline {
     /// ones would mean more runs, and fewer streams large enough for objects of their own.
     fn is_due(&self) -> bool {
         if self.writes.is_empty() {
-            let interval = if self.is_over_limit() { Duration::MAX } else { self.interval };
+            let interval = match self.is_over_limit() {
+                true => Duration::MAX,
+                false => self.checkpointer.hurried(self.interval),
+            };
             return self.checkpointer.is_due(interval);
         }
         self.writes.len() < self.context.config.parallel_checkpoints()

@@ -14,6 +14,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition};
 use freshet_host::{Event, Instant, Task};
 use freshet_membership::context::NodeContext;
+use freshet_membership::timing::control::DEFAULT_CHECKPOINT_INTERVAL;
 use freshet_membership::timing::owner::{HANDOFF_PROOF_TIMEOUT, UPLOAD_PROOF_PATIENCE};
 use freshet_meta::{Commit, TableRow};
 use freshet_storage::lsm::checkpoint::Checkpoint;
@@ -112,6 +113,12 @@ impl Checkpointer {
     pub(super) fn random_interval(&self) -> Duration {
         let interval = self.context.config.checkpoint_every;
         interval * 3 / 4 + self.context.host.part_of(interval / 2)
+    }
+
+    /// Cuts a long `interval` down to the default's longest while a caller waits for a checkpoint.
+    pub(super) fn hurried(&self, interval: Duration) -> Duration {
+        let is_awaited = self.shards.current().checkpointed < self.wal.awaited_end();
+        if is_awaited { interval.min(DEFAULT_CHECKPOINT_INTERVAL * 5 / 4) } else { interval }
     }
 
     /// Whether a durable batch has waited for `interval`, or enough bytes are waiting.

@@ -142,8 +142,12 @@ impl WalReplayer {
                 let build = self.clone().build(writer, shards.clone(), range, awaits_proofs_until);
                 builds.push(host.spawn(ThreadPool::Compute, build).map(move |it| (it, bytes)));
                 decoded_bytes += bytes;
-                while !builds.is_empty() && decoded_bytes + range_bytes > reader.entry_allowance() {
-                    let (built, bytes) = builds.select_next_some().await;
+                // A range is entries until it is built, and then a checkpoint until it is uploaded. Each has its allowance.
+                let allowance = reader.entry_allowance();
+                while !builds.is_empty()
+                    && decoded_bytes + range_bytes.min(allowance) > 2 * allowance
+                {
+                    let (built, bytes) = reader.read_ahead_during(builds.select_next_some()).await;
                     ranges.push(built);
                     decoded_bytes -= bytes;
                 }
@@ -176,7 +180,7 @@ impl WalReplayer {
         };
         let held = HeldCheckpoint::build(checkpoint, bucket, writer, batches).await;
         let held = held.expect("the other shards' entries have been dropped");
-        if bucket.held_bytes() > config.held_run_bytes() {
+        if !self.server.streams.make_room_for_held_runs() {
             loop {
                 let stored = self.store(&held, StorePriority::Recovery).await;
                 let patience = awaits_proofs_until - host.now();

@@ -283,6 +283,10 @@ impl Sequencer {
                 Decision::Answer(Err(Refusal::Unavailable))
             }
             CallKind::Fork(step) => {
+                // An undeletion waits until the deletion is in the runs, and feeds until the undeletion is.
+                if matches!(*step, ForkStep::Undelete { .. }) {
+                    self.wal.await_checkpoint(context.after.batch);
+                }
                 let last_loss = self.context.map_watcher.peek(ClusterMap::last_loss);
                 let stored = shard.manifest.runs.last().map(Run::rank).unwrap_or_default();
                 stream::decide_fork_step(

@@ -6,7 +6,7 @@ use freshet_peer::outbox::Outbox;
 
 use super::resident::KEYS_PER_LOCK;
 use super::server::StreamServer;
-use super::stream::ResidentStream;
+use super::stream::{ResidentStream, StreamVisit};
 use crate::wal::WalPart;
 
 /// Renews the deadlines of the part's streams, and sends its entries to their subscribers.
@@ -14,7 +14,7 @@ pub(crate) fn finish_durable(server: &StreamServer, part: &WalPart) {
     let mut outbox = Outbox::new(part.lane.number(), part.keys.len());
     for (keys, entries) in part.keys.chunks(KEYS_PER_LOCK).zip(part.entries.chunks(KEYS_PER_LOCK)) {
         let mut lane = server.streams.lock_lane(part.lane);
-        lane.prefetch(keys.iter().copied());
+        lane.prefetch(keys.iter().copied(), StreamVisit::Notify);
         let now = server.context.host.wall();
         for (&key, entry) in keys.iter().zip(entries) {
             let (shard_set, stream) = lane.stripe(key.hash).find_with_shards(&entry.name, key);

@@ -1,6 +1,7 @@
 //! Answers reads: the latest records from memory, and older ones from the runs.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
@@ -171,15 +172,30 @@ impl StreamReader {
         let run_reader = &self.context.run_reader;
         let history = HistoryKey::new(info.id, pending.hash(), shard.epoch);
         let cached = run_reader.read_history(history, &in_runs, max_bytes);
-        let may_become_history = cached.is_none() && !pending.responder.is_tail;
+        let mut may_become_history = cached.is_none() && !pending.responder.is_tail;
         let mut stored = match cached {
             Some(spans) => Ok(spans),
-            None if in_runs.paging.is_none() => {
-                shard.recent_reads.note(&reader, self.context.host.now());
-                reader.read(run_reader).await
+            // A tail has 2 s for its records, so it does not queue behind replays.
+            None if pending.responder.is_tail => self.fetch(&shard, &reader, &in_runs).await,
+            None => {
+                pending.responder.waits.count_until(self.context.host.now());
+                let waited = pending.responder.waits.total();
+                let Some(turn) = reader.take_turn(run_reader, waited).await else {
+                    pending.responder.waits.count_until(self.context.host.now());
+                    pending.responder.send(Err(Refusal::Unavailable));
+                    return None;
+                };
+                // Replaced runs have left the cache, and may have left the store.
+                if turn.has_queued
+                    && !pending.responder.class.is_ordered
+                    && !self.has_all_runs_of(&shard)
+                {
+                    return Some(pending);
+                }
+                // A crowd's histories would evict the blocks that it shares.
+                may_become_history &= !turn.has_queued;
+                turn.hold_during(pin!(self.fetch(&shard, &reader, &in_runs))).await
             }
-            // Boxed, so that the many reads of replays carry no room for it.
-            None => Box::pin(reader.read_page(run_reader, &in_runs)).await,
         };
         if let (Err(ReadError::Lost(_)), Some(last)) = (&stored, last)
             && let Some((start, earlier)) =
@@ -215,6 +231,28 @@ impl StreamReader {
         let (PendingCall { call, responder, .. }, spans) = (pending, recent.joined_to(stored));
         self.answer_with_records(awaits_wal, responder, &call.kind, &selection, info, spans);
         None
+    }
+
+    /// The first of the records that the selection has `in_runs`.
+    async fn fetch(
+        &self,
+        shard: &OwnedShard,
+        reader: &RecordReader<'_>,
+        in_runs: &Selection,
+    ) -> Result<Vec<Span>, ReadError> {
+        let run_reader = &self.context.run_reader;
+        if in_runs.paging.is_some() {
+            // Boxed, so that the many reads of replays carry no room for it.
+            return Box::pin(reader.read_page(run_reader, in_runs)).await;
+        }
+        shard.recent_reads.note(reader, self.context.host.now());
+        reader.read(run_reader).await
+    }
+
+    /// Whether no run that a shard had `earlier` has been replaced here.
+    fn has_all_runs_of(&self, earlier: &OwnedShard) -> bool {
+        let has_all = |now: &OwnedShard| now.manifest.runs.starts_with(&earlier.manifest.runs);
+        self.shards.current().find(earlier.id()).is_none_or(has_all)
     }
 
     /// Moves the tail in `info` back to the last durable record.

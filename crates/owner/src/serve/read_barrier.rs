@@ -29,6 +29,8 @@ use crate::wal::{OpenBatch, WalBuffer};
 /// An answer of this size is worth a check of its own. A replay would otherwise get only one chunk
 /// in each interval between checks.
 const LARGE_ANSWER_BYTES: usize = 1 << 20;
+/// The most answers for which room is kept between two checks.
+const MOST_EXPECTED_ANSWERS: usize = 1024;
 
 pub struct ReadBarrier {
     context: Arc<NodeContext>,
@@ -100,11 +102,18 @@ impl ReadBarrier {
         }
     }
 
+    /// Takes the waiting answers, and leaves room for somewhat more, so that the next ones are not moved as they come.
+    fn take_answers(&self) -> Vec<(Responder, Outcome)> {
+        let mut answers = self.answers.lock();
+        let room = Vec::with_capacity((answers.len() * 5 / 4).min(MOST_EXPECTED_ANSWERS));
+        std::mem::replace(&mut answers, room)
+    }
+
     /// Runs checks until one shows that the epoch is sealed.
     pub async fn run(self: Arc<Self>) {
         loop {
             self.added.notified().await;
-            let answers = std::mem::take(&mut *self.answers.lock());
+            let answers = self.take_answers();
             answers.iter().for_each(|(responder, _)| self.hurry_if_large(responder));
             let claims = &self.context.claims;
             match self.context.map_watcher.current().await {

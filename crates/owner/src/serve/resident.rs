@@ -13,12 +13,13 @@ use freshet_membership::timing::owner::EVICTION_INTERVAL;
 use freshet_storage::lsm::{HistoryKey, RunReader};
 use hashbrown::HashTable;
 use parking_lot::{MappedMutexGuard, MutexGuard};
+use smallvec::SmallVec;
 
 use super::eviction::EvictionCutoffs;
 use super::fork_ref_memory::{ForkRefMemory, ForkRefPressure};
 use super::pending_call::PendingCall;
 use super::producer_cache::RowGeneration;
-use super::stream::{ResidentStream, StripeEntry};
+use super::stream::{ResidentStream, StreamVisit, StripeEntry};
 use crate::lanes::{Lane, Lanes, lane_bits};
 use crate::shards::ShardSet;
 use crate::wal::WalPart;
@@ -90,7 +91,7 @@ impl ResidentStreams {
         let (run_reader, mut evicted) = (&*self.context.run_reader, Vec::new());
         for keys in part.keys.chunks(KEYS_PER_LOCK) {
             let mut lane = self.lock_lane(part.lane);
-            lane.prefetch(keys.iter().copied());
+            lane.prefetch(keys.iter().copied(), StreamVisit::Free);
             for &key in keys {
                 lane.stripe(key.hash).free_checkpointed(
                     key,
@@ -160,11 +161,33 @@ impl ResidentStreams {
     /// Gives the cache of blocks its present limit, and returns that of the stripes.
     fn divide_cache_budget(&self) -> usize {
         let NodeContext { config, run_reader, .. } = &*self.context;
-        let ((indexes, blocks), (_, heads)) =
-            (run_reader.index_and_block_bytes(), self.count_and_bytes());
-        let limits = config.cache_budget().limits(CacheParts { indexes, heads, blocks });
+        let limits = config.cache_budget().limits_while_lent(self.cache_use(), self.lent_bytes());
         run_reader.limit_blocks(limits.blocks);
         limits.heads - self.fork_ref_memory.used().min(limits.heads / 2)
+    }
+
+    /// Returns whether the runs that replays hold may all stay in memory, and evicts blocks for them if need be.
+    pub fn make_room_for_held_runs(&self) -> bool {
+        let lent = self.lent_bytes();
+        if lent == 0 {
+            return true;
+        }
+        let may_lend = lent <= self.context.config.cache_budget().lendable(self.cache_use());
+        if may_lend {
+            self.divide_cache_budget();
+        }
+        may_lend
+    }
+
+    /// What those runs take beyond their own share.
+    fn lent_bytes(&self) -> usize {
+        self.context.bucket.held_bytes().saturating_sub(self.context.config.held_run_bytes())
+    }
+
+    fn cache_use(&self) -> CacheParts {
+        let ((indexes, blocks), (_, heads)) =
+            (self.context.run_reader.index_and_block_bytes(), self.count_and_bytes());
+        CacheParts { indexes, heads, blocks }
     }
 
     /// Estimates the number of each tenant's streams, from a sample of the stripes.
@@ -191,9 +214,13 @@ impl StreamLane {
         Self { stripes, lane_bits: lanes.ilog2() }
     }
 
-    /// The stripe with this number among all lanes' stripes, counting round and round.
+    /// Where the stripe with this number among all lanes' stripes is, counting round and round.
+    fn index_of(&self, number: usize) -> usize {
+        (number % STRIPES) >> self.lane_bits
+    }
+
     fn nth(&mut self, number: usize) -> &mut StreamStripe {
-        &mut self.stripes[(number % STRIPES) >> self.lane_bits]
+        &mut self.stripes[self.index_of(number)]
     }
 
     pub fn stripe(&mut self, hash: NameHash) -> &mut StreamStripe {
@@ -202,15 +229,13 @@ impl StreamLane {
 
     /// Starts to fetch these streams into the processor's cache. Among a million streams, finding one takes
     /// several trips to memory in a row. Here each trip is made for all of the streams at once.
-    pub fn prefetch(&mut self, keys: impl Iterator<Item = StreamKey> + Clone) {
-        let mut for_each = |fetch: fn(&StripeEntry)| {
-            for key in keys.clone() {
-                self.stripe(key.hash).table.iter_hash(key.table_hash).take(1).for_each(fetch);
-            }
-        };
-        for_each(prefetch);
-        for_each(|entry| prefetch(&*entry.stream));
-        for_each(|entry| entry.stream.prefetch_contents());
+    pub fn prefetch(&self, keys: impl Iterator<Item = StreamKey>, visit: StreamVisit) {
+        let table_of = |key: StreamKey| &self.stripes[self.index_of(lane_bits(key.hash))].table;
+        let entries = keys.filter_map(|key| table_of(key).iter_hash(key.table_hash).next());
+        let entries = SmallVec::<[_; KEYS_PER_LOCK]>::from_iter(entries);
+        entries.iter().for_each(|&entry| prefetch(entry));
+        entries.iter().for_each(|entry| entry.stream.prefetch_fields(visit));
+        entries.iter().for_each(|entry| entry.stream.prefetch_contents(visit));
     }
 }
 

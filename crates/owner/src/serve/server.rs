@@ -15,6 +15,7 @@ use freshet_core::stream::{Op, ProducerId, Refusal, Shortage};
 use freshet_core::{NameHash, NodeEpoch, Salts, StreamEpoch, StreamName, StreamTag};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
+use freshet_membership::table_hash::StreamKey;
 use freshet_membership::timing::control::CUT_OFF_RELAY_NOTICED_WITHIN;
 use freshet_peer::Caller;
 use freshet_peer::waits::{CallWait, CallWaits};
@@ -34,7 +35,7 @@ use super::read_barrier::ReadBarrier;
 use super::record_ages::AgeLookup;
 use super::reorder::{MAX_WAITS_PER_APPEND, ReorderDeadlines};
 use super::resident::{KEYS_PER_LOCK, ResidentStreams, StreamStripe};
-use super::stream::{ResidentStream, StripeEntry};
+use super::stream::{ResidentStream, StreamVisit, StripeEntry};
 use super::turn::Turn;
 use crate::responder::Responder;
 use crate::shards::{OwnedShard, OwnedShards, ShardSet};
@@ -109,16 +110,17 @@ impl StreamServer {
         caller: &Caller,
     ) {
         let waits = CallWaits::starting(self.context.host.now());
-        let receive = |(call, deadline)| Some(self.receive(call, deadline, caller, waits));
-        let mut calls = SmallVec::<[_; 1]>::from_iter(calls.into_iter().map(receive));
-        let keys = SmallVec::<[_; 8]>::from_iter(calls.iter().flatten().map(|it| it.key));
+        // A pending call is twice the size, so it is made only when its turn has come.
+        let mut calls = Vec::from_iter(calls.into_iter().map(Some));
+        let keys = Vec::from_iter(calls.iter().flatten().map(|(call, _)| self.key_of(&call.name)));
         self.streams.visit_lanes(keys.iter().map(|key| key.hash), |lane, indexes| {
             let mut turn = self.begin_turn();
             turn.calls_left = indexes.len();
             for indexes in indexes.chunks(KEYS_PER_LOCK) {
-                lane.prefetch(indexes.iter().map(|&index| keys[index]));
+                lane.prefetch(indexes.iter().map(|&index| keys[index]), StreamVisit::Decide);
                 for &index in indexes {
-                    let pending = calls[index].take().expect("each call is in one lane");
+                    let (call, deadline) = calls[index].take().expect("each call is in one lane");
+                    let pending = Self::receive(call, keys[index], deadline, caller, waits);
                     self.dispatch(&mut turn, lane.stripe(pending.hash()), pending);
                     turn.calls_left -= 1;
                 }
@@ -135,22 +137,26 @@ impl StreamServer {
         memory: MemoryPermit,
     ) {
         let waits = CallWaits::starting(self.context.host.now());
-        let mut pending = self.receive(call, None, caller, waits);
+        let key = self.key_of(&call.name);
+        let mut pending = Self::receive(call, key, None, caller, waits);
         pending.responder.memory = Some(memory);
         self.dispatch_alone(&mut self.streams.lock(pending.hash()), pending);
     }
 
+    fn key_of(&self, name: &StreamName) -> StreamKey {
+        self.context.hasher.key(name, self.context.hash(name))
+    }
+
     fn receive(
-        &self,
         call: Call,
+        key: StreamKey,
         deadline: Option<OwnerTime>,
         caller: &Caller,
         waits: CallWaits,
     ) -> PendingCall {
-        let hash = self.context.hash(&call.name);
         let responder = Responder {
             caller: caller.clone(),
-            key: CallKey { hash, serial: call.id.serial },
+            key: CallKey { hash: key.hash, serial: call.id.serial },
             tag: StreamTag::unknown(),
             salts: Salts::default(),
             class: call.class,
@@ -160,7 +166,7 @@ impl StreamServer {
             waits,
         };
         PendingCall {
-            key: self.context.hasher.key(&call.name, hash),
+            key,
             call,
             deadline,
             responder,
@@ -456,7 +462,7 @@ impl StreamServer {
         self.streams.visit_lanes(keys.iter().map(|key| key.hash), |lane, indexes| {
             let turn = &mut self.begin_turn();
             turn.calls_left = indexes.len();
-            lane.prefetch(indexes.iter().map(|&index| keys[index]));
+            lane.prefetch(indexes.iter().map(|&index| keys[index]), StreamVisit::Decide);
             for &index in indexes {
                 let (stream, loaded) = loads[index].take().expect("each stream is in one lane");
                 self.resume_after_load(turn, lane.stripe(stream.key.hash), &stream, loaded);

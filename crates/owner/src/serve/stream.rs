@@ -25,11 +25,10 @@ use super::producer_cache::ProducerCache;
 use super::recent_meta::RecentMeta;
 use super::reorder::ReorderBuffer;
 
+/// The fields keep their order, so that those which a checkpoint frees lie in two lines of the processor's cache.
+#[repr(C)]
 pub(super) struct ResidentStream {
     pub name: StreamName,
-    pub key: StreamKey,
-    /// The stream's state, including changes that are not durable yet.
-    pub head: StreamHead,
     /// The records that no checkpoint holds, each with its batch: the stream's part of the
     /// memtable. An empty span stands for [skipped](Change::Skip) numbers, up to the next span or the tail.
     pub recent: VecDeque<(BatchNo, Span)>,
@@ -39,6 +38,11 @@ pub(super) struct ResidentStream {
     /// Whether a read may have left a [history](freshet_storage::lsm::HistoryKey) in the cache, which those
     /// records are to join once they are in the runs.
     pub may_have_history: Cell<bool>,
+    /// The rows in memory of the producers that do not fit in the head.
+    pub producers: Option<Box<ProducerCache>>,
+    pub key: StreamKey,
+    /// The stream's state, including changes that are not durable yet.
+    pub head: StreamHead,
     /// The number of the batch after the one with the stream's last entry.
     pub entries_end: BatchNo,
     /// The same, for the last entry that did more than add records or change the metadata.
@@ -51,12 +55,23 @@ pub(super) struct ResidentStream {
     pub fork_ref_permit: ForkRefPermit,
     /// Set while the stream has a TTL and its head says that it is tailed.
     pub presence: Option<Box<TailPresence>>,
-    /// The rows in memory of the producers that do not fit in the head.
-    pub producers: Option<Box<ProducerCache>>,
     /// The calls that wait, in order, while the head or some producer rows are being loaded.
     #[expect(clippy::box_collection, reason = "few streams have one, and there are millions")]
     pub awaiting_load: Option<Box<VecDeque<PendingCall>>>,
     pub reorder_buffer: ReorderBuffer,
+}
+
+// The allocator's next size is 640 bytes, and such a block may lie in two pages.
+const _: () = assert!(size_of::<ResidentStream>() <= 512);
+
+/// Why a stream is fetched into the processor's cache, which decides what is fetched of it.
+#[derive(Clone, Copy)]
+pub(super) enum StreamVisit {
+    Decide,
+    /// [`ResidentStream::notify_of_durable`].
+    Notify,
+    /// [`ResidentStream::free_records_before`].
+    Free,
 }
 
 /// A relay whose readers are tailing a stream.
@@ -65,6 +80,12 @@ pub(super) struct Subscriber {
     /// Whether its link had no room for an update, so that it gets none until it has read again. Its
     /// readers still keep the stream from expiring.
     is_behind: bool,
+}
+
+impl Subscriber {
+    fn is_own(&self) -> bool {
+        matches!(self.relay, Caller::Own(_))
+    }
 }
 
 /// What the owner knows, beyond the head, about the tailing readers of a stream with a TTL.
@@ -119,10 +140,28 @@ impl ResidentStream {
             + self.producers.as_ref().map_or(0, |cache| cache.bytes())
     }
 
-    /// Starts to fetch what an append needs besides this value.
-    pub fn prefetch_contents(&self) {
+    /// Starts to fetch what the visit needs of this value.
+    pub fn prefetch_fields(&self, visit: StreamVisit) {
+        match visit {
+            StreamVisit::Decide | StreamVisit::Notify => prefetch(self),
+            StreamVisit::Free => {
+                prefetch(&self.name);
+                prefetch(&self.producers);
+            }
+        }
+    }
+
+    /// Starts to fetch what the visit needs besides this value.
+    pub fn prefetch_contents(&self, visit: StreamVisit) {
+        let span = match visit {
+            StreamVisit::Decide => self.recent.back(),
+            StreamVisit::Free => self.recent.front(),
+            // Only another node's relay is sent the name.
+            StreamVisit::Notify if self.subscribers.iter().all(Subscriber::is_own) => return,
+            StreamVisit::Notify => None,
+        };
         prefetch(self.name.as_str());
-        self.recent.back().into_iter().for_each(prefetch);
+        span.into_iter().for_each(prefetch);
     }
 
     /// The memory of the head's fork references. It is quick however many they are.
@@ -378,6 +417,8 @@ pub(super) struct StripeEntry {
 
 impl StripeEntry {
     pub fn is_for(&self, name: &StreamName, key: StreamKey) -> bool {
-        self.key == key && self.stream.name == *name
+        // An entry of the WAL shares its stream's name, whose text then need not be fetched.
+        let (own, name) = (self.stream.name.as_str(), name.as_str());
+        self.key == key && (std::ptr::eq(own, name) || own == name)
     }
 }

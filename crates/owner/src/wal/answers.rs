@@ -10,6 +10,9 @@ use crate::responder::Responder;
 /// The most memory that a held answer takes, without what its responder has reserved.
 pub(super) const ANSWER_BYTES: usize = size_of::<(Responder, Outcome)>();
 
+/// A group of so many answers does not grow, which would move them all. The next answer begins another group.
+const MOST_MOVED_ANSWERS: usize = 16;
+
 /// One lane's answers, in the order of their decisions.
 #[derive(Default)]
 pub(super) struct HeldAnswers {
@@ -36,16 +39,18 @@ impl HeldAnswers {
             return self.groups.push(AnswerGroup::Large(Box::new((responder, outcome))));
         }
         let answer = responder.answer(outcome);
-        match self.groups.last_mut() {
+        let room = match self.groups.last_mut() {
             Some(AnswerGroup::Small(caller, answers)) if *caller == responder.caller => {
-                answers.push(answer);
+                if answers.len() < answers.capacity().max(MOST_MOVED_ANSWERS) {
+                    return answers.push(answer);
+                }
+                expected.max(MOST_MOVED_ANSWERS)
             }
-            _ => {
-                let mut answers = Vec::with_capacity(expected);
-                answers.push(answer);
-                self.groups.push(AnswerGroup::Small(responder.caller, answers));
-            }
-        }
+            _ => expected,
+        };
+        let mut answers = Vec::with_capacity(room);
+        answers.push(answer);
+        self.groups.push(AnswerGroup::Small(responder.caller, answers));
     }
 
     pub fn send(self, now: Instant) {

@@ -50,6 +50,8 @@ pub struct WalBuffer {
     /// The writer's schedule, while it is busy enough to cut a batch whenever one is due.
     pub(super) steady_schedule: Mutex<Option<CutSchedule>>,
     backlog: watch::Sender<CheckpointBacklog>,
+    /// The batch after the last one that an undeletion needs in the runs.
+    awaited_end: AtomicU64,
 }
 
 /// The renewals of deadlines that a batch needed, because it was slow to become durable.
@@ -82,6 +84,7 @@ impl WalBuffer {
             turns_in_vain: AtomicUsize::new(0),
             steady_schedule: Mutex::default(),
             backlog: watch::Sender::default(),
+            awaited_end: AtomicU64::new(0),
         })
     }
 
@@ -233,6 +236,15 @@ impl WalBuffer {
     /// When the oldest batch that waits for a checkpoint became durable, and the bytes of them all.
     pub fn backlog(&self) -> Option<(Instant, usize)> {
         self.backlog.borrow().waiting()
+    }
+
+    /// Notes that a caller waits for a checkpoint of the batches before `end`.
+    pub fn await_checkpoint(&self, end: BatchNo) {
+        self.awaited_end.fetch_max(end.0, Ordering::Relaxed);
+    }
+
+    pub fn awaited_end(&self) -> BatchNo {
+        BatchNo(self.awaited_end.load(Ordering::Relaxed))
     }
 
     /// The number of the first batch that has not reached the backlog.

@@ -452,7 +452,7 @@ impl StreamCopy {
             or_create: (stamp.counter == 0).then_some(settings.expiry),
             retention: settings.retention.filter(|_| stamp.counter == 0),
             stamp: Some(stamp),
-            writer_seq: head.writer_seq.clone().filter(|_| takes_writer_seq),
+            writer_seq: head.writer_seq.as_deref().filter(|_| takes_writer_seq).cloned(),
             if_next: Some(first),
             trim: false,
             close: written.has_closed,

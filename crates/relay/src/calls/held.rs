@@ -42,7 +42,9 @@ impl HeldCalls {
         let now = calls.context.host.now();
         let mut reason = HoldReason::None;
         let has_tail_links = calls.pool.table.has_tail_links();
-        calls.renewer.observe(&calls.pool.table.links(), now);
+        let links = calls.pool.table.links();
+        calls.renewer.observe(&links, now);
+        calls.history.observe(&calls.context.map(), &links, || calls.context.host.now());
         calls.recall_flights_in_trouble(now, self.isolation.is_isolated());
         let is_due = |call: &RelayedCall| {
             call.is_held() || has_tail_links && call.is_tail() || self.is_overdue(call, now)

@@ -11,6 +11,7 @@ mod deferred;
 mod flights;
 mod group;
 mod held;
+mod history;
 mod hold_signal;
 mod in_doubt;
 mod inbox;

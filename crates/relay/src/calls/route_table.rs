@@ -37,7 +37,7 @@ pub(super) struct ShardDestination {
 }
 
 impl ShardDestination {
-    fn of(shard: &Shard, map: &ClusterMap) -> Self {
+    pub fn of(shard: &Shard, map: &ClusterMap) -> Self {
         let live = shard.owner().filter(|&owner| map.is_live(owner));
         // A stopped shard can have a live owner: during a retry, or after a failed audit.
         let serving = live.filter(|_| map.stop_reason(shard).is_none());
@@ -46,7 +46,7 @@ impl ShardDestination {
         Self { last: shard.range.last, epoch: shard.epoch, owner }
     }
 
-    fn find(shards: &[Self], hash: NameHash) -> Self {
+    pub fn find(shards: &[Self], hash: NameHash) -> Self {
         let nowhere = Self { last: hash, epoch: StreamEpoch(0), owner: None };
         shards.get(shards.partition_point(|shard| shard.last < hash)).map_or(nowhere, |it| *it)
     }

@@ -9,7 +9,7 @@ use freshet_admission::{MemoryPool, Patience};
 use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::ForkReply;
 use freshet_core::stream::{Answer, Op, Read, Refusal, Shortage, Terms};
-use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
+use freshet_core::{LogicalTime, NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_peer::admission::{Requester, TrafficClass};
@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 
 use super::flights::{Arrivals, CallFlight, LinkFlights, Submission, is_tail};
 use super::group::OrderGroup;
+use super::history::ShardHistory;
 use super::hold_signal::HoldSignal;
 use super::inbox::AnswerInbox;
 use super::outcomes::{CallFuture, OutcomeBoard, OutcomeSender, OutcomesFuture, SubmittedCalls};
@@ -41,6 +42,7 @@ pub struct CallTable {
     pub hold_signal: Arc<HoldSignal>,
     pub(super) pacer: CallPacer,
     pub(super) renewer: DeadlineRenewer,
+    pub(super) history: ShardHistory,
     /// It is locked for reading by whoever adds a call or changes a queue, and for writing to recall calls.
     /// So nobody sees a stream whose calls are only partly recalled.
     routes: RwLock<RouteTable>,
@@ -84,6 +86,7 @@ impl CallTable {
         Self {
             pacer: CallPacer::new(context.admission.clone()),
             renewer: DeadlineRenewer::default(),
+            history: ShardHistory::default(),
             // A cluster that is made anew, or restored, uses the same node epochs again. Its streams must
             // not get the IDs, and so the offsets, of the earlier cluster's.
             next_serial: AtomicU64::new(context.host.random() >> 32),
@@ -94,6 +97,12 @@ impl CallTable {
             queues: Stripes::default(),
             queue_count: AtomicUsize::new(0),
         }
+    }
+
+    /// See [`ShardHistory::reached_by`].
+    pub fn reached_by(&self, at: Instant, name: &StreamName) -> LogicalTime {
+        let hash = self.context.hash(name);
+        self.context.map_watcher.peek(|map| self.history.reached_by(at, hash, map))
     }
 
     /// Starts a call. It has been sent, held or deferred by the time this returns.

@@ -1,4 +1,4 @@
-//! Live views: the streams under a prefix that have changed last, kept up to date. `journal/live-views.md` explains the design.
+//! Live views: the streams under a prefix that have changed last, kept up to date. `journal/decisions/live-views.md` explains the design.
 //!
 //! A node has one feed of *hints* for all of its views (`hints`). A hint only marks a name as stale (`marks`), and
 //! the view then reads that stream, as any client could (`view`). So an idle view has no task, timer or poll.

@@ -176,9 +176,9 @@ impl RequestContext {
         self.arrival.behind_since
     }
 
-    /// For how long the request lay in the node before it was decoded.
+    /// For how long the request may have lain in the node before it was decoded.
     pub fn undecoded_for(&self) -> std::time::Duration {
-        self.requester.arrived.map(|at| at - self.arrival.received_at).unwrap_or_default()
+        self.requester.arrived.map(|at| at - self.arrival.behind_since).unwrap_or_default()
     }
 
     /// The requester for the calls of a request that has waited so long for CPU. Most of a long wait does not count

@@ -1,7 +1,7 @@
 //! The keep-alives of a response that is silent nearly all of the time, and of which a node has very many.
 //!
 //! This is the body's outermost layer, and it polls the inner ones only when they have asked for that. So a
-//! keep-alive touches none of their memory. `journal/live-views.md` has what that saves.
+//! keep-alive touches none of their memory. `journal/decisions/live-views.md` has what that saves.
 
 use std::pin::Pin;
 use std::sync::Arc;

@@ -89,15 +89,14 @@ fn meter(mut response: ResponseBuilder, context: Arc<RequestContext>) -> Handler
     HandlerResponse { head, body }
 }
 
-/// The patience that the client declares with `Prefer: wait=SECONDS` (RFC 7240). Any other client waits.
+/// The patience that the client declares with `Prefer: wait=SECONDS` (RFC 7240).
+pub fn declared_patience(head: &Head) -> Option<Patience> {
+    let mut preferences = str::from_utf8(head.get(Name::Prefer)?).ok()?.split([',', ';']);
+    let seconds: u64 = preferences.find_map(|it| it.trim().strip_prefix("wait="))?.parse().ok()?;
+    Some(if seconds < PATIENT_FROM_S { Patience::GivesUp } else { Patience::Waits })
+}
+
+/// A client that declares nothing waits.
 pub fn patience(head: &Head) -> Patience {
-    let seconds = || -> Option<u64> {
-        let mut preferences = str::from_utf8(head.get(Name::Prefer)?).ok()?.split([',', ';']);
-        preferences.find_map(|it| it.trim().strip_prefix("wait="))?.parse().ok()
-    };
-    if seconds().is_some_and(|it| it < PATIENT_FROM_S) {
-        Patience::GivesUp
-    } else {
-        Patience::Waits
-    }
+    declared_patience(head).unwrap_or(Patience::Waits)
 }

@@ -1,7 +1,7 @@
 //! Taking apart the runs to which earlier releases have given one rank.
 //!
 //! A backup of those releases deleted forks in a run with the last rank of an epoch. Each run that ended an era or skipped
-//! numbers was then given that rank too, until the shard was next written to. `journal/bug-295-joined-runs.md` has more.
+//! numbers was then given that rank too, until the shard was next written to. `journal/bugs/bug-295-joined-runs.md` has more.
 
 use freshet_core::{BatchNo, LogicalTime, Timestamp};
 

@@ -33,7 +33,7 @@ pub use lost_wal::{LostEndRuns, LostWalEnd};
 pub use manifest::{Manifest, Run};
 pub use reader::{
     CacheSizes, ChangePage, ChangeQuery, HeadRows, HistoryKey, ListPlan, ListQuery, ListScan,
-    RecordReader, RunReader,
+    ReadTurn, RecordReader, RunReader,
 };
 pub(crate) use scan::{ExtentPage, LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub(crate) use stream_object::StreamObjectWriter;

@@ -7,7 +7,7 @@
 //!
 //! A bucket that comes back empty has lost its objects and its fences. So its answer counts only if
 //! its cookie is found *afterwards*. A look beforehand would not do: a request can be on its way
-//! for any length of time. `journal/three-zones.md` has the alternatives.
+//! for any length of time. `journal/decisions/three-zones.md` has the alternatives.
 
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -64,8 +64,19 @@ impl RecoveryReservation {
 
     /// Grows to half of what other readers do not hold, if that is more than it has.
     pub fn grow(&mut self) {
+        self.grow_to_quarters(2);
+    }
+
+    /// Grows to three quarters of that. Memory alone sets the pace of a reader of large objects, and the last quarter
+    /// still lets other readers begin.
+    pub fn grow_for_large_objects(&mut self) {
+        self.grow_to_quarters(3);
+    }
+
+    fn grow_to_quarters(&mut self, quarters: usize) {
         let held = self.parts.num_permits();
-        let wanted = self.budget.parts.available_permits().saturating_sub(held) / 2;
+        let within_reach = self.budget.parts.available_permits() + held;
+        let wanted = (within_reach * quarters / 4).saturating_sub(held);
         if let Ok(more) = self.budget.parts.clone().try_acquire_many_owned(wanted as u32) {
             self.parts.merge(more);
         }
@@ -89,5 +100,8 @@ mod tests {
         drop(held);
         last.grow();
         assert_eq!(budget.used(), 1600);
+        last.grow_for_large_objects();
+        last.grow_for_large_objects();
+        assert_eq!(budget.used(), 2400);
     }
 }

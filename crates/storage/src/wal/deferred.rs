@@ -102,6 +102,15 @@ impl DeferredReader {
         Ok((!batches.is_empty()).then_some(BatchRange { batches, end: self.next }))
     }
 
+    /// Waits for `other`, and meanwhile fetches the batches of the next ranges.
+    pub async fn read_ahead_during<T>(&mut self, other: impl Future<Output = T>) -> T {
+        tokio::select! {
+            biased;
+            done = other => done,
+            never = self.ring.read_ahead(), if self.next < self.copied => never,
+        }
+    }
+
     /// Takes at least one batch, unless there is a gap.
     async fn read_more(&mut self, most_bytes: usize) -> Result<Vec<Vec<Entry>>, DecodeError> {
         let is_copied = self.next >= self.copied;

@@ -20,25 +20,32 @@ pub(super) struct OversizedObjects(pub BTreeMap<BatchNo, OversizedObject>);
 
 impl OversizedObjects {
     pub fn cover(&self, batch: BatchNo) -> bool {
-        self.last_with(batch).is_some()
+        self.with(batch).next().is_some()
     }
 
     /// The object to fetch for the first of `slot`'s batches from `next` on that is not `expected`. That is the last
-    /// object with the batch, since it brings the most later ones too.
+    /// object with the batch that fits in the `room`, since it brings the most later ones too. If none fits it is the first,
+    /// since later batches would be dropped, and read again.
     pub fn choose_for(
         &self,
         slot: BatchNo,
         next: BatchNo,
         expected: &BTreeSet<BatchNo>,
+        room: u64,
     ) -> Option<BatchNo> {
         let covers = &self.0.get(&slot)?.covers;
         match covers.iter().find(|&&batch| batch >= next && !expected.contains(&batch)) {
-            Some(&lacking) => self.last_with(lacking),
+            Some(&lacking) => {
+                let fitting = self.with(lacking).rfind(|slot| self.0[slot].bytes <= room);
+                fitting.or_else(|| self.with(lacking).next())
+            }
             None => covers.is_empty().then_some(slot),
         }
     }
 
-    fn last_with(&self, batch: BatchNo) -> Option<BatchNo> {
-        self.0.range(batch..).rfind(|(_, it)| it.covers.contains(&batch)).map(|(&slot, _)| slot)
+    /// The slots of the objects that hold the batch, in order.
+    fn with(&self, batch: BatchNo) -> impl DoubleEndedIterator<Item = BatchNo> {
+        let objects = self.0.range(batch..);
+        objects.filter(move |(_, it)| it.covers.contains(&batch)).map(|(&slot, _)| slot)
     }
 }

@@ -75,6 +75,8 @@ pub struct WalReader {
     paces: BTreeMap<(usize, bool), Arc<ReadPace>>,
     /// By bucket.
     oversized: Vec<OversizedObjects>,
+    /// Whether an object has been too large for any first read.
+    has_large_objects: bool,
     /// The tags of the keys that were open when they were last read.
     tags: BTreeMap<Place, Tag>,
     batches: BTreeMap<BatchNo, BufferedBatch>,
@@ -172,6 +174,7 @@ impl WalReader {
             visits_begun: 0,
             paces: BTreeMap::new(),
             oversized: buckets.all().map(|_| OversizedObjects::default()).collect(),
+            has_large_objects: false,
             tags: BTreeMap::new(),
             batches: BTreeMap::new(),
             held_bytes: 0,
@@ -340,6 +343,18 @@ impl WalReader {
             self.begin_visits();
         }
         true
+    }
+
+    /// Goes on reading as far as there is room, while the caller waits for something else.
+    pub(super) async fn read_ahead(&mut self) -> ! {
+        self.begin_visits();
+        loop {
+            let answer = self.answers.recv().await.expect("the reader has a sender itself");
+            self.absorb(answer);
+            if !self.absorb_ready() {
+                self.begin_visits();
+            }
+        }
     }
 
     /// Returns once a conclusion, which has stood `since` then, can do without the `awaited` answers.
@@ -513,7 +528,11 @@ impl WalReader {
     }
 
     fn begin_visits(&mut self) {
-        self.memory.grow();
+        // A seal reads only the last window, and then keeps its memory while the new owners want it.
+        match self.has_large_objects && self.sealer.purpose() != ReadPurpose::Seal {
+            true => self.memory.grow_for_large_objects(),
+            false => self.memory.grow(),
+        }
         self.begin_fetches();
         let requests = self.sealer.requests();
         if requests.is_empty() {
@@ -564,7 +583,7 @@ impl WalReader {
         while let Some(&slot) = slots.front() {
             let objects = &self.oversized[bucket];
             let chosen = match may_skip {
-                true => objects.choose_for(slot, next, &expected),
+                true => objects.choose_for(slot, next, &expected, room),
                 false => objects.0.contains_key(&slot).then_some(slot),
             };
             let Some(chosen) = chosen else {
@@ -616,7 +635,9 @@ impl WalReader {
             };
             _ = answers.send((place, number, answer));
         };
-        let task = self.buckets.host().spawn(ThreadPool::Compute, visit);
+        let pool =
+            if purpose == ReadPurpose::Seal { ThreadPool::Recovery } else { ThreadPool::Compute };
+        let task = self.buckets.host().spawn(pool, visit);
         let began = self.buckets.host().now();
         self.visits.insert(place, Visit { number, kind, bytes, covers, began, task });
         self.visits_begun += 1;
@@ -651,6 +672,7 @@ impl WalReader {
         );
         let finding = match answer {
             KeyAnswer::Oversized(object) => {
+                self.has_large_objects |= object.bytes > LARGEST_FIRST_READ;
                 self.oversized[bucket].0.insert(slot, object);
                 return;
             }

@@ -162,6 +162,7 @@ async fn an_order_that_succeeds_leaves_no_copy_with_a_frozen_node() {
             &format!("move s --to {epoch}"),
             "unpin s",
             "accept-loss s",
+            "purge --no-wait",
         ] {
             let line = format!("cluster {order}");
             if shows_cluster {

@@ -3,14 +3,16 @@
 use freshet_client::{
     Client, CommitRequest, FeedEvent, FeedWorker, GroupName, StreamChange, StreamName,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::shell::{PATIENCE, failed, start, succeeded};
 
 /// The next change that has records.
 async fn next_change(worker: &mut FeedWorker) -> StreamChange {
+    // Positions keep coming, so all events share one deadline.
+    let deadline = Instant::now() + PATIENCE;
     loop {
-        let event = timeout(PATIENCE, worker.commit_and_receive()).await.unwrap().unwrap();
+        let event = timeout_at(deadline, worker.commit_and_receive()).await.unwrap().unwrap();
         if let FeedEvent::Change(change) = event
             && !change.spans.is_empty()
         {

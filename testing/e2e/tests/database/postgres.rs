@@ -451,3 +451,14 @@ async fn a_server_that_is_too_old_is_named_with_the_oldest_that_will_do() -> Res
     assert_eq!(server.query("select to_regnamespace('freshet') is null").await?, "t");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_caller_whose_thread_is_busy_holds_up_no_other_call() -> Result<()> {
+    let (_server, db, _logs) = start().await?;
+    let mut neglected = db.metadata_snapshot(&Wanted::Epochs);
+    assert!(futures::poll!(&mut neglected).is_pending());
+
+    timeout(PATIENCE, db.metadata_snapshot(&Wanted::Epochs)).await??;
+    neglected.await?;
+    Ok(())
+}

@@ -171,7 +171,7 @@ async fn a_command_exits_cleanly_while_its_spare_reads_of_a_wal_are_unanswered()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "writes about 1 GB, for the figures in journal/backups.md"]
+#[ignore = "writes about 1 GB, for the figures in journal/decisions/backups.md"]
 async fn a_backup_of_a_gigabyte_under_load_restores_every_record() -> Result<()> {
     back_up_and_restore(Workload::new(5_000, 2_000, 40)).await
 }

@@ -81,7 +81,7 @@ impl freshet_host::Machine for Machine {
             | ThreadPool::Store
             | ThreadPool::Requests
             | ThreadPool::Helpers => self.sloth,
-            ThreadPool::Compute => 500,
+            ThreadPool::Recovery | ThreadPool::Compute => 500,
             ThreadPool::Background => 700,
         };
         self.process.spawn(sloth, task);

@@ -71,9 +71,8 @@ impl AdminClient {
 
     /// Gives an order that a later one may reverse. It goes first to the node that answered last, and to
     /// no other once an answer is lost. So if it succeeds, no frozen node still holds a copy.
-    pub async fn order(&self, path: &[&str]) -> Result<()> {
-        let answer = self.ask_any(Method::POST, path, &[], "", LateCopy::UndoesLaterOrders);
-        body_of(answer.await?).map(drop)
+    pub async fn order(&self, path: &[&str]) -> Result<String> {
+        body_of(self.ask_any(Method::POST, path, &[], "", LateCopy::UndoesLaterOrders).await?)
     }
 
     pub async fn view(&self) -> Result<ClusterStatus> {

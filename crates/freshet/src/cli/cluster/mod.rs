@@ -7,7 +7,6 @@ mod view;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use freshet_client::StreamName;
-use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -200,7 +199,9 @@ async fn finalise_upgrade(admin: &AdminClient, format: OutputFormat) -> Result<(
 
 /// Asks for a purge. It sets no limit on the wait, since one shard's compaction can take many minutes.
 async fn purge(admin: &AdminClient, format: OutputFormat, no_wait: bool) -> Result<()> {
-    let answer: Value = serde_json::from_str(&admin.call(Method::POST, &["purge"], "").await?)?;
+    // This finds a node that answers. A second purge would end the undo of streams that are deleted after the first.
+    admin.get(&["purge"]).await?;
+    let answer: Value = serde_json::from_str(&admin.order(&["purge"]).await?)?;
     let id = u64::deserialize(&answer["id"])?;
     if no_wait {
         let text = "a purge has been requested; `freshet cluster status` shows when it is complete";

@@ -338,6 +338,17 @@ mod tests {
     }
 
     #[test]
+    fn a_deletion_that_follows_an_undeletion_is_not_withdrawn() {
+        let directory = TempDir::new().unwrap();
+        let state = load(&directory);
+        let (name, id) = (StreamName::new("orders/1").unwrap(), StreamId::default());
+        assert!(is_new(&state, id.serial, 5).unwrap() && state.note_deletion(&name, id).unwrap());
+        state.note_presence(&name, id).unwrap();
+        assert!(state.is_undeleted(id).unwrap());
+        assert!(state.note_deletion(&name, id).unwrap() && !state.has_undeleted().unwrap());
+    }
+
+    #[test]
     fn a_newer_record_under_an_exported_number_fails_the_export() {
         let directory = TempDir::new().unwrap();
         let state = load(&directory);

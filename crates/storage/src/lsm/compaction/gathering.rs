@@ -4,7 +4,7 @@
 //! alone leave those runs apart for hours, which is right for a shard that nobody replays. So replays charge each run
 //! for the GETs that a compaction with the newer runs would have spared them, and runs are *gathered* once those
 //! charges would have paid for it. That is LevelDB's seek compaction, with a store's prices.
-//! `journal/gathering-runs.md` has the sums.
+//! `journal/decisions/gathering-runs.md` has the sums.
 
 use crate::lsm::Manifest;
 

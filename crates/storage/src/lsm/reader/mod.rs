@@ -15,6 +15,7 @@ mod lookup;
 mod opened_blocks;
 mod prefetch;
 mod read_memory;
+mod read_turns;
 mod recent_writes;
 mod record_reader;
 mod segment_budget;
@@ -44,6 +45,8 @@ use self::long_readers::LongReaders;
 pub use self::lookup::HeadRows;
 use self::opened_blocks::OpenedBlocks;
 use self::read_memory::ReadMemory;
+pub use self::read_turns::ReadTurn;
+use self::read_turns::ReadTurns;
 use self::recent_writes::RecentWrites;
 pub use self::record_reader::RecordReader;
 use self::segment_budget::SegmentBudget;
@@ -84,6 +87,7 @@ pub struct RunReader {
     read_memory: Arc<ReadMemory>,
     /// Has a permit for each search of a directory on behalf of a read.
     searches: FairQueue,
+    turns: ReadTurns,
 }
 
 impl RunReader {
@@ -107,6 +111,7 @@ impl RunReader {
             in_use,
             read_memory,
             searches: FairQueue::new(SEARCHES_AT_ONCE),
+            turns: ReadTurns::new(sizes.reading_bytes),
         }
     }
 

@@ -3,7 +3,7 @@
 //! Small streams share blocks, so many small reads at once want the same few blocks. Reads that
 //! have to wait are therefore grouped with their neighbours in a shard, and a group takes one turn,
 //! in which each of its blocks is charged and fetched once. The longer the queue, the larger the groups,
-//! as in group commit. `journal/many-cold-reads.md` has the measurements.
+//! as in group commit. `journal/decisions/many-cold-reads.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

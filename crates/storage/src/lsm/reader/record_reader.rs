@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_admission::{Flow, Tenant};
@@ -11,6 +12,7 @@ use futures::future::try_join_all;
 
 use super::cache::Fetch;
 use super::read_memory::BlockReservation;
+use super::read_turns::ReadTurn;
 use super::{BlockAddress, ExtentQuery, ExtentTable, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, Part, RowKey, RunReader, StreamRef, Table, decode_spans};
 use crate::{ReadError, StorePriority};
@@ -46,6 +48,20 @@ pub struct RecordReader<'a> {
 type Located<'a> = (&'a Table, Extent);
 
 impl<'a> RecordReader<'a> {
+    /// Waits for the [turn](ReadTurn) of a client's read whose call has `waited` so long already. `None` if it must be refused.
+    /// Replays are a flow of their own, so that a tenant's other reads do not wait behind them.
+    pub async fn take_turn<'r>(
+        &self,
+        run_reader: &'r RunReader,
+        waited: Duration,
+    ) -> Option<ReadTurn<'r>> {
+        let flow = Flow { tenant: self.tenant, class: self.is_replay.into(), weight: 1 };
+        run_reader
+            .turns
+            .take(run_reader.bucket.host(), flow, self.manifest.range.start, waited)
+            .await
+    }
+
     /// The first of the records. There are none only if all are older than `since`.
     pub async fn read(&self, run_reader: &RunReader) -> Result<Vec<Span>, ReadError> {
         let mut extents = self.locate(run_reader).await?;

@@ -122,6 +122,7 @@ impl RunReader {
     /// Whether few reads are searching directories, and the store keeps up with them.
     fn may_speculate(&self) -> bool {
         self.searches.available() > i64::from(SEARCHES_AT_ONCE / 2)
+            && !self.turns.are_all_taken()
             && self.bucket.with_priority(StorePriority::Replay).has_spare_capacity()
     }
 }

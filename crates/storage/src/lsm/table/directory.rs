@@ -400,7 +400,7 @@ mod tests {
             touched: Timestamp(number * 7),
             changed: Timestamp(number % 5),
             is_json: has(5),
-            writer_seq: has(6).then(|| Bytes::from(vec![1; 200])),
+            writer_seq: has(6).then(|| Bytes::from(vec![1; 200]).into()),
             overflowed: has(7),
             fork_links: has(8).then(Box::<ForkLinks>::default),
             tailed: if has(9) { TailState::Now } else { TailState::No },

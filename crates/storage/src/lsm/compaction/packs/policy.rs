@@ -1,6 +1,6 @@
 //! Which records go into packs, into which, and when a pack is rewritten. No I/O.
 //!
-//! `journal/packs.md` has the sums behind these rules.
+//! `journal/decisions/packs.md` has the sums behind these rules.
 
 use std::time::Duration;
 

@@ -7,7 +7,7 @@
 //! Requests that have to wait are queued fairly by tenant.
 //! Redundancy is paid from spare capacity: spare copies and hedges are the first to go.
 //!
-//! `journal/store-congestion.md` has the measurements, and what else was tried.
+//! `journal/decisions/store-congestion.md` has the measurements, and what else was tried.
 
 mod carry;
 mod class;

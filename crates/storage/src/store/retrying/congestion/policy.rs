@@ -39,7 +39,7 @@ impl ClassPolicy {
         let (initial_window, least_requests, most_requests, least_rate) = match priority {
             // The log has no window to wait for. Its writer limits what it has in flight.
             // A store that throttles at random drives its rate down to the least. That must still pay for two
-            // objects and their blanks within the lag limit: see `journal/throttled-at-random.md`.
+            // objects and their blanks within the lag limit: see `journal/bugs/throttled-at-random.md`.
             Log => (UNLIMITED, UNLIMITED / REQUEST_BYTES, usize::MAX, 10.0),
             Recovery => (16 * MIB, 128, 512, 50.0),
             Blank => (MIB, 4, 64, 20.0),
