@@ -93,10 +93,12 @@ impl World {
     fn context(&mut self) -> Context<'static> {
         self.stored.calls += 1;
         let Stored { era, epoch, calls, .. } = self.stored;
+        // Each node epoch's serials begin far from the others', as a node's do. Both histories still give out the same IDs.
+        let serial = (epoch << 20) + calls;
         let epoch = era.start().0 + epoch;
         Context {
             after: LogicalTime { epoch: StreamEpoch(epoch), batch: BatchNo(calls) },
-            call: StreamId { node: NodeEpoch(epoch), serial: calls },
+            call: StreamId { node: NodeEpoch(epoch), serial },
             salt: self.salt,
             inline_producers: 1,
             ..Context::default()

@@ -40,26 +40,32 @@ async fn refused_of_flood(clients: &[Http2]) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn only_after_many_cancelled_changes_are_backlogs_refused_unread_and_open_requests_go_on() {
-    for (cancelled, are_reads, is_storm) in
-        [(0, false, false), (600, true, false), (600, false, true)]
-    {
+    // The flooding clients cancel the requests themselves, or else another client of their tenant does.
+    for (cancelled, are_reads, by_another, is_storm) in [
+        (0, false, false, false),
+        (600, true, false, false),
+        (600, false, true, false),
+        (600, false, false, true),
+    ] {
         let rig = Rig::with(PLENTY, None, 1);
         let (quiet, clients) =
             (rig.http2(65_535).await, join_all((0..10).map(|_| rig.http2(65_535))).await);
         let mut open = join_all(clients.iter().map(|it| it.begin_upload("/upload", Some(1)))).await;
-        let give_up = async |_| match are_reads {
-            true => (quiet.get("/wait").await.unwrap(), None),
-            false => {
-                let (response, body) = quiet.begin_upload("/upload", None).await;
-                (response, Some(body))
+        let give_up = async |number: usize| {
+            let client =
+                if by_another || number % 11 == 10 { &quiet } else { &clients[number % 11] };
+            if are_reads {
+                return (client.get("/wait").await.unwrap(), None);
             }
+            let (response, body) = client.begin_upload("/upload", None).await;
+            (response, Some(body))
         };
         let given_up = join_all((0..cancelled).map(give_up)).await;
         tokio::time::sleep(MOMENT).await;
         drop(given_up);
         tokio::time::sleep(MOMENT).await;
 
-        let clients = async {
+        let flood = async {
             let (refused, quiet_status) =
                 tokio::join!(refused_of_flood(&clients), quiet.upload(10));
             open.iter_mut().for_each(|(_, body)| body.send_data("x".into(), true).unwrap());
@@ -69,7 +75,7 @@ async fn only_after_many_cancelled_changes_are_backlogs_refused_unread_and_open_
             );
             refused
         };
-        let refused = while_behind(&quiet, clients).await;
+        let refused = while_behind(&quiet, flood).await;
         assert_eq!(refused > 0, is_storm);
         // A refused request has had no effect, and the application knows that its client is away.
         assert_eq!(rig.seen.lock().bodies, 10 * 1500 - refused + 11);

@@ -12,6 +12,8 @@ use freshet_node::RebuildError;
 use freshet_rig::erasure::purge;
 use freshet_rig::faults::Faults;
 use freshet_rig::rebuild::lose_and_rebuild;
+use freshet_rig::ttl_in_outages::join_as_earlier_release;
+use freshet_rig::undo::{delete_and_keep, list_deleted, undelete};
 use freshet_rig::{Rig, append, create, name_at, owns, read_all};
 use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
 use parking_lot::Mutex;
@@ -186,6 +188,7 @@ async fn a_sweep_that_is_over_a_period_late_leaves_out_no_shard() {
 #[tokio::test(start_paused = true)]
 async fn a_node_that_comes_back_after_a_purge_has_its_late_upload_purged() {
     let rig = Rig::new();
+    rig.seal(join_as_earlier_release(&rig).await).await;
     let (survivor, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     let (name, epoch) = (name_at(&owner), owner.epoch().unwrap());
     let upload = faults.hold("put runs/");
@@ -204,4 +207,25 @@ async fn a_node_that_comes_back_after_a_purge_has_its_late_upload_purged() {
     rig.store.put(&key, vec!["secret".into()], Put::Overwrite).await.unwrap();
     drop((upload, cut));
     rig.until("the next purge", async || !rig.keys("runs/").await.contains(&key)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_comes_back_after_a_purge_ends_the_undo_of_no_later_deletion() {
+    let rig = Rig::new();
+    let (survivor, (absent, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (name, epoch) = (name_at(&survivor), absent.epoch().unwrap());
+    create(&survivor, &name).await;
+    append(&survivor, &name, 0, "order").await;
+    let cut = faults.hold("sql");
+    rig.seal(epoch).await;
+    purge(&rig, &survivor).await;
+    delete_and_keep(&survivor, &name).await;
+
+    drop(cut);
+    rig.until("the return", async || absent.epoch().is_some_and(|it| it != epoch)).await;
+    rig.host.sleep(Duration::from_secs(120)).await;
+    let deleted = list_deleted(&survivor).await;
+    assert_eq!(deleted.len(), 1);
+    undelete(&survivor, &deleted[0]).await;
+    assert_eq!(read_all(&survivor, &name).await.unwrap(), ["order"]);
 }
