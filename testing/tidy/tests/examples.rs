@@ -132,11 +132,15 @@ fn a_literal_duration_is_found_outside_the_timing_module() {
 #[test]
 fn a_journal_entry_without_a_link_from_the_index_is_found() {
     let files = [
-        ("journal/README.md", "[A](a.md#why), and b.md without a link."),
+        ("journal/README.md", "[A](a.md#why), [D](bugs/d.md), and b.md without a link."),
         ("journal/a.md", ""),
         ("journal/b.md", ""),
+        ("journal/bugs/README.md", "[C](c.md)"),
+        ("journal/bugs/c.md", ""),
+        ("journal/bugs/d.md", ""),
     ];
-    assert_eq!(places(checks::unindexed_journal_entries, &files), ["journal/b.md:1"]);
+    let found = places(checks::unindexed_journal_entries, &files);
+    assert_eq!(found, ["journal/b.md:1", "journal/bugs/d.md:1"]);
 }
 
 #[test]

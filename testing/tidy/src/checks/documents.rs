@@ -1,27 +1,39 @@
 //! The documents refer only to what exists, and the journal's index is complete.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 
 use crate::markdown::Document;
 use crate::repository::Repository;
 use crate::violation::Violation;
 
-const JOURNAL_INDEX: &str = "journal/README.md";
-
 /// A word in backticks that ends in one of these names a file of the repository.
 const SOURCE_EXTENSIONS: &[&str] = &[".rs", ".md", ".py", ".mjs", ".toml"];
 
-/// Reports each journal entry that the index does not link to.
+/// Reports each journal entry that the index of its folder does not link to.
 pub fn unindexed_journal_entries(repository: &Repository) -> Result<Vec<Violation>> {
-    let index = Document::parse(repository.text(JOURNAL_INDEX).unwrap_or_default());
-    let linked = Vec::from_iter(index.links.iter().map(|(_, link)| follow(JOURNAL_INDEX, link)));
-    let unindexed = documents(repository).filter(|&(file, _)| {
-        file.starts_with("journal/")
-            && file != JOURNAL_INDEX
-            && !linked.iter().any(|(target, _)| target == file)
+    let journal = || documents(repository).filter(|(file, _)| file.starts_with("journal/"));
+    let mut indexed = HashSet::new();
+    for (index, document) in journal().filter(|&(file, _)| file == index_of(file)) {
+        let linked = document.links.iter().map(|(_, link)| follow(index, link).0);
+        indexed.extend(linked.filter(|target| index_of(target) == index));
+        indexed.insert(index.to_owned());
+    }
+    let unindexed = journal().filter(|(file, _)| !indexed.contains(*file)).map(|(file, _)| {
+        let index = index_of(file);
+        Violation::new(
+            file,
+            1,
+            format!("Link to this entry from {index}, and sum it up in a line."),
+        )
     });
-    let message = format!("Link to this entry from {JOURNAL_INDEX}, with its decision in a line.");
-    Ok(unindexed.map(|(file, _)| Violation::new(file, 1, message.clone())).collect())
+    Ok(unindexed.collect())
+}
+
+/// Returns the path of the index of the folder that holds `file`.
+fn index_of(file: &str) -> String {
+    format!("{}/README.md", file.rsplit_once('/').map_or("", |(folder, _)| folder))
 }
 
 /// Reports each relative link, in any document, to a file or a heading that does not exist.
