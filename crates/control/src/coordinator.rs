@@ -85,7 +85,7 @@ impl Coordinator {
         let heartbeats = self.failure_detector.heartbeats();
         let demand = Demand::measure(map, &heartbeats, self.context.config.writer_load?)?;
         let nodes = map.live().filter(|(_, member)| member.weight > 0).count();
-        let fewest = writers::fewest(map, self.context.config.min_writers);
+        let fewest = self.context.config.min_writers.max(1);
         let from = writers.wanted().max(fewest);
         writers.update(now.0, demand, fewest, nodes);
         let to = writers.wanted();
@@ -116,7 +116,7 @@ impl Coordinator {
             return Some(command);
         }
         let heartbeats = self.failure_detector.heartbeats();
-        let writers = self.context.config.writers(map, wanted);
+        let writers = self.context.config.writers(wanted);
         let mut changes = balancer::rebalance(map, &heartbeats, writers)?;
         let urgent = self.context.config.writer_load.map_or_else(Vec::new, |load| {
             let writers = writers::choose(map, &heartbeats, &fit_nodes(map, &heartbeats), writers);
@@ -144,7 +144,7 @@ impl Coordinator {
         }
         let wanted = self.expected_nodes.writers() * FAILOVER_SPREAD;
         let expected = if is_overdue { 1 } else { self.expected_nodes.at(now).min(wanted) };
-        let writers = self.context.config.writers(map, wanted);
+        let writers = self.context.config.writers(wanted);
         balancer::place_after_mass_failure(
             map,
             &heartbeats,

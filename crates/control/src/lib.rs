@@ -21,7 +21,6 @@ mod expected_nodes;
 mod failover;
 mod failure_detector;
 mod heartbeater;
-mod missed_purge;
 mod peer_witnesses;
 mod recovery;
 mod relay_watch;
@@ -136,11 +135,10 @@ impl Controller {
         let _reliever = host.spawn(ThreadPool::Control, reliever.run_forever());
         let _failure_detector = host.spawn(ThreadPool::Control, failure_detector);
         let store_probe = host.spawn(ThreadPool::Control, self.store_probe.clone().run_forever());
-        let purges = missed_purge::repeat_and_watch_forever(&self.context, self.owner.epoch);
         let relays = self
             .relay_watch
             .run_forever(&self.owner, &self.dialer, || self.failure_detector.last_read());
-        join(store_probe, join(relays, purges)).await.0
+        join(store_probe, relays).await.0
     }
 
     /// Every node's heartbeat, as this node last read them.
@@ -167,7 +165,7 @@ impl Controller {
         // Only the coordinator knows whether a node whose shards are all pinned counts as a writer.
         let unpinned = writers::count(&map);
         (unpinned..=map.owners().len().max(unpinned)).any(|writers| {
-            balancer::is_balanced(&map, &heartbeats, self.context.config.writers(&map, writers))
+            balancer::is_balanced(&map, &heartbeats, self.context.config.writers(writers))
         })
     }
 }

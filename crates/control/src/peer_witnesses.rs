@@ -12,11 +12,10 @@ use freshet_core::cluster::{ClusterMap, Heartbeats, Member};
 use freshet_core::timing::late_after;
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Task, ThreadPool};
-use freshet_membership::context::NodeContext;
 use freshet_membership::testimony::{Testimony, WalStatement};
 use freshet_membership::timing::control::{
     LATE_PEER_TESTIMONY_PATIENCE, PEER_STATEMENT_TIMEOUT, PEER_WITNESS_REDIAL_INTERVAL,
-    PEER_WITNESS_TIMEOUT, WITNESS_CHOICE_LAG,
+    PEER_WITNESS_TIMEOUT,
 };
 use freshet_membership::wait::while_awake;
 use freshet_owner::Owner;
@@ -25,25 +24,16 @@ use freshet_peer::wal_witness;
 use futures::future::{join, join_all};
 
 const WITNESSES_PER_ZONE: usize = 2;
-/// A restart of all nodes seals every one, and each recovery would otherwise dial them all.
-const MOST_SEALED_WITNESSES_PER_ZONE: usize = 8;
 
 /// The addresses of the witnesses for the writer at `own_address`: the oldest other live nodes of each zone.
+///
+/// A process that has started again can be among the members twice, and counts once.
 pub(super) fn choose(map: &ClusterMap, own_address: &str) -> Vec<String> {
     let members = map.live().map(|(_, member)| member);
-    oldest_of_each_zone(members, own_address, WITNESSES_PER_ZONE)
-}
-
-/// A process that has started again can be among the `members` twice, and counts once.
-fn oldest_of_each_zone<'a>(
-    members: impl Iterator<Item = &'a Member>,
-    own_address: &str,
-    count: usize,
-) -> Vec<String> {
     let mut by_zone = BTreeMap::<&str, Vec<String>>::new();
     for Member { zone, peer_address, .. } in members.filter(|it| it.peer_address != own_address) {
         let chosen = by_zone.entry(zone).or_default();
-        if chosen.len() < count && !chosen.contains(peer_address) {
+        if chosen.len() < WITNESSES_PER_ZONE && !chosen.contains(peer_address) {
             chosen.push(peer_address.clone());
         }
     }
@@ -89,35 +79,11 @@ async fn tell_one_forever(dialer: &Dialer, owner: &Owner, address: &str) {
     }
 }
 
-/// The addresses of the sealed nodes that `writer` may have chosen, for a heartbeat of the cluster's version 2, which names
-/// none. Nodes only get older, so in each zone they are older than the live ones that it would choose now.
-fn sealed_candidates(
-    context: &NodeContext,
-    map: &ClusterMap,
-    heartbeats: &Heartbeats,
-    writer: NodeEpoch,
-) -> Vec<String> {
-    let silence = heartbeats.get(&writer).map_or(Duration::ZERO, |it| it.age);
-    let mut members =
-        BTreeMap::from_iter(context.former_members.within(silence + WITNESS_CHOICE_LAG));
-    members.extend(map.members.clone());
-    members.remove(&writer);
-
-    let mut older_live = BTreeMap::<&str, usize>::new();
-    let sealed = members.iter().filter_map(|(&node, member)| {
-        let live = older_live.entry(&member.zone).or_default();
-        *live += usize::from(map.is_live(node));
-        (!map.is_live(node) && *live < WITNESSES_PER_ZONE).then_some(&**member)
-    });
-    oldest_of_each_zone(sealed, &map.members[&writer].peer_address, MOST_SEALED_WITNESSES_PER_ZONE)
-}
-
 /// The addresses at which to ask about a sealed `writer`, and how long to wait at each.
 ///
 /// Those that its last heartbeat names are enough, unless a crash has made the database forget a later one. So the nodes
 /// that the writer would choose now are asked too. They are the same ones as a rule.
 fn witnesses_to_ask(
-    context: &NodeContext,
     map: &ClusterMap,
     heartbeats: &Heartbeats,
     writer: NodeEpoch,
@@ -125,9 +91,6 @@ fn witnesses_to_ask(
     let writers_address = &map.members[&writer].peer_address;
     let mut addresses =
         heartbeats.get(&writer).map_or(Vec::new(), |it| it.report.witnesses.clone());
-    if addresses.is_empty() {
-        addresses = sealed_candidates(context, map, heartbeats, writer);
-    }
     addresses.extend(choose(map, writers_address));
 
     let late_after = late_after(map.members.len());
@@ -160,7 +123,7 @@ pub(super) fn ask_all(
         }
     };
     let own = context.testimonies.testify(&context.map(), writer);
-    let mut witnesses = witnesses_to_ask(context, map, heartbeats, writer);
+    let mut witnesses = witnesses_to_ask(map, heartbeats, writer);
     witnesses.remove(&context.config.peer_address);
     let answers = join_all(witnesses.into_iter().map(ask));
     let testimonies = async { answers.await.into_iter().flatten().chain([own]).collect() };

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{
-    ClusterMap, ClusterVersion, Command, FencedLog, Heartbeats, Job, NodeReport, RecoveryOutcome,
-    Shard, WalGap,
+    ClusterMap, Command, FencedLog, Heartbeats, Job, NodeReport, RecoveryOutcome, Shard, WalGap,
 };
 use freshet_core::stream::ShardOutage;
 use freshet_core::timing::late_after;
@@ -264,9 +263,7 @@ impl Recovery<'_> {
     }
 
     async fn open(&self, known: &KnownLog, durable: BatchNo) -> OpenWal {
-        let back =
-            if self.map.version() >= ClusterVersion::V3 { WITNESSED_BATCHES_COPIED } else { 0 };
-        let start = BatchNo(durable.0.saturating_sub(back)).max(known.trim);
+        let start = BatchNo(durable.0.saturating_sub(WITNESSED_BATCHES_COPIED)).max(known.trim);
         let budget = &self.context.recovery_budget;
         let reader =
             WalReader::open_at(&self.buckets, budget, known.clone(), ReadPurpose::Seal, start);

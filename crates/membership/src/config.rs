@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
-use freshet_core::cluster::{ClusterMap, writers};
 use freshet_storage::RetryingStore;
 use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
 use freshet_storage::lsm::compaction::{PackPolicy, SpillPolicy, Tiers};
@@ -203,8 +202,8 @@ impl Default for Tuning {
 
 impl NodeConfig {
     /// The number of writers to place shards on, where the load calls for `wanted`.
-    pub fn writers(&self, map: &ClusterMap, wanted: usize) -> usize {
-        self.writer_load.map_or(usize::MAX, |_| wanted.max(writers::fewest(map, self.min_writers)))
+    pub fn writers(&self, wanted: usize) -> usize {
+        self.writer_load.map_or(usize::MAX, |_| wanted.max(self.min_writers).max(1))
     }
 
     /// A ring lasts a busy writer for five checkpoint intervals, or for half as long on a store so quick

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_admission::Admission;
 use freshet_core::cluster::{ClusterMap, Command, RecentLatencies, WalGap};
-use freshet_core::{ClusterLife, LogPosition, NameHash, NodeEpoch, StreamName};
+use freshet_core::{ClusterLife, NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Instant, Task, ThreadPool};
 use freshet_meta::{Database, Pairing};
 use freshet_storage::lsm::{RunReader, TableSizes};
@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use crate::config::NodeConfig;
 use crate::fatal::{Fatal, FatalSignal};
 use crate::fork_ref_checks::ForkRefCheckQueue;
-use crate::former_members::FormerMembers;
 use crate::metadata::{
     BucketCheck, BucketClaims, ClusterClock, ClusterIdentity, IfEmpty, MapWatcher, MetadataClient,
     RollbackCheck,
@@ -54,12 +53,9 @@ pub struct NodeContext {
     pub reach_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
     /// The latest epoch in which any node has connected to this one. The map may not have reached its `Join`.
     pub newest_caller: Mutex<NodeEpoch>,
-    /// The last purge that had completed while this node was live, or 0. `None` before its first epoch, and from version 3 on.
-    pub last_purge_seen: Mutex<Option<LogPosition>>,
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
     pub testimonies: Testimonies,
-    pub former_members: FormerMembers,
     pub rollback_check: Arc<RollbackCheck>,
     pub claims: Arc<BucketClaims>,
     pub bucket_check: BucketCheck,
@@ -131,13 +127,11 @@ impl NodeContext {
             hasher: TableHasher::new(&host),
             pause_detector: PauseDetector::new(host.clone()),
             testimonies: Testimonies::new(&host),
-            former_members: FormerMembers::new(&host),
             ref_checks: ForkRefCheckQueue::default(),
             refusals: Refusals::new(host.clone(), identity.seed, map_watcher.clone()),
             cut_off_reports: Mutex::default(),
             reach_reports: Mutex::default(),
             newest_caller: Mutex::default(),
-            last_purge_seen: Mutex::default(),
             quarantine: Quarantine::new(
                 host.clone(),
                 log_stores.clone(),

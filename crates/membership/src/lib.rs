@@ -10,7 +10,6 @@ pub mod config;
 pub mod context;
 pub mod fatal;
 pub mod fork_ref_checks;
-pub mod former_members;
 pub mod known_log;
 pub mod memory;
 pub mod metadata;

@@ -32,7 +32,7 @@ pub fn choose(context: &NodeContext, node: NodeEpoch, heartbeats: &Heartbeats) -
                 && it.report.ops_per_s() * LIGHT_LOAD_DIVISOR < load.get().into()
         });
     let spread = if is_failed && !is_light { writers::FAILOVER_SPREAD } else { 1 };
-    let count = context.config.writers(map, map.owners().len() * spread);
+    let count = context.config.writers(map.owners().len() * spread);
     let writers = writers::spread_over_zones(map, heartbeats, &fit, count);
     placement::choose_owners(map, heartbeats, &writers, 1, shards)
 }

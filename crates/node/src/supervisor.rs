@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_control::{Controller, RelayWatch, recover};
-use freshet_core::cluster::{ClusterVersion, Command, LogBuckets, Member, SupportedVersions};
+use freshet_core::cluster::{Command, LogBuckets, Member, SupportedVersions};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Network, Task, ThreadPool, watch};
@@ -105,7 +105,6 @@ impl Supervisor {
         let _pause_detector = context.pause_detector.start();
         let _quarantine = self.spawn_quarantine();
         let _claims = self.spawn_claim_watcher();
-        let _former_members = self.spawn_member_watcher();
         let accept = self.listener.clone().accept_forever(self.network.clone());
         let _listener = host.spawn(ThreadPool::Control, accept);
 
@@ -133,17 +132,6 @@ impl Supervisor {
         let relay = self.relay.clone();
         let run = async move { claims.watch_forever(|| relay.peers.own_epoch()).await };
         self.context.host.spawn(ThreadPool::Requests, run)
-    }
-
-    fn spawn_member_watcher(&self) -> Task<()> {
-        let context = self.context.clone();
-        self.context.host.spawn(ThreadPool::Control, async move {
-            let mut maps = context.map_watcher.maps();
-            loop {
-                context.former_members.note(context.map());
-                maps.changed().await;
-            }
-        })
     }
 
     async fn serve_epochs_forever(&self) -> ! {
@@ -258,9 +246,7 @@ impl Supervisor {
         }
         begin_era_of_upgrade(host, metadata, map_watcher).await;
         context.log_upgrade(&context.claims.pairing()).await;
-        let map = context.map();
-        if map.version() >= ClusterVersion::V3 && map.shards().iter().any(|it| it.owner().is_none())
-        {
+        if context.map().shards().iter().any(|it| it.owner().is_none()) {
             metadata.propose_with_retries(&Command::Branch(host.random())).await;
         }
         let epoch = context.metadata.join(member).await;

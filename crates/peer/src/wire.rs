@@ -37,21 +37,21 @@ pub enum PeerRequest<C = Call> {
     Withdrawn(StreamName, u64),
     /// A call that changes its stream, and the deadline from which it must not be decided.
     Change(C, OwnerTime),
-    /// A [`Self::KeptAway`] with no time left, which is all that a link of version 2 can carry.
+    /// A [`Self::KeptAway`] with no time left, which no node sends. It keeps the later variants in their places.
     CutOff(NodeEpoch),
     /// Comes just before the last bytes of a call that was sent in slices. That call must not be decided from
     /// this time on.
     Lease(OwnerTime),
     /// Some clients have been kept from the owner whom this names, and will be back after this time. Any other node
-    /// passes the report on to that owner. It needs a link of version 3.
+    /// passes the report on to that owner.
     KeptAway(NodeEpoch, Duration),
-    /// The sender, which has this epoch and can write no heartbeat, can use this link. It needs a link of version 3.
+    /// The sender, which has this epoch and can write no heartbeat, can use this link.
     Reaches(NodeEpoch),
-    /// A [`Self::List`] for a view. Only a cluster of version 3 has any.
+    /// A [`Self::List`] for a view.
     View(ListRequest, View),
-    /// A [`Self::Feed`] of any kind but the default. Only a cluster of version 3 has any.
+    /// A [`Self::Feed`] of any kind but the default.
     FeedOfKind(FeedPoll, FeedKind),
-    /// Changes the stems under which this link's feeds of hints report. Only a cluster of version 3 has any.
+    /// Changes the stems under which this link's feeds of hints report.
     Stems(StemUpdate),
 }
 
@@ -172,38 +172,6 @@ impl Call {
             kind,
         }
     }
-
-    /// Whether a node of release 0.3.0 could not decode the call, or the entry that it leads to.
-    pub fn needs_v3(&self) -> bool {
-        match &self.kind {
-            CallKind::Do(Op::FenceProducers(_)) => true,
-            CallKind::Fork(step)
-                if matches!(
-                    **step,
-                    ForkStep::ListOriginals { .. }
-                        | ForkStep::NameAncestor { .. }
-                        | ForkStep::Undelete { .. }
-                        | ForkStep::ReleaseKept
-                ) =>
-            {
-                true
-            }
-            CallKind::Do(Op::Delete) if self.terms.deleted_by().is_some() => true,
-            _ => self.terms.saved_head().is_some() || self.uses_v3_feature(),
-        }
-    }
-
-    /// Whether the call's client has asked for annotations or given a key.
-    pub fn uses_v3_feature(&self) -> bool {
-        match &self.kind {
-            kind if kind.stamp().is_some_and(Stamp::is_key) => true,
-            CallKind::Do(Op::Read(read)) | CallKind::Subscribe(read, _) => {
-                read.from == Start::Snapshot
-            }
-            CallKind::Do(Op::Annotate { .. }) => true,
-            _ => self.terms.annotate.is_some(),
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -315,7 +283,7 @@ pub enum PeerResponse {
     /// The owner is reading the link, but has waited in vain for this many ticks. It is in every packet
     /// for as long as that lasts.
     Unheard(u32),
-    /// An [`Answer`](Self::Answer), and the salts that its outcome's bytes leave out. Only a cluster of version 3 has any.
+    /// An [`Answer`](Self::Answer), and the salts that its outcome's bytes leave out.
     SaltedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts),
     /// A [`Feed`](Self::Feed), the salts of each of its changes with the time of any undone deletion, and its
     /// [durable prefix](FeedResponse::durable).

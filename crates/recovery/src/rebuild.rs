@@ -631,7 +631,7 @@ impl Replayer {
             rebuilt.cut_short_at(gap, node, &shards).await?;
             fence_all_keys(&buckets, log, trim).await;
         }
-        if self.sizes.version >= ClusterVersion::V3 && rebuilt.backed_up.is_none() {
+        if rebuilt.backed_up.is_none() {
             EndCopy::fence(bucket, node).await;
         }
         rebuilt.make_up_for_gaps().await?;

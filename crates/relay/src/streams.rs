@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::erasure::{
     ErasedPage, ErasurePlan, ErasureRoot, PlannedErasure, PrefixError, RestoredFork,
 };
@@ -149,12 +148,9 @@ impl<'a> Streams<'a> {
     }
 
     /// A view that is kept up to date.
-    pub fn live_view(self, query: ViewQuery) -> Result<LiveView, Refusal> {
-        let Relay { context, view_hints, lists, .. } = self.relay;
-        if context.map().version() < ClusterVersion::V3 {
-            return Err(Refusal::NotFinalised);
-        }
-        Ok(LiveView::new(view_hints.clone(), lists.clone(), self.requester.tenant, query))
+    pub fn live_view(self, query: ViewQuery) -> LiveView {
+        let Relay { view_hints, lists, .. } = self.relay;
+        LiveView::new(view_hints.clone(), lists.clone(), self.requester.tenant, query)
     }
 
     /// A page of the streams with these `names` that were deleted at the time `since` or later, and can be brought back.

@@ -1,6 +1,5 @@
 //! Listing the deleted streams that are still [kept](freshet_core::stream::KeptStream), and bringing them back.
 
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::listing::{MAX_LIMIT, NameRange};
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::ForkStep;
@@ -15,17 +14,12 @@ use crate::calls::CallTable;
 use crate::forks::FanOut;
 use crate::list::{ListClient, ListScope};
 
-fn require_v3(calls: &CallTable) -> Result<(), Refusal> {
-    (calls.context.map().version() >= ClusterVersion::V3).then_some(()).ok_or(Refusal::NotFinalised)
-}
-
 pub async fn list_deleted(
     lists: &ListClient,
     requester: Requester,
     names: NameRange,
     since: Timestamp,
 ) -> Result<DeletedPage, Refusal> {
-    require_v3(&lists.calls)?;
     let scope = ListScope::View(View { since, of_deleted: true, ..View::default() });
     let gathering = lists.gather(requester, &names, MAX_LIMIT, scope);
     let mut gathered = lists.until_deadline(requester, gathering).await?;
@@ -40,7 +34,6 @@ pub async fn undelete(
     requester: Requester,
     deletions: Vec<Deletion>,
 ) -> Result<UndeletedPage, Refusal> {
-    require_v3(calls)?;
     let host = &calls.context.host;
     let _memory = FanOut::new(&calls.context, requester).reserve(deletions.len()).await?;
     let undo = async |Deletion { name, id, deleted_ms: deleted }: &Deletion| {

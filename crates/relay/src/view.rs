@@ -2,7 +2,6 @@
 
 use std::num::NonZeroU64;
 
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::listing::{ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::{Answer, Op, Paging, Read, Refusal, Start};
 use freshet_core::view::{
@@ -23,10 +22,6 @@ pub async fn page_of_view(
     limit: usize,
     view: View,
 ) -> Result<PageOfView, ViewError> {
-    let context = &lists.calls.context;
-    if context.map().version() < ClusterVersion::V3 {
-        return Err(Refusal::NotFinalised.into());
-    }
     let limit = limit.clamp(1, MAX_LIMIT);
     let page = async {
         let mut gathered = lists.gather(requester, &names, limit, ListScope::View(view)).await?;

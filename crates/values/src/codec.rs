@@ -81,28 +81,6 @@ pub fn with_version(version: u8, value: &impl Serialize, cluster: ClusterVersion
     bytes.into()
 }
 
-/// Encodes a value whose last field was `added` by the cluster's version 3. An earlier cluster gets the version before,
-/// which ends without that field.
-pub fn with_added_field<T: Versioned>(
-    value: &T,
-    added: &impl Serialize,
-    cluster: ClusterVersion,
-) -> Bytes {
-    if cluster >= ClusterVersion::V3 {
-        return with_version(T::VERSION, value, cluster);
-    }
-    let (bytes, mut field) = (with_version(T::VERSION - 1, value, cluster), Vec::new());
-    encode(added, &mut field);
-    assert!(bytes.ends_with(&field), "the added field is the last");
-    bytes.slice(..bytes.len() - field.len())
-}
-
-/// Encodes a value to which the cluster's version 3 has added only variants. An earlier cluster has none of those, and
-/// gets the same bytes under the version before.
-pub fn with_added_variants<T: Versioned>(value: &T, cluster: ClusterVersion) -> Bytes {
-    with_version(T::VERSION - u8::from(cluster < ClusterVersion::V3), value, cluster)
-}
-
 /// Adds `value` to the end of `bytes`.
 pub fn encode<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, OntoVec(bytes))

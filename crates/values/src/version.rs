@@ -20,10 +20,10 @@ use crate::mock_release;
 pub struct ClusterVersion(pub u16);
 
 impl ClusterVersion {
-    /// The newest version of release 0.3.0.
-    pub const V2: Self = Self(2);
-    /// Whatever release 0.3.0 cannot read, or would apply differently, waits for this version.
+    /// The newest version of release 0.4.0.
     pub const V3: Self = Self(3);
+    /// Whatever release 0.4.0 cannot read, or would apply differently, waits for this version.
+    pub const V4: Self = Self(4);
 
     /// Whether this is the version that the [mock of the next release](mock_release) adds.
     pub fn is_mock(self) -> bool {
@@ -47,8 +47,8 @@ pub struct SupportedVersions {
 impl SupportedVersions {
     /// `oldest` must be the newest version of the release before.
     pub const THIS_RELEASE: Self = Self {
-        oldest: ClusterVersion::V2,
-        newest: ClusterVersion(ClusterVersion::V3.0 + mock_release::IS_BUILT as u16),
+        oldest: ClusterVersion::V3,
+        newest: ClusterVersion(ClusterVersion::V4.0 + mock_release::IS_BUILT as u16),
     };
 
     pub fn contains(self, version: ClusterVersion) -> bool {

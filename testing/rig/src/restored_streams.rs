@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use freshet_admission::Tenant;
 use freshet_core::batch::{ConditionalItem, Item, check_op};
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::erasure::RestoredFork;
 use freshet_core::stream::{Answer, Op};
 use freshet_core::{Offset, StreamName};
@@ -44,23 +43,12 @@ pub async fn link(node: &Node, forks: Vec<RestoredFork>) -> Result<(), BackupErr
 pub async fn restore_through(
     send: impl AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, BackupError>,
     node: &Node,
-    from: (&Vault, &Backup),
-    selection: StreamSelection,
-) -> Result<Outcomes, BackupError> {
-    restore_in_version(node.map().version(), send, node, from, selection).await
-}
-
-pub async fn restore_in_version(
-    version: ClusterVersion,
-    send: impl AsyncFn(Vec<ConditionalItem>) -> Result<Vec<ItemOutcome>, BackupError>,
-    node: &Node,
     (vault, backup): (&Vault, &Backup),
     selection: StreamSelection,
 ) -> Result<Outcomes, BackupError> {
     let restore = StreamRestore {
         now: node.host().wall(),
         seed: node.seed(),
-        version,
         backups: &vault.backups,
         backup,
         reader: BackupReader::new(&vault.backups, backup),

@@ -25,7 +25,7 @@ pub async fn create_with_ttl(node: &Node, name: &StreamName) {
     append(node, name, 0, "kept").await;
 }
 
-/// Adds a member of release 0.3.0, which has no process.
+/// Adds a member of the last release, which has no process.
 pub async fn join_as_earlier_release(rig: &Rig) -> NodeEpoch {
     let member = Member {
         url: "earlier".into(),
@@ -35,8 +35,8 @@ pub async fn join_as_earlier_release(rig: &Rig) -> NodeEpoch {
         window: 32,
         log_buckets: Default::default(),
         sealed: false,
-        versions: SupportedVersions { oldest: ClusterVersion(1), newest: ClusterVersion::V2 },
-        release: "0.3.0".into(),
+        versions: SupportedVersions { oldest: ClusterVersion(2), newest: ClusterVersion::V3 },
+        release: "0.4.0".into(),
     };
     let joined =
         rig.database.join(LogPosition(0), rig.host.random(), Command::Join(member).to_bytes());

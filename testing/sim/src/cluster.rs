@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use freshet_admission::{Patience, Tenant, cost};
 use freshet_core::StreamName;
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::{OffsetTerm, Op, Outcome, Refusal, Shortage, Terms};
 use freshet_host::{Event, Host, ThreadPool};
 use freshet_meta::MemoryDatabase;
@@ -62,7 +61,7 @@ impl Server {
         }
         scheduler.acquire_cpu(requester.tenant, patience, cost::REQUEST).await;
         let node = self.node.clone();
-        if op == Op::Delete && node.map().version() >= ClusterVersion::V3 {
+        if op == Op::Delete {
             terms.offsets = Some(Box::new(OffsetTerm::DeletedBy(None)));
         }
         let handler = async move {

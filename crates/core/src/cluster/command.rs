@@ -4,7 +4,6 @@
 //! it lands. Applying a stale command changes nothing. Commands carry decisions, such as each shard's
 //! new owner, and not requests to decide, so that releases with different policies agree on the map.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::member::{Member, UnversionedMember};
@@ -111,10 +110,6 @@ pub enum Command {
 
 impl Versioned for Command {
     const VERSION: u8 = 11;
-
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        codec::with_added_variants(self, cluster)
-    }
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         const JOIN: u8 = 0;

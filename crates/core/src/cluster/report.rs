@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::rings::Rings;
@@ -11,7 +10,6 @@ use crate::codec::{self, DecodeError, Versioned};
 use crate::timing::{
     HARMLESS_WAKE_DELAY_US, PROMPT_WAKE_DELAY_US, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT,
 };
-use crate::version::ClusterVersion;
 use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
 
 /// The payload of a heartbeat: the node's health for the failure detector, and its load for the
@@ -155,10 +153,6 @@ impl NodeReport {
 
 impl Versioned for NodeReport {
     const VERSION: u8 = 12;
-
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        codec::with_added_field(self, &self.added_in_version_3(), cluster)
-    }
 
     /// After an upgrade, a killed node's last report is still needed as the witness of where its WAL ends.
     fn from_earlier_version(version: u8, mut bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -23,9 +23,7 @@ use std::time::Duration;
 use super::failure_detector::fit_nodes;
 use super::median::median;
 use super::rendezvous::rendezvous_score;
-use super::{
-    ClusterMap, ClusterVersion, Heartbeat, Heartbeats, NodeReport, Plan, Shard, ShardLoad, waiver,
-};
+use super::{ClusterMap, Heartbeat, Heartbeats, NodeReport, Plan, Shard, ShardLoad, waiver};
 use crate::NodeEpoch;
 use crate::timing::{
     ADD_WRITERS_AFTER, FAILOVER_BACKLOG_CLEARS_WITHIN, HELP_ONLY_WRITER_AFTER,
@@ -265,14 +263,6 @@ impl WriterCount {
 /// would be left to take a zone's place, and they would be called on in the midst of the first trouble.
 fn writers_for(demand: f64, nodes: usize) -> usize {
     if demand * 2.0 > nodes as f64 { nodes } else { demand.ceil() as usize }
-}
-
-/// The fewest writers that the cluster may have, if the operator has asked for `min_writers`.
-///
-/// A node of release 0.3.0 calls its cluster balanced only with three, and an upgrade waits for that word.
-pub fn fewest(map: &ClusterMap, min_writers: usize) -> usize {
-    let is_upgrading = map.live().any(|(_, member)| member.versions.newest < ClusterVersion::V3);
-    min_writers.max(if is_upgrading { ONE_IN_EACH_ZONE } else { 1 })
 }
 
 /// How many batches a second each of so many `writers` should cut, if each takes so many calls a second, and

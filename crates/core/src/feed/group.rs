@@ -6,11 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{FeedPosition, GroupStatus, Parking, ParkingEvent, WorkerStatus};
-use crate::cluster::{ClusterVersion, SupportedVersions};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::{HashRange, Seq, Timestamp};
 
@@ -73,17 +71,6 @@ impl GroupRecord {
 impl Versioned for GroupRecord {
     /// The versions of a position count from 1, so that neither is taken for the other.
     const VERSION: u8 = 132;
-
-    fn cluster_version(&self) -> ClusterVersion {
-        match self {
-            Self::Commit(_) | Self::Snapshot { .. } => SupportedVersions::THIS_RELEASE.oldest,
-            Self::Parking(_) | Self::SnapshotWithParking { .. } => ClusterVersion::V3,
-        }
-    }
-
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        codec::with_added_variants(self, cluster)
-    }
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         match version {

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args};
 use freshet_client::{Client, ConditionalItem, Error, StreamName};
-use freshet_core::cluster::ClusterVersion;
+use freshet_core::cluster::SupportedVersions;
 use freshet_host::Host;
 use freshet_node::{
     ItemOutcome, NodeConfig, Rejection, RestoreError, StreamOutcome, StreamRestore,
@@ -160,11 +160,8 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let reader = BackupReader::new(&backups, &backup);
     let seed = client.hash_seed().await.map_err(unfinished::advise)?;
     let version = client.cluster_version().await.map_err(CommandFailure::from)?;
-    if version < ClusterVersion::V3 {
-        bail!(
-            "nothing is restored: until the cluster's upgrade is finalised, a restored stream cannot know its \
-             producers, and would store their retries twice. Run `freshet cluster finalise-upgrade` first"
-        );
+    if version < SupportedVersions::THIS_RELEASE.oldest {
+        bail!("nothing is restored: the cluster has not been upgraded for this release");
     }
     // A cluster with the backup's seed is the one that was backed up, or descends from it, and its own log is read.
     let needs_original = seed != backup.seed || flags.original.is_given();
@@ -216,7 +213,6 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         spool = Some(spool_folder.create()?);
     }
     let mut restore = StreamRestore {
-        version,
         now: note.cluster_time,
         seed,
         backups: &backups,

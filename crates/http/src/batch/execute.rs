@@ -48,7 +48,7 @@ pub async fn submit(
         parts.push(ordered.call_all(items.by_ref().take(count).map(|Item { name, op }| {
             let (mut terms, is_ordered) =
                 (terms.next().unwrap_or_default(), !only_read.contains(&name));
-            access.sign_deletion(&op, &mut terms, || node.map().version());
+            access.sign_deletion(&op, &mut terms);
             BatchedCall { name, op, terms, is_ordered }
         })));
     }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_admission::cost;
 use freshet_core::StreamName;
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::{FeedEvent, FeedQuery, FeedRequest, FeedStart, StreamChange};
 use freshet_core::stream::Refusal;
 use freshet_node::{Feed, FeedPage, Node, PageRest};
@@ -54,10 +53,6 @@ pub async fn frames(
     }
     if with_keys && !matches!(encoding, BatchEncoding::Json) {
         return Err(ApiError::bad_request("ask for keys in JSON"));
-    }
-    if (with_keys || with_meta) && node.map().version() < ClusterVersion::V3 {
-        let advice = "a feed has keys and metadata once the cluster's upgrade is finalised";
-        return Err(ApiError::conflict(advice));
     }
     let for_keys = if with_keys { feed_keys::EXTRA_TAILS } else { 0 };
     context.reserve_tails(2 + node.map().shards().len() / SHARDS_PER_TAIL + for_keys).await?;

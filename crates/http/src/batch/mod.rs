@@ -291,7 +291,7 @@ impl BatchCall {
                 let tails = |it| tail::frames(it, has_views, beginning, encoding, node, context);
                 let frames = if has_views {
                     let open = |view| node.streams(context.requester()).live_view(view);
-                    let views = views.into_iter().map(open).collect::<Result<_, _>>()?;
+                    let views = views.into_iter().map(open).collect();
                     let tails = (!follows.is_empty()).then(|| tails(follows));
                     watch::frames(views, tails, node, context)
                 } else {

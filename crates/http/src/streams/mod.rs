@@ -163,7 +163,7 @@ impl OrdinaryRequest {
         // A body of undeclared length may say what to trim, and then the stream must not be deleted.
         upload.read(0, context).await?;
         access.check_current().await?;
-        access.sign_deletion(&op, &mut terms, || node.map().version());
+        access.sign_deletion(&op, &mut terms);
         let streams = node.streams(context.requester());
         let (item, mut terms) = (Item { name: self.name, op }, vec![terms]);
         let is_tied = !tie_changes(node, context, slice::from_ref(&item), &mut terms)?.is_empty();

@@ -194,9 +194,6 @@ pub const LATE_PEER_TESTIMONY_PATIENCE: Duration = Duration::from_millis(150);
 /// How long a writer waits for a peer to take a statement, before it dials anew. Appends wait for that answer, so a slow
 /// link must have the time for a whole handshake.
 pub const PEER_STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
-/// By how much a writer's cluster map may be older than its last heartbeat. A node that has left the map within this
-/// time may still have been its witness.
-pub const WITNESS_CHOICE_LAG: Duration = Duration::from_secs(10);
 /// The pause before a writer or a recovery dials a witness again.
 pub const PEER_WITNESS_REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 

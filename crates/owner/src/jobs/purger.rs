@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::cluster::{ClusterMap, ClusterVersion, Command, PurgeStage, Shard};
+use freshet_core::cluster::{ClusterMap, Command, PurgeStage, Shard};
 use freshet_core::stream::StreamHead;
 use freshet_core::{LogPosition, StreamName, stand_in};
 use freshet_membership::context::NodeContext;
@@ -85,15 +85,13 @@ impl Purger {
     /// refer to name their ancestors. Gives `None` if the shard has moved, or a scan or a check has failed.
     async fn settle_fork_refs(&self, shard: &OwnedShard) -> Option<()> {
         let manifest = self.shards.current().committed().find_same(shard)?.manifest.clone();
-        let can_name = self.context.map().version() >= ClusterVersion::V3;
-        if !(may_have_costly_fork_refs(&manifest) || can_name && may_have_kept_streams(&manifest)) {
+        if !(may_have_costly_fork_refs(&manifest) || may_have_kept_streams(&manifest)) {
             return Some(());
         }
         drop(manifest);
         let find = |name: &StreamName, head: &StreamHead| {
             let ancestor = head
                 .stored_settings()
-                .filter(|_| can_name)
                 .and_then(|it| stand_in::whole_source_of(name, &it.content_type));
             let ancestor = ancestor.filter(|it| *it != stand_in::unknown_ancestor());
             let namings = ancestor.iter().flat_map(|ancestor| {

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_core::Salt;
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::timing::WAL_STUCK_TIMEOUT;
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
@@ -46,9 +45,7 @@ pub(crate) async fn run_writer(
 ) {
     let now = context.host.now();
     let (version, random) = (context.map().version(), context.host.random());
-    if version >= ClusterVersion::V3 {
-        wal.salt.get_or_init(|| Salt::new(random >> 32));
-    }
+    wal.salt.get_or_init(|| Salt::new(random >> 32));
     let writer = WalWriter {
         context: &context,
         wal: &wal,

@@ -74,7 +74,7 @@ pub(super) struct StreamCopy {
     producer: ProducerId,
     /// Whether the first append has no records. A fork gets none until an erasure of its ancestors can find it.
     begins_empty: bool,
-    /// What the import takes over of the saved head, unless the cluster's version is too old for that.
+    /// What the import takes over of the saved head, once its ancestors are known.
     saved_head: Option<SavedHead>,
     live: LiveStream,
     /// What the latest look-up has given. The import is conditional on it, so that it outlasts no erasure.

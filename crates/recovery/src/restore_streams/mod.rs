@@ -25,7 +25,6 @@ mod survey;
 use std::collections::{BTreeSet, VecDeque};
 
 use freshet_core::batch::{ConditionalItem, Item, MAX_ITEMS};
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::erasure::RestoredFork;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::fork::AncestorNames;
@@ -168,8 +167,6 @@ pub struct StreamRestore<'a, Send, Link> {
     pub now: Timestamp,
     /// The cluster's, which need not be that of the backup.
     pub seed: HashSeed,
-    /// The cluster's. Before version 3 a stream cannot take over its saved head, and gets only its records and settings.
-    pub version: ClusterVersion,
     pub backups: &'a BackupStore,
     pub backup: &'a Backup,
     pub reader: BackupReader,
@@ -351,15 +348,13 @@ where
         let linked = new_names.iter().chain(&ancestors).map(|(name, _)| name);
         let linked = linked.chain([&copy.saved.name]).filter(|name| **name != copy.name);
         let unlinked = BTreeSet::from_iter(linked.cloned());
-        if self.version >= ClusterVersion::V3 {
-            let bytes: usize = unlinked.iter().map(AncestorNames::bytes_of).sum();
-            if bytes > SavedHead::MAX_ANCESTOR_BYTES {
-                let why = "its ancestors have had too many names; restore a new cluster instead";
-                return Err(StreamOutcome::Failed(why.to_owned()));
-            }
-            let era = self.reader.era_of(&copy.saved.name);
-            copy.import_head(era, unlinked.iter().cloned().collect());
+        let bytes: usize = unlinked.iter().map(AncestorNames::bytes_of).sum();
+        if bytes > SavedHead::MAX_ANCESTOR_BYTES {
+            let why = "its ancestors have had too many names; restore a new cluster instead";
+            return Err(StreamOutcome::Failed(why.to_owned()));
         }
+        let era = self.reader.era_of(&copy.saved.name);
+        copy.import_head(era, unlinked.iter().cloned().collect());
         new_names.push((copy.name.clone(), copy.saved.head.id));
         Ok(RestoringStream {
             copy,

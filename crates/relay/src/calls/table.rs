@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use freshet_admission::{MemoryPool, Patience};
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::ForkReply;
 use freshet_core::stream::{Answer, Op, Read, Refusal, Shortage, Terms};
 use freshet_core::{LogicalTime, NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
@@ -185,19 +184,6 @@ impl CallTable {
             let class = TrafficClass { tenant, is_urgent, is_ordered: is_in_group };
             let id = StreamId { node, serial: first_serial + place as u64 };
             let call = Call { id, name, epoch: shard.epoch, first_sent: None, terms, class, kind };
-            if call.needs_v3() && self.context.map().version() < ClusterVersion::V3 {
-                // Its client may have heard of the version from a node whose map is newer.
-                self.context.map_watcher.refresh_soon();
-                let refusal = if call.uses_v3_feature() {
-                    Refusal::NotFinalised
-                } else {
-                    Refusal::Unavailable
-                };
-                let outcome = OutcomeSender::new(board, place);
-                let call = RelayedCall::new(hash, call, &origin, outcome, self.memory());
-                call.complete(&self.context, Err(refusal));
-                continue;
-            }
             let part = shard.owner.map(|owner| {
                 let index =
                     parts.iter().position(|part| part.owner == owner).unwrap_or_else(|| {

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, cost};
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::{
     Assignment, CommitRequest, FailedChange, FeedError, FeedQuery, FeedSigner, FeedStart, Group,
     GroupName, GroupRecord, GroupStatus, ParkedChange, Parking, ParkingEvent, ParkingRequest,
@@ -108,10 +107,6 @@ pub async fn parking(
     let stream = GroupStream::new(client, requester, &name);
     if !is_change {
         return Ok(stream.read().await?.group.parking.changes().cloned().collect());
-    }
-    if client.context.map().version() < ClusterVersion::V3 {
-        client.context.map_watcher.refresh_soon();
-        return Err(Refusal::NotFinalised.into());
     }
     if retry.len().max(drop.len()) > Parking::MAX_CHANGES {
         return Err(FeedError::BadParking);

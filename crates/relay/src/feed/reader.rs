@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
-use freshet_core::cluster::{ClusterMap, ClusterVersion};
+use freshet_core::cluster::ClusterMap;
 use freshet_core::feed::{
     FeedError, FeedKind, FeedPosition, FeedQuery, FeedStart, PositionInHistory, SeenHistory,
     Segment,
@@ -265,12 +265,10 @@ impl Feed {
                 self.idle.extend(response.cursors);
                 self.newest_epoch = self.newest_epoch.max(response.newest_epoch);
                 let map = map_watcher.map();
-                if map.version() >= ClusterVersion::V3 {
-                    if response.durable > BatchNo(0) {
-                        self.history.note_changes(owner, response.durable);
-                    }
-                    self.history.note_epoch(self.newest_epoch, self.hashes, &map);
+                if response.durable > BatchNo(0) {
+                    self.history.note_changes(owner, response.durable);
                 }
+                self.history.note_epoch(self.newest_epoch, self.hashes, &map);
                 Ok(Some(FeedPage {
                     changes: response.changes,
                     has_forgotten_deletions: response.has_forgotten_deletions,

@@ -199,7 +199,6 @@ impl PeerConnection {
         on_up: impl Fn(Arc<PeerLink>),
     ) -> io::Error {
         let host = &self.context.host;
-        remote.version.get_or_init(|| version);
         let link = PeerLink::remote(self.node, remote.clone());
         let (reader, writer) = tokio::io::split(connection);
         let is_cross_zone = self.is_in_another_zone();

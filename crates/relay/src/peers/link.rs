@@ -2,11 +2,10 @@
 //! function calls in place of a connection.
 
 use std::iter::from_fn;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::FeedKind;
 use freshet_core::view::View;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch, StreamName};
@@ -102,8 +101,6 @@ enum LinkTransport {
 pub(super) struct RemoteLink {
     pub send_buffer: SendBuffer,
     pub is_tail_link: bool,
-    /// The version whose protocol both ends speak. It is set before the link is used.
-    pub version: OnceLock<ClusterVersion>,
     pub gathering: Mutex<GatheringTimer>,
     pub owner_clock: Mutex<OwnerClock>,
     leases: Mutex<LargeCallLeases>,
@@ -151,10 +148,6 @@ impl RemoteLink {
         }
         leases.latest_end = now + CHANGE_LEASE;
         self.owner_clock.lock().translate(leases.latest_end)
-    }
-
-    fn speaks(&self, version: ClusterVersion) -> bool {
-        self.version.get().is_some_and(|&it| it >= version)
     }
 
     pub fn for_tails() -> Self {
@@ -299,16 +292,15 @@ impl PeerLink {
     pub fn report_kept_away(&self, owner: NodeEpoch, left: Duration) {
         match &self.transport {
             LinkTransport::Local(own, ..) => own.note_clients_kept_away(left),
-            LinkTransport::Remote(remote) if remote.speaks(ClusterVersion::V3) => {
+            LinkTransport::Remote(remote) => {
                 remote.send_request(&PeerRequest::KeptAway(owner, left))
             }
-            LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::CutOff(owner)),
         }
     }
 
     /// Tells the peer that this node, whose epoch is `own`, [reaches](PeerRequest::Reaches) it.
     pub fn report_reach(&self, own: NodeEpoch) {
-        if let Some(remote) = self.as_remote().filter(|it| it.speaks(ClusterVersion::V3)) {
+        if let Some(remote) = self.as_remote() {
             remote.send_request(&PeerRequest::Reaches(own));
         }
     }

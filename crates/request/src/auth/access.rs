@@ -9,7 +9,6 @@ use aws_lc_rs::digest::{self, SHA256};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshet_admission::Tenant;
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::{
     Annotate, Append, Expiry, OffsetTerm, Op, ProducerId, Retention, Settings, Terms,
 };
@@ -341,16 +340,11 @@ impl Access {
     }
 
     /// Has a client's deletion keep its stream, with the token's subject. No client may give that term itself.
-    pub fn sign_deletion(
-        &self,
-        op: &Op,
-        terms: &mut Terms,
-        version: impl FnOnce() -> ClusterVersion,
-    ) {
+    pub fn sign_deletion(&self, op: &Op, terms: &mut Terms) {
         if terms.deleted_by().is_some() {
             terms.offsets = None;
         }
-        if matches!(op, Op::Delete) && terms.offsets.is_none() && version() >= ClusterVersion::V3 {
+        if matches!(op, Op::Delete) && terms.offsets.is_none() {
             let subject = self.0.as_ref().map(|it| it.verified.subject.to_string());
             terms.offsets = Some(Box::new(OffsetTerm::DeletedBy(subject)));
         }

@@ -44,14 +44,9 @@ pub struct SpooledOp {
 impl Versioned for SpooledOp {
     const VERSION: u8 = 4;
 
-    /// Only a cluster of version 3 takes the ops that came with this version.
-    fn cluster_version(&self) -> ClusterVersion {
-        ClusterVersion::V3
-    }
-
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+    fn to_bytes_in(&self, _cluster: ClusterVersion) -> Bytes {
         // A spool stays on its machine, so even the mock of the next release writes this format.
-        codec::with_added_variants(self, cluster.min(ClusterVersion::V3))
+        codec::with_version(Self::VERSION, self, ClusterVersion::V3)
     }
 
     /// The earlier versions have fewer kinds of op, and version 1 no retention that keeps the last records.

@@ -35,10 +35,6 @@ pub struct EndCopy {
 impl Versioned for EndCopy {
     const VERSION: u8 = 2;
 
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        codec::with_added_variants(self, cluster)
-    }
-
     /// Version 1 has fewer kinds of entry.
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         if version == 1 { codec::decode(bytes) } else { Err(DecodeError::Version(version)) }
@@ -59,12 +55,8 @@ impl EndCopy {
         frame::write(&mut body, |payload| payload.extend(self.to_bytes_in(cluster)));
         let (body, batches) = (Bytes::from(body), copied..self.batches.end);
         let bucket = bucket.with_priority(StorePriority::Recovery);
-        if cluster >= ClusterVersion::V3 {
-            // A copy without batches is stored too, since the sweep fences only a key that it finds.
-            add_copy(&bucket, &keys::end_copies(writer), body, &batches).await;
-        } else if !self.batches.is_empty() {
-            bucket.put(&keys::earlier_end_copy(writer, &batches), &[body], Put::Overwrite).await;
-        }
+        // A copy without batches is stored too, since the sweep fences only a key that it finds.
+        add_copy(&bucket, &keys::end_copies(writer), body, &batches).await;
     }
 
     /// Keeps out the late copies of a WAL that no recovery will finish. Copies that have landed are left to the sweep.
@@ -150,6 +142,16 @@ mod tests {
         copy.save(bucket, WRITER, BatchNo(5), cluster).await;
     }
 
+    /// Such a copy has a key of its own.
+    async fn save_as_version_2(bucket: &RetryingStore) {
+        let batches = BatchNo(5)..BatchNo(9);
+        let key = keys::earlier_end_copy(WRITER, &batches);
+        let (copy, mut body) = (EndCopy { batches, frames: vec![Bytes::new(); 4] }, Vec::new());
+        let bytes = codec::with_version(1, &copy, ClusterVersion(2));
+        frame::write(&mut body, |payload| payload.extend(bytes));
+        bucket.put(&key, &[body.into()], Put::Overwrite).await;
+    }
+
     async fn ends_with_copies(bucket: &RetryingStore) -> Vec<u64> {
         let mut ends = Vec::new();
         for end in 5..10 {
@@ -167,7 +169,7 @@ mod tests {
         let (key, now) = (keys::end_copies(WRITER), ClusterVersion::V3);
         bucket.put(&key, &["torn".into()], Put::IfAbsent).await;
         futures::future::join_all([6, 7, 8, 7].map(|end| save(&bucket, end, now))).await;
-        save(&bucket, 9, ClusterVersion::V2).await;
+        save_as_version_2(&bucket).await;
         assert_eq!(ends_with_copies(&bucket).await, [6, 7, 8, 9]);
 
         bucket.put(&key, &[], Put::Overwrite).await;

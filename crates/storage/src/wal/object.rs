@@ -171,11 +171,7 @@ impl SlotObject {
                 mock_release::scramble(&mut bytes[frame::HEADER_BYTES..]);
             }
         });
-        let version = match cluster {
-            _ if cluster.is_mock() => NEWEST_VERSION,
-            _ if cluster >= ClusterVersion::V3 => VERSION_IN_V3,
-            _ => VERSION,
-        };
+        let version = if cluster.is_mock() { NEWEST_VERSION } else { VERSION_IN_V3 };
         let length = PREAMBLE_BYTES + header.len() + frames.iter().map(Bytes::len).sum::<usize>();
         let kind = WalObjectKind::Batches;
         let mut front = Preamble { kind, node, slot, length: length as u64 }.encode(version);

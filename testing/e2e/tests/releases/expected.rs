@@ -74,6 +74,11 @@ impl Expected {
                 assert_eq!(shown["paused"], Value::Null);
             }
 
+            if let Some(parking) = saved.get("parking") {
+                let parked = node.post("/v1/feed/parked", &parking["request"]).await;
+                assert_has(&parked.json().await.unwrap(), &parking["answer"], "parked");
+            }
+
             let joined = node.post("/v1/feed/commit", &saved["join"]).await;
             let joined: Value = joined.json().await.unwrap();
             for position in [&saved["position"], &joined["position"]] {
@@ -87,6 +92,14 @@ impl Expected {
                 changed.dedup();
                 assert_eq!(changed, [saved["pending"].clone()]);
             }
+        }
+    }
+
+    /// Checks that the streams which the release has kept are listed.
+    pub async fn check_kept(&self, node: &Node) {
+        for (name, layer) in fields(&self.0["layers"]) {
+            let deleted = node.get(&format!("/v1/deleted?prefix={name}/")).await;
+            assert_has(&deleted.json::<Value>().await.unwrap()["streams"], &layer["kept"], name);
         }
     }
 

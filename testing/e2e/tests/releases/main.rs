@@ -8,7 +8,7 @@ mod node;
 use freshet_harness::programs;
 use frozen::Frozen;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 /// Declares the tests of one release's archives.
 macro_rules! release {
@@ -46,11 +46,12 @@ release!(release_070fa5e, "070fa5e");
 release!(release_67822936, "67822936");
 release!(release_72a49042, "72a49042");
 release!(release_68a9f1c4, "68a9f1c4");
+release!(release_d26fb34c, "d26fb34c");
 
 /// The releases whose subscriptions do not record the key of their token.
 const WITHOUT_KEYS: [&str; 2] = ["070fa5e", "67822936"];
 /// The release that this build runs beside.
-const LAST_RELEASE: &str = "68a9f1c4";
+const LAST_RELEASE: &str = "d26fb34c";
 
 /// A restore ends with a rebuild, so this covers both.
 #[tokio::test]
@@ -63,6 +64,22 @@ async fn the_next_release_backs_up_and_restores_a_cluster_without_upgrading_it()
     frozen.run("restore --backups=new-backups --without-original").await;
     frozen.program = programs::freshet().unwrap();
     frozen.expected.check(&frozen.start().await).await;
+}
+
+#[tokio::test]
+async fn the_streams_that_0_4_0_has_kept_come_back_before_and_after_finalising() {
+    let frozen = Frozen::on_sqlite("d26fb34c").await;
+    let node = frozen.start().await;
+    frozen.expected.check_kept(&node).await;
+    for stream in ["checkpointed/deleted", "logged/deleted", "logged/undeleted"] {
+        frozen.run(&format!("undelete {stream} --since=100years")).await;
+        let read = node.get(&format!("/v1/stream/{stream}")).await;
+        let records = Value::from_iter((0..5).map(|n| json!({"in": stream, "n": n})));
+        assert_eq!(read.json::<Value>().await.unwrap(), records);
+        if stream == "logged/deleted" {
+            frozen.run("cluster finalise-upgrade").await;
+        }
+    }
 }
 
 /// A rollback restores the earlier release's streams as they were, so each adoption of its archive stands for one upgrade.
@@ -141,16 +158,12 @@ async fn back_up_and_restore(release: &str) {
     restore_from(release, frozen, "new-backups").await;
 }
 
-async fn restore_from(release: &str, frozen: Frozen, backups: &str) {
+async fn restore_from(_release: &str, frozen: Frozen, backups: &str) {
     std::fs::remove_dir_all(frozen.path("freshet-data")).unwrap();
     frozen.run(&format!("backup verify --backups={backups}")).await;
     frozen.run(&format!("restore --backups={backups} --without-original")).await;
     let node = frozen.start().await;
     frozen.expected.check(&node).await;
-    if release == LAST_RELEASE {
-        let early = format!("restore --backups={backups} --prefix=early/");
-        frozen.refuses(&early, "finalise-upgrade").await;
-    }
     frozen.run("cluster finalise-upgrade").await;
     for layer in frozen.expected.layer_names() {
         let names = format!("--prefix={layer}/ --as=again/{layer}/");

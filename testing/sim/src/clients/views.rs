@@ -147,8 +147,7 @@ impl ViewClients {
 
     async fn follow(self: Arc<Self>, server: Server, query: ViewQuery, index: usize) {
         let limit = query.limit();
-        let mut view =
-            server.node.streams(Tenant::DEFAULT).live_view(query).expect("it is finalised");
+        let mut view = server.node.streams(Tenant::DEFAULT).live_view(query);
         drop(server.node);
         let dawdle = dice::millis(0..if dice::percent(20) { 800 } else { 2 });
         loop {

@@ -21,9 +21,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use freshet_client::{Client, Error, FeedEvent, FeedRequest, Info, StreamChange, StreamId};
+use freshet_client::{Client, FeedEvent, FeedRequest, Info, StreamChange, StreamId};
 use futures::StreamExt;
-use futures::stream::{self, BoxStream};
 use serde_json::json;
 
 use self::bucket::{ExportBucket, MANIFEST_KEY, MAX_FILE_BYTES};
@@ -85,7 +84,7 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
     let from = export.state.progress.position.clone();
     let request =
         FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false), limit: None };
-    let mut events = open_feed(&client, request).await.ready_chunks(EVENTS_PER_LOOKUP);
+    let mut events = client.feed_with_meta(request).ready_chunks(EVENTS_PER_LOOKUP);
     let bar = progress("{spinner} {human_pos} records", None);
     let files_before = export.records.files;
     while let Some(events) = events.next().await {
@@ -123,18 +122,6 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
         json["withdrawn"] = export.withdrawn.into();
     }
     flags.format.print(json, text)
-}
-
-/// A cluster whose upgrade from 0.3.0 is not finalised has no metadata, and refuses a feed with it.
-async fn open_feed(
-    client: &Client,
-    request: FeedRequest,
-) -> BoxStream<'static, Result<FeedEvent, Error>> {
-    let mut events = client.feed_with_meta(request.clone());
-    match events.next().await {
-        Some(Err(Error::Rejected { status: 409, .. })) => client.feed_with_warnings(request),
-        first => stream::iter(first).chain(events).boxed(),
-    }
 }
 
 struct Export {

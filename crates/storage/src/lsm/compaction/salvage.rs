@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::KeptRecords;
 use freshet_core::stream::{Origin, StreamHead};
 use freshet_core::{ClusterLife, Era, Seq, Timestamp};
@@ -129,7 +128,7 @@ impl Compaction {
         let undo = head.undo.take();
         let mut tombstone =
             StreamHead { id, origin, touched, changed, undo, ..StreamHead::default() };
-        if let Some(lineage) = head.lineage().filter(|_| self.sizes.version >= ClusterVersion::V3) {
+        if let Some(lineage) = head.lineage() {
             tombstone.name_ancestors(lineage);
             tombstone.touched = touched.max(now);
         }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec::{self, DecodeError};
 use freshet_core::{NameHash, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -54,7 +53,7 @@ impl Index {
         stems.iter().take(self.stem_depth.into()).rev().all(|&stem| self.filter.may_contain(stem))
     }
 
-    pub(super) fn encode(&self, version: ClusterVersion) -> Vec<u8> {
+    pub(super) fn encode(&self) -> Vec<u8> {
         let stored = StoredIndex {
             filter: self.filter.stored.clone(),
             blocks: self.blocks.iter().map(|(first, block)| (&**first, *block)).collect(),
@@ -65,9 +64,7 @@ impl Index {
             &(stored, self.has_whole_heads, self.filter.bits, self.stem_depth),
             &mut bytes,
         );
-        if version >= ClusterVersion::V3 {
-            codec::encode(&self.swaths, &mut bytes);
-        }
+        codec::encode(&self.swaths, &mut bytes);
         bytes
     }
 

@@ -22,8 +22,6 @@ mod writer;
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::stream::{StreamHead, TailState};
 use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, Timestamp};
@@ -91,10 +89,6 @@ pub enum TableSource {
 
 impl Versioned for Table {
     const VERSION: u8 = 11;
-
-    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
-        codec::with_added_variants(self, cluster)
-    }
 
     /// Version 10 has fewer kinds of head. Version 9 has other directory blocks, and no head with originals. Version 6 also has no head that is `Continued`,
     /// none of the later fields of forks' links, and no [`Part::LaterExtents`].

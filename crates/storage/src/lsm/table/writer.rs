@@ -323,7 +323,7 @@ impl TableWriter {
             object: ObjectId::default(),
             offset: 0,
             directory,
-            index: BlockRef::write_index(version, &index.encode(version), &mut bytes),
+            index: BlockRef::write_index(version, &index.encode(), &mut bytes),
             rank,
             first_name,
             hashes,
