@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::writers::{self, Demand, WriterCount};
-use freshet_core::cluster::{
-    ClusterVersion, Command, Heartbeat, Job, JobEvent, Member, NodeReport, SupportedVersions,
-};
+use freshet_core::cluster::{Command, Heartbeat, Job, JobEvent, Member, NodeReport};
 
 use crate::fleet::{Fleet, gap, member};
 
@@ -327,15 +325,4 @@ fn owning_may_take_half_of_the_cpu_that_relaying_leaves() {
 fn a_backlog_under_a_small_load_is_put_down_to_the_store() {
     let strain = |ops_per_s| demand_of_six(ops_per_s, |report, _| report.behind = true).strain;
     assert_eq!([strain(6_000.0), strain(60_000.0)], [0.0, 9.0]);
-}
-
-#[test]
-fn there_are_three_writers_while_a_node_of_the_last_release_is_a_member() {
-    let mut fleet = Fleet::default();
-    let versions = SupportedVersions { oldest: ClusterVersion(1), newest: ClusterVersion::V2 };
-    fleet.map.apply(Command::Join(Member { versions, ..member(1) }));
-    fleet.join([1; 2]);
-    assert_eq!(writers::fewest(&fleet.map, 1), 3);
-    fleet.map.apply(Command::Seal(NodeEpoch(1)));
-    assert_eq!((fleet.map.live().count(), writers::fewest(&fleet.map, 1)), (2, 1));
 }

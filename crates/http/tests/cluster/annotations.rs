@@ -10,7 +10,6 @@ use freshet_rig::backups::Vault;
 use freshet_rig::erasure::purge;
 use freshet_rig::rebuild::lose_and_rebuild;
 use freshet_rig::restored_streams::{restore, select};
-use freshet_rig::ttl_in_outages::join_as_earlier_release;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
@@ -347,21 +346,4 @@ async fn as_many_streams_as_the_limit_can_be_ordered_and_no_more() {
     assert_eq!(view(node, "prefix=u/&order=changed").await.len(), 1000);
     ask(node, "PUT", "u/one-more", &[], "").await;
     assert_eq!(get(node, "/v1/streams?prefix=u/&order=changed").await.status(), 400);
-}
-
-#[tokio::test(start_paused = true)]
-async fn nothing_is_annotated_before_an_upgrade_is_finalised() {
-    let rig = Rig::new();
-    join_as_earlier_release(&rig).await;
-    let node = &rig.start(1).await[0];
-    assert_eq!(ask(node, "PUT", "c", &[], "0").await.status(), 201);
-    assert_eq!(change(node, "POST", "c", json!({"a": 1}), "1").await, 409);
-    assert_eq!(change(node, "PATCH", "c", json!({"a": 1}), "").await, 409);
-    for path in ["stream/c?offset=snapshot", "stream/c?offset=snapshot&live=sse", "streams?depth=1"]
-    {
-        assert_eq!(get(node, &format!("/v1/{path}")).await.status(), 409, "{path}");
-    }
-    assert_eq!(post(node, "/v1/watch", json!({"views": [{"prefix": "a/"}]})).await.status(), 409);
-    assert_eq!(post(node, "/v1/feed?meta=true", json!({})).await.status(), 409);
-    assert_eq!(records_from(node, "c", "-1").await, json!([0]));
 }

@@ -8,7 +8,6 @@ use freshet_rig::backups::Vault;
 use freshet_rig::erasure::purge;
 use freshet_rig::rebuild::lose_and_rebuild;
 use freshet_rig::restored_streams::{restore, select};
-use freshet_rig::ttl_in_outages::join_as_earlier_release;
 use freshet_rig::{Rig, name, owns, plan_shard};
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -130,14 +129,4 @@ async fn a_key_is_kept_for_a_day_and_then_leaves_the_runs_while_a_producer_stays
         assert_eq!(append(&node, "k", &[], "0").await, repeat);
         assert_eq!(ask(&node, "POST", STREAM, &producer, "1").await.status(), 204);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_key_is_refused_before_an_upgrade_is_finalised() {
-    let rig = Rig::new();
-    join_as_earlier_release(&rig).await;
-    let node = &rig.start(1).await[0];
-    ask(node, "PUT", STREAM, &[], "0").await;
-    assert_eq!(append(node, "k", &[], "1").await, (409, None));
-    assert_eq!(records(node, STREAM).await, json!([0]));
 }

@@ -2,7 +2,6 @@
 
 use freshet_node::Node;
 use freshet_rig::Rig;
-use freshet_rig::ttl_in_outages::join_as_earlier_release;
 use freshet_rig::undo::{list_deleted, undelete};
 use serde_json::{Value, json};
 
@@ -203,18 +202,4 @@ async fn a_change_is_refused_if_it_is_of_another_prefix_or_the_group_has_no_room
     }
     assert_eq!((park(node, &long(parked)).await, numbers(node).await.len()), (Err(409), 516));
     assert!(park(node, &long(0)).await.is_ok());
-}
-
-#[tokio::test(start_paused = true)]
-async fn nothing_is_parked_before_an_upgrade_is_finalised() {
-    let rig = Rig::new();
-    join_as_earlier_release(&rig).await;
-    let node = &rig.start(1).await[0];
-    ask(node, "PUT", "o/1", &[], "1").await;
-    let mut worker = Worker::join(node, "a").await;
-    let change =
-        json!({"stream": "o/1", "id": "1.1", "next": 1, "closed": false, "deleted": false});
-    assert_eq!(park(node, &change).await, Err(409));
-    worker.commit().await;
-    assert_eq!(numbers(node).await, [0; 0]);
 }

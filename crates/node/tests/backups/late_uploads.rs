@@ -12,7 +12,6 @@ use freshet_node::RebuildError;
 use freshet_rig::erasure::purge;
 use freshet_rig::faults::Faults;
 use freshet_rig::rebuild::lose_and_rebuild;
-use freshet_rig::ttl_in_outages::join_as_earlier_release;
 use freshet_rig::undo::{delete_and_keep, list_deleted, undelete};
 use freshet_rig::{Rig, append, create, name_at, owns, read_all};
 use freshet_storage::{ListedObject, Put, Store, StoreError, Tag, Tagged, keys};
@@ -183,30 +182,6 @@ async fn a_sweep_that_is_over_a_period_late_leaves_out_no_shard() {
     }
     tokio::time::advance(rig.config.sweep_every).await;
     rig.until("the sweep", async || rig.keys("packs/").await.is_empty()).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_that_comes_back_after_a_purge_has_its_late_upload_purged() {
-    let rig = Rig::new();
-    rig.seal(join_as_earlier_release(&rig).await).await;
-    let (survivor, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
-    let (name, epoch) = (name_at(&owner), owner.epoch().unwrap());
-    let upload = faults.hold("put runs/");
-    create(&owner, &name).await;
-    append(&owner, &name, 0, "secret").await;
-    upload.caught(1).await;
-    let key = faults.calls("put runs/").pop().unwrap().replace("put ", "");
-    let cut = faults.hold("sql");
-    rig.seal(epoch).await;
-    rig.until("the failover", async || owns(&survivor, &name)).await;
-    survivor.call(name, Op::Delete).await.unwrap();
-    purge(&rig, &survivor).await;
-    // By then the sweeps that follow a failover are over.
-    rig.host.sleep(Duration::from_secs(120)).await;
-
-    rig.store.put(&key, vec!["secret".into()], Put::Overwrite).await.unwrap();
-    drop((upload, cut));
-    rig.until("the next purge", async || !rig.keys("runs/").await.contains(&key)).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -425,7 +425,6 @@ async fn a_run_finishes_the_copy_that_a_late_replacement_of_a_killed_run_has_beg
         let surveyor = StreamRestore {
             now: node.host().wall(),
             seed: node.seed(),
-            version: node.map().version(),
             backups: &vault.backups,
             backup: &backup,
             reader: BackupReader::new(&vault.backups, &backup),

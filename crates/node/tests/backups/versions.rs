@@ -155,38 +155,10 @@ async fn the_bucket_of_an_idle_cluster_learns_that_its_upgrade_is_final() {
     let node = rig.start(1).await.remove(0);
     let vault = Vault::of(&rig);
     rig.host.sleep(Duration::from_secs(60)).await;
-    assert_eq!(vault.take().await.version, ClusterVersion::V2);
-    node.propose(Command::RaiseVersion(ClusterVersion::V3)).await.unwrap();
-    rig.host.sleep(Duration::from_secs(1)).await;
     assert_eq!(vault.take().await.version, ClusterVersion::V3);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_restore_by_prefix_sends_no_saved_head_until_the_upgrade_is_final() {
-    use freshet_core::stream::{FencePage, Op, ProducerId, Refusal};
-    use freshet_rig::restored_streams::{restore, select};
-    use freshet_rig::{append, create, name, read_all, stamped};
-
-    let rig = Rig::new();
-    rig.seal(join_as_earlier_release(&rig).await).await;
-    let node = rig.start(1).await.remove(0);
-    create(&node, &name(0)).await;
-    append(&node, &name(0), 0, "saved").await;
-    let vault = Vault::of(&rig);
-    let backup = vault.take().await;
-    append(&node, &name(0), 1, "later").await;
-    restore(&node, (&vault, &backup), select("streams/", true)).await;
-    assert_eq!(read_all(&node, &name(0)).await.unwrap(), ["saved"]);
-    let page =
-        FencePage { restore: ProducerId::new("r").unwrap(), fences: Vec::new(), is_last: true };
-    assert_eq!(node.call(name(0), Op::FenceProducers(page)).await, Err(Refusal::Unavailable));
-
-    node.propose(Command::RaiseVersion(ClusterVersion::V3)).await.unwrap();
-    rig.until("the version", async || node.map().version() == ClusterVersion::V3).await;
-    let again = freshet_node::StreamSelection { restore_id: Some(1), ..select("streams/", true) };
-    restore(&node, (&vault, &backup), again).await;
-    let retry = node.call(name(0), stamped(0, "saved")).await;
-    assert_eq!(retry, Err(Refusal::StaleProducer { epoch: 1 }));
+    node.propose(Command::RaiseVersion(ClusterVersion::V4)).await.unwrap();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert_eq!(vault.take().await.version, ClusterVersion::V4);
 }
 
 /// Makes the markers of a stopped cluster say that it has this version.

@@ -56,7 +56,7 @@ impl Scene {
     }
 }
 
-pub async fn rig_in_version_2() -> Rig {
+pub async fn rig_before_finalising() -> Rig {
     let rig = without_checkpoints();
     rig.seal(join_as_earlier_release(&rig).await).await;
     rig
@@ -91,9 +91,9 @@ async fn a_writer_whose_peers_have_died_in_an_outage_goes_on_when_that_ends() {
 #[tokio::test(start_paused = true)]
 async fn appends_outlast_an_outage_with_one_witness_of_two_in_either_version_of_the_cluster() {
     for (is_upgraded, dead) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
-        let rig = if is_upgraded { without_checkpoints() } else { rig_in_version_2().await };
+        let rig = if is_upgraded { without_checkpoints() } else { rig_before_finalising().await };
         let mut scene = Scene::start(rig, 2).await;
-        assert_eq!(scene.writer.map().version() > ClusterVersion::V2, is_upgraded);
+        assert_eq!(scene.writer.map().version() > ClusterVersion::V3, is_upgraded);
         let _outage = scene.outage();
         scene.peers.remove(dead);
         scene.assert_prompt_appends().await;
@@ -145,21 +145,6 @@ async fn a_new_node_asks_a_witness_that_had_left_the_map_before_it_started() {
     assert!(other.map().is_live(writer.epoch().unwrap()));
     drop((writer, other));
     mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
-    assert_reported(&rig.try_start().await.unwrap(), &stream).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_sealed_witness_is_asked_in_the_clusters_version_2_although_no_heartbeat_names_it() {
-    let scene = Scene::start(rig_in_version_2().await, 1).await;
-    let _cut_off = (scene.outage(), scene.faults.hold("put progress/"));
-    let Scene { rig, writer, peers, stream, .. } = scene;
-    let mark = WalMark::now(&*rig.store, writer.epoch().unwrap()).await;
-    append(&writer, &stream, 0, "paid").await;
-    let dead = writer.epoch().unwrap();
-    drop(writer);
-    mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
-    rig.seal(dead).await;
-    rig.seal(peers[0].0.epoch().unwrap()).await;
     assert_reported(&rig.try_start().await.unwrap(), &stream).await;
 }
 

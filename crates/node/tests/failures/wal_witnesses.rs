@@ -19,7 +19,7 @@ use freshet_rig::{Rig, append, create, name_at, read_all, stamped};
 use freshet_storage::backup::EarlierCopies;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 
-use crate::unwitnessed::rig_in_version_2;
+use crate::unwitnessed::rig_before_finalising;
 
 /// A node with an empty stream, and the nodes that had joined before it.
 struct Scene {
@@ -309,7 +309,7 @@ async fn a_late_heartbeat_does_not_make_the_database_forget_a_later_one() {
 #[tokio::test(start_paused = true)]
 async fn a_peer_whose_epoch_has_been_recovered_still_tells_of_forgotten_writes() {
     for (joins_again, is_upgraded) in [(false, true), (true, true), (false, false), (true, false)] {
-        let rig = if is_upgraded { without_checkpoints() } else { rig_in_version_2().await };
+        let rig = if is_upgraded { without_checkpoints() } else { rig_before_finalising().await };
         let (witness, witness_faults) = rig.start_faulty().await;
         let others = [rig.start_faulty().await, rig.start_faulty().await];
         let (writer, faults) = rig.start_faulty().await;
@@ -333,7 +333,7 @@ async fn a_peer_whose_epoch_has_been_recovered_still_tells_of_forgotten_writes()
         })
         .await;
         assert!(sealer.map().is_live(dead));
-        assert_eq!(sealer.map().version() > ClusterVersion::V2, is_upgraded);
+        assert_eq!(sealer.map().version() > ClusterVersion::V3, is_upgraded);
         drop(writer);
         mark.harm_later_objects(&*rig.store, Harm::Forgotten).await;
         drop(no_seals);

@@ -232,7 +232,7 @@ async fn a_ttl_outlasts_a_stop_before_an_upgrade_is_finalised() {
         rig.seal(join_as_earlier_release(&rig).await).await;
         let node = rig.start(1).await.remove(0);
         create_streams(&rig, &node).await;
-        assert_eq!(node.map().version(), ClusterVersion::V2);
+        assert_eq!(node.map().version(), ClusterVersion::V3);
         if !is_killed {
             node.drain().await;
         }

@@ -154,7 +154,7 @@ async fn live_a_life(has_upgrades: bool, has_undo: bool) {
         rig.seal(join_as_earlier_release(&rig).await).await;
     }
     let mut cluster = Cluster::start(rig).await;
-    assert_eq!(cluster.node.map().version() == ClusterVersion::V2, has_upgrades);
+    assert_eq!(cluster.node.map().version() == ClusterVersion::V3, has_upgrades);
     let mut clients = Clients::default();
     let mut backups = Vec::<((Vault, Backup), Model)>::new();
     for step in 0..STEPS {

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::cluster::{ClusterVersion, Command};
+use freshet_core::batch::ConditionalItem;
+use freshet_core::cluster::Command;
 use freshet_core::codec::Versioned;
 use freshet_core::erasure::ErasedPage;
+use freshet_core::stream::OffsetTerm;
 use freshet_core::stream::{Append, Change, Entry, Op, Refusal, Write};
 use freshet_core::{Bodies, Era, Seq, StreamName};
 use freshet_meta::{Database, Pairing};
@@ -13,7 +15,7 @@ use freshet_node::{Node, StreamSelection};
 use freshet_rig::backups::Vault;
 use freshet_rig::erasure::purge;
 use freshet_rig::rebuild::lose_and_rebuild;
-use freshet_rig::restored_streams::{restore, restore_in_version, send};
+use freshet_rig::restored_streams::{restore, restore_through, send};
 use freshet_rig::wal::{WalObject, wal_objects};
 use freshet_rig::{Rig, create, name, soon};
 use freshet_storage::Put;
@@ -212,8 +214,16 @@ async fn an_erasure_deletes_an_earlier_releases_copy_whose_stand_in_is_lost_afte
     let backup = vault.take().await;
     let (prefix, new_prefix) = (original.to_string(), copy.to_string());
     let selection = StreamSelection { prefix, new_prefix, ..StreamSelection::default() };
-    let send = async |items| Ok(send(node, items).await);
-    restore_in_version(ClusterVersion::V2, send, node, (&vault, &backup), selection).await.unwrap();
+    // Release 0.3.0 gave a copy only its originals, and no names of its ancestors.
+    let send = async |mut items: Vec<ConditionalItem>| {
+        for term in items.iter_mut().filter_map(|it| it.offsets.as_deref_mut()) {
+            if let OffsetTerm::Restores(saved) = term {
+                *term = OffsetTerm::CopyOf(saved.originals.clone());
+            }
+        }
+        Ok(send(node, items).await)
+    };
+    restore_through(send, node, (&vault, &backup), selection).await.unwrap();
     purge(&scene.rig, node).await;
 
     let manifest = scene.manifest().await;

@@ -2,7 +2,6 @@
 
 use freshet_admission::Tenant;
 use freshet_core::StreamName;
-use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::{Answer, KeptStream};
 use freshet_node::Node;
 use freshet_rig::name;
@@ -15,9 +14,6 @@ const BUSY_NAMES: usize = NAMES / 4;
 const CHANGES: usize = 30;
 
 pub async fn delete_and_undo(clients: &mut Clients, node: &Node) {
-    if node.map().version() < ClusterVersion::V3 {
-        return;
-    }
     for _ in 0..CHANGES {
         let target = name(below(node, BUSY_NAMES));
         match (clients.model.streams.contains_key(&target), below(node, 8)) {
