@@ -153,7 +153,11 @@ const CASES = {
     const other = await app.open();
     const asked = ask(other, "dropped");
     await until(() => other.messages.length === 4);
-    await (await app.open()).sendMessage({ text: "A", messageId: chat.messages[0].id });
+    const editor = await app.open();
+    void editor.resumeStream();
+    await until(() => editor.texts[3] === "slow");
+    await editor.stop();
+    await editor.sendMessage({ text: "A", messageId: chat.messages[0].id });
     mayEnd = true;
     await asked;
     await app.client.trim(app.stream, { before: 2 });
