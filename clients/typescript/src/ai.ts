@@ -15,6 +15,7 @@ import {
 
 import { CallLedger } from "./chat-call-ledger.js";
 import {
+  limitAutomaticPosts,
   type PageChat,
   wholeAnswer,
   withDecisionsMade,
@@ -33,6 +34,7 @@ import {
   tokenStream,
   type TurnAddress,
 } from "./chat-records.js";
+import type { SeenHistory } from "./chat-seen.js";
 import { ChatState, type FollowedTurn, type SendOptions } from "./chat-state.js";
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
@@ -64,8 +66,12 @@ export interface ChatPage<Message> {
 }
 
 const DEFAULT_PAGE_MESSAGES = 20;
-/** How often a continuation, an edit or a regeneration is posted, if other records keep overtaking it. */
-const MAX_POSTS = 8;
+
+/** What a page had seen when its user acted. A post is checked against this, however long it takes. */
+interface Sight {
+  seen: SeenHistory;
+  unfinished: ReadonlyMap<string, string>;
+}
 
 /** A transport for `useChat`. It posts messages as the default one does, and reads from Freshet. */
 export class FreshetChatTransport<
@@ -100,6 +106,10 @@ export class FreshetChatTransport<
    */
   attach(chat: PageChat<Message>): void {
     const state = this.#stateOf(chat.id);
+    if (state.page !== chat) {
+      limitAutomaticPosts(chat, (messages) => state.mayGoOnFrom(messages));
+      state.turnsRead.clear();
+    }
     state.page = chat;
     state.seen.noteMessages(chat.messages);
   }
@@ -134,21 +144,30 @@ export class FreshetChatTransport<
     if (!(size >= 1 && Math.floor(size) === size)) throw new RangeError("give a size of 1 or more");
     const chat = this.#stateOf(chatId);
     const history = new ChatHistory<Message>(this.#client, this.#streamOf(chatId));
-    const load = async (given: ReadonlySet<string>): Promise<ChatPage<Message>> => {
-      const { messages, hasOlder, turns } = await history.messagesBefore(given, size);
-      if (given.size === 0) {
-        chat.reset(turns.at(-1));
-        chat.hasAllMessages = false;
-      } else if (chat.hasAllMessages) return { messages: [] };
+    const newest = await history.messagesBefore(new Set(), size);
+    chat.reset(history, newest.messages, newest.turns);
+    chat.hasAllMessages = false;
+    chat.reloaded = undefined;
+    const toPage = ({ messages, hasOlder, turns }: typeof newest, later: Message[]) => {
       chat.noteLoaded(messages, turns);
-      const ids = messages.map(({ id }) => id);
       if (!hasOlder) return { messages };
+      const given = [...messages, ...later];
       // Calls take turns, since they share what has been read.
       let page: Promise<ChatPage<Message>> | undefined;
-      const loadOlder = () => load(new Set([...given, ...ids])).finally(() => (page = undefined));
-      return { messages, older: () => (page ??= loadOlder()) };
+      const older = () => (page ??= loadBefore(given).finally(() => (page = undefined)));
+      return { messages, older };
     };
-    return load(new Set());
+    const loadBefore = async (given: Message[]): Promise<ChatPage<Message>> => {
+      while (!chat.hasAllMessages) {
+        // If a follower has loaded the page again since, the older messages must be as new as the page's.
+        const { reloaded } = chat;
+        const ids = new Set([...given, ...(reloaded?.messages ?? [])].map(({ id }) => id));
+        const page = await (reloaded?.history ?? history).messagesBefore(ids, size);
+        if (chat.reloaded === reloaded) return toPage(page, given);
+      }
+      return { messages: [] };
+    };
+    return toPage(newest, []);
   }
 
   /**
@@ -186,17 +205,20 @@ export class FreshetChatTransport<
   override async sendMessages({ abortSignal, ...options }: SendOptions<Message>) {
     const chat = this.#stateOf(options.chatId);
     const { messages, confirm } = chat.prepare(options);
+    const [seen, unfinished] = [chat.seen.snapshot(), new Map(chat.unfinished)];
+    chat.openRequests++;
     // An abort leaves the request alone: the route may begin the answer anyway, and a stop must find that.
     const posted = Promise.resolve(chat.stopping).then(async () => {
       await this.#dropNeedlessRescues(options.chatId, messages.at(-1));
       for (const request of messages.slice(-1).flatMap(requestsOf))
         await this.#ledger.open(request);
-      const { stream, turn: number, tokens } = await this.#post({ ...options, messages });
+      const sight = { seen: await seen, unfinished };
+      const { stream, turn: number, tokens } = await this.#post({ ...options, messages }, sight);
       confirm(number);
       chat.unread = { number, tokens, posted: messages.at(-1)! };
       return { stream, turn: chat.unread };
     });
-    chat.posting = Promise.allSettled([chat.posting, posted]).then(() => {});
+    chat.posting = Promise.allSettled([chat.posting, posted]).then(() => void chat.openRequests--);
     const answer = unlessAborted(posted, abortSignal).then(({ stream, turn }) =>
       this.#answerStream(chat, stream, turn),
     );
@@ -214,7 +236,7 @@ export class FreshetChatTransport<
     if (!page) throw new Error("Call transport.attach(chat) before the chat resumes.");
     // Two readers of an answer would overwrite each other's copies, and both would post its continuation.
     // So a resumption waits for the page's own requests, also for any that begins meanwhile.
-    chat.resumptions++;
+    chat.openRequests++;
     try {
       for (;;) {
         const { reading } = chat;
@@ -226,7 +248,7 @@ export class FreshetChatTransport<
         return chat.unread ? this.#answerStream(chat, stream, chat.unread, page).chunks : null;
       }
     } finally {
-      chat.resumptions--;
+      chat.openRequests--;
     }
   }
 
@@ -236,22 +258,30 @@ export class FreshetChatTransport<
   }
 
   /** Posts the messages. The turn counts only if the chat still ends where it did when the post was checked. */
-  async #post(options: Omit<SendOptions<Message>, "abortSignal">): Promise<TurnAddress> {
-    for (let posts = 0; posts < MAX_POSTS; posts++) {
+  async #post(
+    options: Omit<SendOptions<Message>, "abortSignal">,
+    sight: Sight,
+  ): Promise<TurnAddress> {
+    // A void turn overtakes other pages' posts in its turn, so pages that repeated at once would keep each other out.
+    const backoff = this.#client.cluster.backoff();
+    do {
       const last = options.messages.at(-1);
       const messages = last
-        ? [...options.messages.slice(0, -1), await this.#checked(options.chatId, last)]
+        ? [...options.messages.slice(0, -1), await this.#checked(options.chatId, last, sight)]
         : [];
       const response = await super.sendMessages({ ...options, messages, abortSignal: undefined });
       const address: TurnAddress = await new Response(response as ReadableStream).json();
       if (!address.isOvertaken) return address;
-    }
+    } while (await backoff.pause());
     throw new Error("The chat keeps changing, so nothing has been stored. Try again.");
   }
 
   /** `posted` as the chat may store it now. It throws if that would continue or drop what the page has not seen. */
-  async #checked(chatId: string, posted: PostedMessage<Message>): Promise<PostedMessage<Message>> {
-    const { seen, unfinished } = this.#stateOf(chatId);
+  async #checked(
+    chatId: string,
+    posted: PostedMessage<Message>,
+    { seen, unfinished }: Sight,
+  ): Promise<PostedMessage<Message>> {
     const history = new ChatHistory<Message>(this.#client, this.#streamOf(chatId));
     const checked = { ...posted };
     const continued = continuedBy(posted);
@@ -317,11 +347,14 @@ export class FreshetChatTransport<
     const [request] = requestsOf(posted);
     const take = (call: string) =>
       request !== undefined && !cancelled.signal.aborted && this.#ledger.take(request, call);
-    chat.seen.noteTurn(turn);
+    chat.seen.noteReading(turn, () => reader.shown(continued));
     const noteEnd = async () => {
       const shown = await reader.shown(continued);
       if (shown) chat.noteStored(shown);
       if (cancelled.signal.aborted) return;
+      chat.seen.noteTurn(turn, true);
+      // The chat decides what becomes of the failed posts that come along with a message.
+      chat.turnsRead.set(number, resuming || posted.follows ? "resumed" : "posted");
       if (chat.unread === turn) chat.unread = undefined;
       if (request !== undefined) this.#ledger.close(request);
     };
@@ -340,6 +373,7 @@ export class FreshetChatTransport<
     let chunks = answer();
     if (resuming) {
       if (continued) chat.noteStored(continued);
+      chat.noteResumption(resuming.messages, request !== undefined && this.#ledger.has(request));
       const callsShown = (id: string) => {
         chat.seen.noteMessages(resuming.messages);
         return chat.seen.callsOf(id);

@@ -30,6 +30,11 @@ export class CallLedger {
     }
   }
 
+  /** Whether this tab has made a request, and has yet to read its answer to the end. */
+  has(request: string): boolean {
+    return this.#inMemory.has(request) || !!inSession((it) => it.getItem(itemOf(request)));
+  }
+
   /** Whether the page may run `call`, of the answer to `request`. That is true at most once, among all pages. */
   async take(request: string, call: string): Promise<boolean> {
     const given = this.#inMemory.get(request);

@@ -78,6 +78,15 @@ export function isBehind(copy: UIMessage, stored: UIMessage): boolean {
   return texts(copy) < texts(stored) || !callsOf(stored).every(isKept);
 }
 
+/** Like `isBehind`, but a copy that ends within a text lacks the rest of that too. */
+export function lacksPartOf(copy: UIMessage, stored: UIMessage): boolean {
+  return isBehind(copy, stored) || lettersOf(copy) < lettersOf(stored);
+}
+
+export function lettersOf({ parts }: UIMessage): number {
+  return parts.reduce((sum, part) => sum + (part.type === "text" ? part.text.length : 0), 0);
+}
+
 /** The approvals on which a route runs tools, when it continues `answer`. */
 export function pendingApprovals(answer: UIMessage | undefined): string[] {
   return callsOf(answer).flatMap(({ state, approval }) =>

@@ -1,14 +1,16 @@
 // Keeps a page up to date with what other devices do in its chat.
 //
-// The chat's records only tell the follower that the page is behind. It then waits until the page is idle, loads the
-// messages again, and has the SDK resume the last answer. So a followed page shows just what a reload would.
+// The follower knows the position in the chat up to which its page shows every record. It moves that past a record
+// only if the page has posted the record, or has read the record's answer to its end. At any other record it waits until
+// the page is idle, loads the messages again, and has the SDK resume the last answer. So a followed page shows just
+// what a reload would.
 
 import type { AbstractChat, UIMessage } from "ai";
 
 import { callsOf, withCallsOf } from "./chat-calls.js";
 import type { PageChat } from "./chat-delivery.js";
-import { ChatHistory } from "./chat-history.js";
-import { isChatRecord } from "./chat-records.js";
+import { ChatHistory, type ChatPosition } from "./chat-history.js";
+import { isChatRecord, isOvertaken } from "./chat-records.js";
 import type { ChatState } from "./chat-state.js";
 import type { Freshet } from "./client.js";
 import { hasCode, isTransient } from "./error.js";
@@ -27,6 +29,8 @@ export class ChatFollower<Message extends UIMessage> {
   readonly #state: ChatState<Message>;
   readonly #page: FollowedChat<Message>;
   readonly #signal: AbortSignal;
+  /** The page shows every record before this. It is unknown for messages that the transport has not loaded. */
+  #shownTo: ChatPosition | undefined;
 
   constructor(
     client: Freshet,
@@ -40,6 +44,7 @@ export class ChatFollower<Message extends UIMessage> {
     this.#state = state;
     this.#page = page;
     this.#signal = signal;
+    this.#shownTo = state.positionOf(page.messages);
   }
 
   /** Ends when the chat is closed. It outlasts any outage, and waits for a chat that has no stream yet. */
@@ -49,39 +54,47 @@ export class ChatFollower<Message extends UIMessage> {
         return await this.#follow();
       } catch (error) {
         if (!isTransient(error) && !hasCode(error, "not_found", "trimmed", "lost")) throw error;
+        const isYetToBegin = hasCode(error, "not_found") && this.#shownTo?.next === 0;
+        if (!isTransient(error) && !isYetToBegin) {
+          // The chat may be a later one of its name, in which the numbers mean something else.
+          this.#shownTo = undefined;
+          this.#state.turnsRead.clear();
+        }
       }
       await sleep(CHAT_FOLLOW_RETRY_MS, this.#signal);
     }
   }
 
   async #follow(): Promise<void> {
-    const history = new ChatHistory<Message>(this.#client, this.#stream);
-    const newest = (await history.newestTurns()).at(-1);
-    // The records before this number are in what the page has loaded.
-    let loadedTo = 0;
-    if (newest && !this.#state.seen.hasTurn(newest)) loadedTo = await this.#reload();
-    const options = { from: history.next ?? 0, signal: this.#signal };
+    this.#shownTo ??= await this.#reload();
+    const options = { from: this.#shownTo.from, signal: this.#signal };
     for await (const record of this.#client.follow(this.#stream, options)) {
-      if (record.seq < loadedTo) continue;
+      if (record.seq < this.#shownTo.next) continue;
       await this.#untilIdle();
-      if (this.#isNews(record)) loadedTo = await this.#reload();
+      this.#shownTo = this.#shows(record)
+        ? { next: record.seq + 1, from: record.nextOffset }
+        : await this.#reload();
     }
   }
 
-  #isNews({ seq, value }: StreamRecord): boolean {
-    const { seen, unread, unfinished } = this.#state;
-    if (!isChatRecord(value)) return false;
-    if ("done" in value) return unread !== undefined || unfinished.size > 0;
-    if (!("message" in value)) return "piece" in value;
-    const posted = { requests: value.requests, ...value.message };
-    return !seen.hasTurn({ number: seq, tokens: value.tokens, posted });
+  /** Whether a page that shows all earlier records also shows this one. */
+  #shows({ seq, value }: StreamRecord): boolean {
+    const { turnsRead } = this.#state;
+    if (!isChatRecord(value)) return true;
+    if ("message" in value)
+      return turnsRead.get(seq) === "posted" || (!value.pieces && isOvertaken(value, seq));
+    if ("piece" in value) return turnsRead.get(value.turn) === "posted";
+    // An answer's chunks count only with its last record.
+    return "chunk" in value || turnsRead.has(value.turn);
   }
 
   /** A question that the page has failed to post would be lost in a reload, so the page stays as it is until then. */
   get #isBusy(): boolean {
     const { status } = this.#page;
-    const { resumptions, hasUnsentQuestion } = this.#state;
-    return status === "submitted" || status === "streaming" || resumptions > 0 || hasUnsentQuestion;
+    const { openRequests, hasUnsentQuestion } = this.#state;
+    return (
+      status === "submitted" || status === "streaming" || openRequests > 0 || hasUnsentQuestion
+    );
   }
 
   async #untilIdle(): Promise<void> {
@@ -89,26 +102,30 @@ export class ChatFollower<Message extends UIMessage> {
   }
 
   /** Replaces the page's messages, from its first on, and returns where the chat ended. */
-  async #reload(): Promise<number> {
+  async #reload(): Promise<ChatPosition> {
     const [state, page] = [this.#state, this.#page];
     for (;;) {
       await this.#untilIdle();
       const { reading } = state;
       const first = page.messages[0]?.id;
       const history = new ChatHistory<Message>(this.#client, this.#stream);
-      const { messages, turns, isWhole } = await loadFrom(history, first, page.messages.length);
+      // Other devices may have asked before a page that has found the chat empty.
+      const from = first === state.openingQuestion ? undefined : first;
+      const { messages, turns, isWhole } = await loadFrom(history, from, page.messages.length);
       this.#signal.throwIfAborted();
+      if (turns.length === 0) return history.end;
       if (this.#isBusy || state.reading !== reading || page.messages[0]?.id !== first) continue;
 
-      state.reset(turns.at(-1));
+      state.reset(history, messages, turns);
       state.noteLoaded(messages, turns);
+      state.reloaded = { history, messages };
       state.hasAllMessages ||= isWhole;
       // The page keeps the results and the decisions that it has yet to post.
       const shown = new Map(page.messages.map((it) => [it.id, it]));
       page.messages = messages.map((it) => withCallsOf(it, callsOf(shown.get(it.id))));
       // The SDK gives a failure of this to the page.
       if (state.unread) void page.resumeStream();
-      return history.next ?? 0;
+      return history.end;
     }
   }
 }

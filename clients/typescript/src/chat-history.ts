@@ -39,6 +39,12 @@ export interface Turn<Message> {
   answer?: Message;
 }
 
+/** A place between two of a chat's records: the later one's number, and where a read of that record begins. */
+export interface ChatPosition {
+  next: number;
+  from: Position;
+}
+
 /** The records that are read beyond one for each message, to learn whether there are older messages. */
 const SPARE_RECORDS = 4;
 /** How many of a chat's last records are read at first, in search of the turns that are being answered. */
@@ -55,6 +61,8 @@ export class ChatHistory<Message extends UIMessage> {
   #start: Position | undefined;
   /** The number of the chat's next record when it was first read, unless it had no records. */
   #next: number | undefined;
+  /** The offset at which the chat then ended, which a later chat of the same name refuses. */
+  #endOffset: string | undefined;
   #isWhole = false;
   /** By turn, so that each answer is assembled once. */
   readonly #answers = new Map<number, Promise<Message | undefined>>();
@@ -83,6 +91,12 @@ export class ChatHistory<Message extends UIMessage> {
   /** Where the chat ended when it was first read, if it had records. A verdict on the chat holds only up to there. */
   get next(): number | undefined {
     return this.#next;
+  }
+
+  /** The position behind all that has been read. */
+  get end(): ChatPosition {
+    const next = this.#next ?? 0;
+    return { next, from: this.#endOffset ?? next };
   }
 
   /** The turns whose messages have been read, with their answers if `messagesBefore` has assembled them. */
@@ -194,6 +208,7 @@ export class ChatHistory<Message extends UIMessage> {
         if (!hasCode(error, this.#start === undefined ? "not_found" : "trimmed")) throw error;
       }
       const records = page?.records ?? [];
+      if (this.#next === undefined) this.#endOffset ??= page?.nextOffset;
       if (records.length > 0) this.#next ??= records.at(-1)!.seq + 1;
       records.forEach(({ value }) => withoutBigInts(value));
       this.#pages.push(records);

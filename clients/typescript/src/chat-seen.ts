@@ -2,20 +2,37 @@
 
 import type { UIMessage } from "ai";
 
-import { type Call, callsOf, isBehind, withCallsOf } from "./chat-calls.js";
+import { type Call, callsOf, lacksPartOf, lettersOf, withCallsOf } from "./chat-calls.js";
 import { isSameMessage, type PostedMessage, requestsOf } from "./chat-records.js";
 
 type TurnName = { number: number; tokens: string | undefined };
 type SeenTurn = TurnName & { posted: PostedMessage<UIMessage>; answer?: UIMessage };
 
+/** Gives an answer as far as a page has been given its chunks by the time of the call. */
+type Reading = () => Promise<UIMessage | undefined>;
+
 export class SeenHistory {
   /** By message ID: each version of a user's message, and the furthest copy of an answer. */
-  readonly #questions = new Map<string, UIMessage[]>();
-  readonly #answers = new Map<string, UIMessage>();
-  /** The turns that the page has loaded or followed. Their answers count as seen to their ends. */
-  readonly #turns = new Set<string | number>();
-  /** The page's own requests. Their turns count as seen even if the responses were lost. */
-  readonly #requests = new Set<string>();
+  #questions = new Map<string, UIMessage[]>();
+  #answers = new Map<string, UIMessage>();
+  /** The turns that the page has loaded or followed, and whether it has had each to its answer's end. */
+  #turns = new Map<string | number, boolean>();
+  /** The page's own requests. A page may drop what it has asked for, even if it has left the answer or lost the response. */
+  #requests = new Set<string>();
+  /** The answers that the page has begun to read, and has not read to their ends, by turn. */
+  readonly #readings = new Map<string | number, Reading>();
+
+  /** What the page has seen at the moment of this call. Nothing that the page is shown later gets into the result. */
+  async snapshot(): Promise<SeenHistory> {
+    const copy = new SeenHistory();
+    copy.#questions = new Map(this.#questions);
+    copy.#answers = new Map(this.#answers);
+    copy.#turns = new Map(this.#turns);
+    copy.#requests = new Set(this.#requests);
+    const partial = await Promise.all(Array.from(this.#readings.values(), (shown) => shown()));
+    copy.noteMessages(partial.flatMap((it) => it ?? []));
+    return copy;
+  }
 
   noteMessages(messages: readonly UIMessage[]): void {
     for (const message of messages) {
@@ -31,8 +48,14 @@ export class SeenHistory {
     }
   }
 
-  noteTurn({ number, tokens }: TurnName): void {
-    this.#turns.add(tokens ?? number);
+  noteTurn(turn: TurnName, isWhole: boolean): void {
+    this.#turns.set(nameOf(turn), isWhole || this.#turns.get(nameOf(turn)) === true);
+    if (isWhole) this.#readings.delete(nameOf(turn));
+  }
+
+  noteReading(turn: TurnName, shown: Reading): void {
+    this.noteTurn(turn, false);
+    this.#readings.set(nameOf(turn), shown);
   }
 
   noteRequest(request: string): void {
@@ -44,17 +67,21 @@ export class SeenHistory {
     return callsOf(this.#answers.get(id));
   }
 
-  hasTurn({ number, tokens, posted }: SeenTurn): boolean {
-    return (
-      this.#turns.has(tokens ?? number) || requestsOf(posted).some((it) => this.#requests.has(it))
-    );
+  /** Whether the page knows of a turn, whatever it has seen of the answer. */
+  hasTurn(turn: SeenTurn): boolean {
+    return this.#turns.has(nameOf(turn)) || this.#isOwn(turn);
+  }
+
+  #isOwn({ posted }: SeenTurn): boolean {
+    return requestsOf(posted).some((it) => this.#requests.has(it));
   }
 
   /** Whether the page has seen all that is in `stored`, a message that `turns` have made. */
   hasMessage(stored: UIMessage, turns: readonly SeenTurn[]): boolean {
+    const hasAnswer = (turn: SeenTurn) => this.#turns.get(nameOf(turn)) || this.#isOwn(turn);
     const inTurns = turns
       .filter((turn) => this.hasTurn(turn))
-      .flatMap(({ posted, answer }) => (answer ? [posted, answer] : [posted]))
+      .flatMap((it) => (it.answer && hasAnswer(it) ? [it.posted, it.answer] : [it.posted]))
       .filter(({ id }) => id === stored.id);
     if (stored.role !== "assistant") {
       const versions = [...(this.#questions.get(stored.id) ?? []), ...inTurns];
@@ -62,12 +89,17 @@ export class SeenHistory {
     }
     const shown = this.#answers.get(stored.id);
     const copies = [shown, ...inTurns.map((it) => furthest(it, shown))];
-    return copies.some((it) => it && !isBehind(it, stored));
+    return copies.some((it) => it && !lacksPartOf(it, stored));
   }
+}
+
+function nameOf({ number, tokens }: TurnName): string | number {
+  return tokens ?? number;
 }
 
 /** The longer of two copies of an answer, with each call as far as either has it. `one` wins a tie. */
 function furthest(one: UIMessage, other: UIMessage | undefined): UIMessage {
-  if (!other || one.parts.length >= other.parts.length) return withCallsOf(one, callsOf(other));
-  return withCallsOf(other, callsOf(one));
+  if (!other) return one;
+  const lead = one.parts.length - other.parts.length || lettersOf(one) - lettersOf(other);
+  return lead >= 0 ? withCallsOf(one, callsOf(other)) : withCallsOf(other, callsOf(one));
 }

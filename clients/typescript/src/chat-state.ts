@@ -9,13 +9,13 @@ import {
   type Call,
   callsAhead,
   callsOf,
-  isBehind,
+  lacksPartOf,
   withCallsEnded,
   withCallsOf,
   withOpenCallsHidden,
 } from "./chat-calls.js";
 import type { PageChat } from "./chat-delivery.js";
-import type { Turn } from "./chat-history.js";
+import type { ChatHistory, ChatPosition, Turn } from "./chat-history.js";
 import {
   continuedBy,
   isSameMessage,
@@ -47,8 +47,14 @@ export class ChatState<Message extends UIMessage> {
   stopping: Promise<unknown> | undefined;
   /** Settles once the last message has been posted, and the page no longer reads its answer. */
   reading: Promise<unknown> | undefined;
-  /** How many of the SDK's resumptions are still looking for their turn. */
-  resumptions = 0;
+  /** How many posts and resumptions have yet to find their turn. A post goes on after the SDK has given it up. */
+  openRequests = 0;
+  /** What a follower has last given the page in place of the messages that the page had loaded. */
+  reloaded: { history: ChatHistory<Message>; messages: Message[] } | undefined;
+  /** The turns whose answers the page has read to their ends since its last load. If it has `posted` one, it shows the message too. */
+  readonly turnsRead = new Map<number, "posted" | "resumed">();
+  /** The ID of a question that the page has asked while it showed no messages. */
+  openingQuestion: string | undefined;
   /** Whether a follower has given the page the chat from its start, so that the pages before its load are out of date. */
   hasAllMessages = false;
   /** The calls of the page's messages as the chat is known to have them, by message ID. */
@@ -56,15 +62,52 @@ export class ChatState<Message extends UIMessage> {
   /** The messages whose requests have not succeeded, oldest first. The chat may have them or not. */
   #unconfirmed: PostedMessage<Message>[] = [];
   #newestTurn: number | null = null;
+  /** While the page's latest answer is one that another tab has asked for: its `#additions` when it began to read that. */
+  #addedBeforeWatching: string[] | undefined;
+  /** Where the chat ended at its latest load, and the last message of that load. */
+  #loaded: { end: ChatPosition; last: Message | undefined } | undefined;
 
-  /** Begins again, for a page that has loaded the chat up to `newest`. */
-  reset(newest: Turn<Message> | undefined): void {
-    this.unread = newest?.isDone ? undefined : newest;
+  /** Begins again, for a page that has loaded the newest `messages`, which `turns` have made. */
+  reset(history: ChatHistory<Message>, messages: Message[], turns: Turn<Message>[]): void {
+    const newest = turns.at(-1);
+    this.#loaded = { end: history.end, last: messages.at(-1) };
+    this.turnsRead.clear();
+    this.openingQuestion = undefined;
+    this.#addedBeforeWatching = undefined;
+    // The SDK would put an answer that the page does not show behind the page's last message.
+    const continued = newest && continuedBy(newest.posted);
+    const isShown = !continued || messages.some(({ id }) => id === continued.id);
+    this.unread = isShown && !newest?.isDone ? newest : undefined;
     this.#newestTurn = newest?.number ?? -1;
     this.unfinished.clear();
     this.#storedCalls.clear();
     this.#unconfirmed = [];
     this.seen = new SeenHistory();
+  }
+
+  /** The position up to which a page with the messages `shown` has the chat, if these come from the latest load. */
+  positionOf(shown: Message[]): ChatPosition | undefined {
+    const last = this.#loaded?.last;
+    const hasLoad = !last || shown.some((it) => isSameMessage(last, it));
+    return hasLoad ? this.#loaded?.end : undefined;
+  }
+
+  /** Notes that a page with the messages `shown` resumes an answer, which may be `isOwn` to its tab. */
+  noteResumption(shown: Message[], isOwn: boolean): void {
+    this.#addedBeforeWatching = isOwn ? undefined : this.#additions(shown);
+  }
+
+  /** Whether the next step is this page's to post: its tab has asked for the answer, or it has since added a result or a decision. */
+  mayGoOnFrom(shown: Message[]): boolean {
+    const before = this.#addedBeforeWatching;
+    return !before || this.#additions(shown).some((it) => !before.includes(it));
+  }
+
+  /** Names the results and the decisions among `shown` that the chat is not known to have. */
+  #additions(shown: Message[]): string[] {
+    return shown.flatMap((message) =>
+      this.#advancedCalls(message).map((it) => `${message.id} ${it.toolCallId} ${it.state}`),
+    );
   }
 
   get hasUnsentQuestion(): boolean {
@@ -74,7 +117,7 @@ export class ChatState<Message extends UIMessage> {
   noteLoaded(messages: Message[], turns: Turn<Message>[]): void {
     for (const message of messages) this.noteStored(message);
     this.seen.noteMessages(messages);
-    for (const turn of turns) this.seen.noteTurn(turn);
+    for (const turn of turns) this.seen.noteTurn(turn, turn.isDone);
     const ids = new Set(messages.map(({ id }) => id));
     for (const { answer, isDone, tokens, posted } of turns) {
       if (answer && ids.has(answer.id) && !isDone && tokens) this.unfinished.set(answer.id, tokens);
@@ -106,12 +149,20 @@ export class ChatState<Message extends UIMessage> {
     const messages = options.messages.map((it) => this.#restore(withoutMarks(it)));
     if (messages.length === 0) return { messages, confirm() {} };
     this.seen.noteMessages(messages);
-    const earlier = messages.slice(0, -1);
-    const last: PostedMessage<Message> = { ...messages.at(-1)!, afterTurn: this.#newestTurn };
+    this.#addedBeforeWatching = undefined;
     const isRegeneration = trigger === "regenerate-message";
+    // A route acts only on the decisions in its last message. So a post that has some ends with their answer.
+    const decided = messages.findIndex(
+      (it) =>
+        it.id === messageId && callsOf(it).some(({ state }) => state === "approval-responded"),
+    );
+    const place = decided < 0 || isRegeneration ? messages.length - 1 : decided;
+    const others = messages.filter((_, at) => at !== place);
+    const last: PostedMessage<Message> = { ...messages[place]!, afterTurn: this.#newestTurn };
     if (isRegeneration || messageId !== undefined) last.repeats = true;
+    else if (messages.length === 1) this.openingQuestion = last.id;
     if (isRegeneration) last.regenerates = true;
-    const continues = earlier.find(({ id }) => id === messageId);
+    const continues = others.find(({ id }) => id === messageId);
     if (!isRegeneration && continues?.role === "assistant") last.continues = continues;
     if (last.repeats || continuedBy(last)) last.requests = [generateId()];
     if (last.repeats && !continuedBy(last)) last.drops = this.#droppedBehind(last, messages);
@@ -121,11 +172,11 @@ export class ChatState<Message extends UIMessage> {
     const continuesLast = continuedBy(last)?.id === last.id;
     if (!continuesLast) last.parts = withOpenCallsHidden(last).parts;
 
-    const amends = (continuesLast ? earlier : messages)
+    const amends = (continuesLast ? others : messages)
       .map((it) => ({ id: it.id, parts: this.#advancedCalls(it) }))
       .filter(({ parts }) => parts.length > 0);
     if (amends.length > 0) last.amends = amends;
-    const rescues = earlier.flatMap((answer) => {
+    const rescues = others.flatMap((answer) => {
       const tokens = this.unfinished.get(answer.id);
       return tokens ? { tokens, answer } : [];
     });
@@ -146,8 +197,7 @@ export class ChatState<Message extends UIMessage> {
       for (const message of messages) this.noteStored(message);
       for (const { answer } of rescues) this.unfinished.delete(answer.id);
     };
-    const prompt = earlier.map((it) => (it === last.continues ? it : withCallsEnded(it)));
-    return { messages: [...prompt, last], confirm };
+    return { messages: [...others.slice(0, place).map(withCallsEnded), last], confirm };
   }
 
   /** Puts back the decisions, which the page lacks if it has stopped in the middle of a resumption. */
@@ -194,7 +244,5 @@ function addsTo<Message extends UIMessage>(
   const copy = shown.find(({ id }) => id === (continued ?? answer)?.id);
   const fits = copy !== undefined || (!continued && isSameMessage(posted, shown.at(-1)));
   if (!fits || !isDone) return fits;
-  const letters = ({ parts }: Message) =>
-    parts.reduce((sum, part) => sum + (part.type === "text" ? part.text.length : 0), 0);
-  return !!answer && (!copy || isBehind(copy, answer) || letters(copy) < letters(answer));
+  return !!answer && (!copy || lacksPartOf(copy, answer));
 }

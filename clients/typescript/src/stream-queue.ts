@@ -227,6 +227,12 @@ export class StreamQueue {
     } else if (oldest && this.#mayHalve(oldest)) {
       this.#appendBytes = oldest.records.reduce((sum, { bytes }) => sum + bytes, 0) / 2;
       this.#beginEpoch();
+    } else if (
+      oldest &&
+      this.#isRefusedForSize(oldest) &&
+      oldest.records[0]!.sequence?.standsAlone
+    ) {
+      this.#failSequence(oldest.records[0]!.sequence, oldest.state as FreshetError);
     } else if (oldest?.state instanceof FreshetError) {
       this.#context.openings?.forget(this.stream);
       if (this.#isRefusedForSequence(oldest)) this.#dropSequences(oldest.lastDeletion);
@@ -263,10 +269,23 @@ export class StreamQueue {
     );
   }
 
-  /** Whether the oldest append is certainly not stored, and its records may pass in smaller ones, of a new epoch. */
-  #mayHalve({ state, records, inDoubt }: Append): boolean {
+  /** Whether the oldest append is certainly not stored, and smaller ones may pass, in a new epoch. */
+  #isRefusedForSize({ state, inDoubt }: Append): boolean {
     const isCertain = this.#context.openings !== undefined && !inDoubt;
-    return isCertain && state instanceof TooLarge && records.length > 1 && !this.claim;
+    return isCertain && state instanceof TooLarge && !this.claim;
+  }
+
+  #mayHalve(oldest: Append): boolean {
+    return this.#isRefusedForSize(oldest) && oldest.records.length > 1;
+  }
+
+  /** Fails the records of a sequence that stands alone, and sends the other records again. */
+  #failSequence(failed: RecordSequence, error: FreshetError): void {
+    this.#beginEpoch();
+    for (const record of this.#drain()) {
+      if (record.sequence === failed) record.settle(error);
+      else this.push(record);
+    }
   }
 
   /** Whether the oldest append is certainly not stored, and only a sequence's earlier look-up may be to blame. */

@@ -659,6 +659,29 @@ test("a message of any size is stored by nodes that take only the smallest recor
   await assertAgree(app, [chat], [edit, "ok"]);
 });
 
+test("a message that is too large for a record fails no other turn", async (t) => {
+  const { client, stream } = new App(
+    await startCluster(t, ["--nodes=1"], ["--max-record-size=4KiB"]),
+  );
+  // A route appends each turn's records in this way.
+  const store = (value) =>
+    client.producer({ create: true }).append(stream, value, { sequence: { standsAlone: true } });
+  const stored = ["x".repeat(10_000), "small"].map((it) => store(it).catch(({ code }) => code));
+  assert.deepEqual(await Promise.all(stored), ["invalid", 0]);
+});
+
+test("an approval in an earlier answer runs its tool once", async (t) => {
+  const app = new App(await startCluster(t, ["--nodes=1"]));
+  app.script.push([call("pay")], words("later"), words("paid"));
+  const chat = await app.open();
+  for (const text of ["one", "two"]) await chat.sendMessage({ text });
+  await decide(chat, "pay", true);
+  await chat.sendMessage();
+  assert.deepEqual([chat.error, app.payments], [undefined, ["pay"]]);
+  for (const messages of [chat.messages, await app.history(), await app.historyInPages()])
+    assert.deepEqual(gist(messages), ["one", "[pay output-available]paid", "two", "later"]);
+});
+
 test("the lowest AI SDK that the package allows is the one that is tested", () => {
   const { peerDependencies, devDependencies } = JSON.parse(
     readFileSync(new URL("../package.json", import.meta.url)),

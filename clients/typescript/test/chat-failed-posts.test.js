@@ -164,6 +164,50 @@ const CASES = {
     await assertHistory(app, "A ok");
   },
 
+  async "an edit drops no word of a running answer that its page has not shown"(app) {
+    let said = 1;
+    async function* slowly() {
+      const [start, first, second, end] = words("a", "b");
+      yield* [start, first];
+      await until(() => said > 1);
+      yield second;
+      await until(() => said > 2);
+      yield end;
+    }
+    app.script.push(slowly());
+    const asker = await app.open();
+    const asked = ask(asker, "typo");
+    await until(() => asker.texts[1] === "a");
+    const [loaded, left] = [await app.open(), await app.open()];
+    void left.resumeStream();
+    await until(() => left.texts[1] === "a");
+    await left.stop();
+    said++;
+    await until(() => asker.texts[1] === "ab");
+    for (const page of [loaded, left]) {
+      await page.sendMessage({ text: "A", messageId: page.messages[0].id });
+      assert.match(`${page.error}`, /Load the chat again/);
+    }
+    said++;
+    await asked;
+    await assertHistory(app, "typo ab");
+  },
+
+  async "a question behind a failed edit is posted until nothing overtakes it"(app) {
+    let rivals = 0;
+    const fetch = async (url, init) => {
+      if (JSON.parse(init.body).fault) return new Response("down", { status: 504 });
+      if (rivals-- > 0) await app.client.append(app.stream, ["another program's"]);
+      return app.route(url, init);
+    };
+    const chat = await app.open({ fetch });
+    await ask(chat, "typo");
+    await chat.sendMessage({ text: "A", messageId: chat.messages[0].id }, UNSENT);
+    rivals = 9;
+    await ask(chat, "B");
+    await assertHistory(app, "A B ok");
+  },
+
   async "what an edit has dropped stays away once the question's first version is gone"(app) {
     const chat = await app.open();
     await ask(chat, "typo", "dropped");

@@ -3,10 +3,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import {
+  lastAssistantMessageIsCompleteWithApprovalResponses,
+  lastAssistantMessageIsCompleteWithToolCalls,
+} from "ai";
 import { FreshetChatTransport } from "freshet-client/ai";
 
 import { startCluster, until } from "../../../testing/clients/rig.js";
-import { App, call, Chat, gist, words } from "./chat-rig.js";
+import { App, call, Chat, decide, gist, Link, words } from "./chat-rig.js";
 
 test("a page that follows its chat", { timeout: 120_000, concurrency: true }, async (t) => {
   const cluster = await startCluster(t, ["--nodes=1"]);
@@ -15,8 +19,13 @@ test("a page that follows its chat", { timeout: 120_000, concurrency: true }, as
   const it = (name, check) =>
     t.test(name, async (t) => {
       const app = new App(cluster);
-      async function openPhone({ size = 20, fetch = app.route, ...options } = {}) {
-        const transport = new FreshetChatTransport({ client: app.connect(), fetch });
+      async function openPhone({
+        size = 20,
+        fetch = app.route,
+        client = app.connect(),
+        ...options
+      } = {}) {
+        const transport = new FreshetChatTransport({ client, fetch });
         const page = await transport.loadPage(app.id, { size });
         const chat = new Chat({ id: app.id, transport, messages: page.messages, ...options });
         t.after(transport.follow(chat, { onError: assert.ifError }));
@@ -114,5 +123,125 @@ test("a page that follows its chat", { timeout: 120_000, concurrency: true }, as
       await phone.sendMessage({ text: "sent" });
       await shows(phone, "first", "ok", "other", "ok", "unsent", "sent", "ok");
     }),
+
+    it("shows a question that has come before its own first one", async (rig) => {
+      const phone = await rig.openPhone();
+      const [route, first] = [rig.app.route, gate()];
+      phone.transport.fetch = (...request) => first.then(() => route(...request));
+      const sent = phone.sendMessage({ text: "two" });
+      await rig.laptop.sendMessage({ text: "one" });
+      first.open();
+      await sent;
+      await shows(phone, "one", "ok", "two", "ok");
+    }),
+
+    it("shows an answer that begins only after a later turn", async ({
+      app,
+      laptop,
+      openPhone,
+    }) => {
+      const searched = gate();
+      app.script.push(held(searched));
+      const { toChunks } = app;
+      app.toChunks = (result) => searched.then(() => toChunks(result));
+      const asked = laptop.sendMessage({ text: "slow" });
+      await until(() => app.prompts.length === 1);
+      app.toChunks = toChunks;
+      await (await app.open()).sendMessage({ text: "quick" });
+      const phone = await openPhone();
+      await shows(phone, "slow", "quick", "ok");
+      searched.open();
+      await asked;
+      await shows(phone, "slow", "held", "quick", "ok");
+    }),
+
+    it("shows what it has missed offline, though it has asked since", async (rig) => {
+      await rig.laptop.sendMessage({ text: "first" });
+      const link = new Link();
+      const client = rig.app.connect({ fetch: link.fetch, patienceMs: 0 });
+      const phone = await rig.openPhone({ client });
+      link.cut();
+      await rig.laptop.sendMessage({ text: "meanwhile" });
+      await until(() => link.refusals > 0);
+      link.mend();
+      await phone.sendMessage({ text: "back" });
+      await shows(phone, "first", "ok", "meanwhile", "ok", "back", "ok");
+    }),
+
+    it("pages back to an answer as that is now", async ({ app, laptop, openPhone }) => {
+      app.script.push([call("pay")]);
+      for (const text of ["one", "two"]) await laptop.sendMessage({ text });
+      const phone = await openPhone({ size: 2 });
+      const paid = gate();
+      app.script.push(held(paid));
+      await decide(laptop, "pay", true);
+      const continued = laptop.sendMessage();
+      await until(() => app.payments.length > 0);
+      const late = await openPhone({ size: 2 });
+      const resumed = late.resumeStream();
+      paid.open();
+      await Promise.all([continued, resumed]);
+      assert.deepEqual(gist(late.messages), ["two", "ok"]);
+      await laptop.sendMessage({ text: "three" });
+      await shows(phone, "two", "ok", "three", "ok");
+      assert.deepEqual(gist((await phone.older()).messages), ["one", "[pay output-available]held"]);
+    }),
+
+    it("drops nothing that has come after its click, though it has left the post", async (rig) => {
+      await rig.laptop.sendMessage({ text: "first" });
+      const [posted, started] = [gate(), gate()];
+      const fetch = (...request) => (posted.open(), started.then(() => rig.app.route(...request)));
+      const [phone, witness] = [await rig.openPhone({ fetch }), await rig.openPhone()];
+      void phone.regenerate();
+      await posted;
+      await phone.stop();
+      await rig.laptop.sendMessage({ text: "important" });
+      await shows(witness, "first", "ok", "important", "ok");
+      // Whatever the page is given now, its user has not seen that at the click.
+      await phone.transport.loadMessages(phone.id);
+      started.open();
+      await phone.resumeStream();
+      assert.deepEqual(gist(await rig.app.history()), ["first", "ok", "important", "ok"]);
+      await shows(phone, "first", "ok", "important", "ok");
+    }),
+
+    it("posts the next step of another device's answer only after its own user's decision", async (rig) => {
+      await rig.laptop.sendMessage({ text: "first" });
+      let posts = 0;
+      const phone = await rig.openPhone({
+        fetch: (...request) => (posts++, rig.app.route(...request)),
+        sendAutomaticallyWhen: (it) =>
+          lastAssistantMessageIsCompleteWithToolCalls(it) ||
+          lastAssistantMessageIsCompleteWithApprovalResponses(it),
+      });
+      rig.app.tools.weather = { execute: () => "rain" };
+      for (const [tool, state] of [
+        ["weather", "output-available"],
+        ["pay", "approval-requested"],
+      ]) {
+        const watched = gate();
+        rig.app.script.push(held(watched, call(tool)));
+        const asked = rig.laptop.sendMessage({ text: tool });
+        await until(() => phone.status !== "ready");
+        watched.open();
+        await asked;
+        await until(() => phone.status === "ready" && gist(phone.messages).at(-1).includes(state));
+        assert.equal(posts, 0);
+      }
+      await decide(phone, "pay", true);
+      await until(() => gist(phone.messages).at(-1) === "held[pay output-available]ok");
+    }),
   ]);
 });
+
+/** A promise that its `open` resolves. */
+function gate() {
+  let open;
+  return Object.assign(new Promise((resolve) => (open = resolve)), { open });
+}
+
+/** A model's answer, which it gives once `opened` has resolved. */
+async function* held(opened, ...calls) {
+  await opened;
+  yield* [...words("held"), ...calls];
+}

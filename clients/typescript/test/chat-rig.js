@@ -50,6 +50,30 @@ export function decide(chat, toolCallId, approved, reason) {
   return chat.addToolApprovalResponse({ id, approved, reason });
 }
 
+/** A device's network, for a client's `fetch`. Cutting it breaks the open requests too. */
+export class Link {
+  #cut = new AbortController();
+  refusals = 0;
+
+  fetch = (url, init) => {
+    const signal = AbortSignal.any([init.signal, this.#cut.signal]);
+    if (this.isCut) this.refusals++;
+    return fetch(url, { ...init, signal });
+  };
+
+  get isCut() {
+    return this.#cut.signal.aborted;
+  }
+
+  cut() {
+    this.#cut.abort(new TypeError("offline"));
+  }
+
+  mend() {
+    if (this.isCut) this.#cut = new AbortController();
+  }
+}
+
 let chats = 0;
 
 /** An application with one chat. Its tool `pay` needs an approval, and `locate` is the page's. */

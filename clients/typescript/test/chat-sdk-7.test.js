@@ -11,8 +11,10 @@ register(`data:text/javascript,${encodeURIComponent(hook)}`);
 const { validateUIMessages } = await import("ai");
 const { App, call, callsIn, decide, gist, words } = await import("./chat-rig.js");
 const { searchDevices } = await import("./chat-devices.js");
+const { searchFollowers } = await import("./chat-followers.js");
 
 searchDevices(7);
+searchFollowers(7);
 
 test(
   "a page that resumes an answer shows its user's decisions",
