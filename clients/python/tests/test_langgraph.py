@@ -9,7 +9,6 @@ from unittest import IsolatedAsyncioTestCase, TestCase
 
 import rig
 from langgraph.channels import DeltaChannel
-from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
@@ -132,13 +131,25 @@ class Async(IsolatedAsyncioTestCase):
         # Going back to the stale run's checkpoint is a new run.
         self.assertEqual((await stale.ainvoke(None, own))["steps"][-3:], ["a", "stale", "c"])
 
-    async def test_a_run_that_found_no_thread_does_not_replace_a_rivals(self):
-        saver, thread = await self.saver(), new_thread()
-        self.assertIsNone(await saver.aget_tuple(thread))
-        await chain(step("a")).compile(await self.saver()).ainvoke({"steps": []}, thread)
-        await saver.aget_tuple(thread)
-        with self.assertRaises(StaleWorkerError):
-            await saver.aput(thread, empty_checkpoint(), {}, {})
+    async def test_an_update_does_not_replace_a_turn_that_it_has_not_seen(self):
+        """The rival's turn comes between the update's load and its write."""
+        rival = chain(step("a")).compile(await self.saver())
+
+        class Overtaken(FreshetSaver):
+            async def aput(self, *args):
+                await rival.ainvoke({"steps": []}, thread)
+                await self.aget_tuple(thread)
+                return await super().aput(*args)
+
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint))
+        graph, thread = chain(step("a")).compile(Overtaken(client)), new_thread()
+        # The first update finds no thread.
+        for turns, (values, node) in enumerate(
+            [({"steps": ["x"]}, "a")] * 2 + [(None, "__copy__")]
+        ):
+            with self.assertRaises(StaleWorkerError):
+                await graph.aupdate_state(thread, values, node)
+            self.assertEqual((await rival.aget_state(thread)).values["steps"], ["a"] * (turns + 1))
 
     async def test_a_step_waits_for_one_append(self):
         """Answers are given in rounds, each when the client has sent all that it can."""
