@@ -1,6 +1,6 @@
 # A checkpointer without claims
 
-**Status:** in use, in the Python client.
+**Status:** in use in part. Each append still has a counter and a condition, and a run's worker still beats. [The newest run claims its thread](the-newest-run-claims-its-thread.md) replaced the marks and the layout.
 
 A trial's simple saver for LangGraph took 1,364 ms for a turn of four nodes and a subgraph, since each of a step's two writes waited for the other. It also let a stale worker write.
 

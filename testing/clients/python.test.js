@@ -19,8 +19,9 @@ describe("Python", { concurrency: true }, () => {
     await promisify(execFile)("python3", args, { cwd, env: pythonEnvironment() });
   });
 
-  for (const file of ["test_agents.py", "test_client.py", "test_failover.py", "test_feed.py", "test_langgraph.py", "test_outcomes.py", "test_runtimes.py"]) {
-    test(file, { timeout: 180_000 }, async (t) => {
+  for (const file of ["test_agents.py", "test_client.py", "test_failover.py", "test_feed.py", "test_langgraph.py", "test_langgraph_histories.py", "test_langgraph_threads.py", "test_outcomes.py", "test_runtimes.py"]) {
+    // LangGraph needs much CPU, of which a crowded machine has little.
+    test(file, { timeout: /agents|langgraph/.test(file) ? 600_000 : 180_000 }, async (t) => {
       const cluster = await startCluster(t);
       // Stands in for the application's own server, which hands out tokens.
       const issuer = createServer(async (request, response) => {

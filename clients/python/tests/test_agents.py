@@ -9,17 +9,23 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from typing import TypedDict
 from unittest import IsolatedAsyncioTestCase
+from unittest.mock import patch
 
 import httpx
-from ag_ui.core import Event
+from ag_ui.core import Event, SubagentFinishedEvent, SubagentStartedEvent
+from langgraph.config import get_stream_writer
+from langgraph.graph import START, StateGraph
 from pydantic import TypeAdapter
-from rig import NODES, URL, mint
+from rig import NODES, URL, FaultyTransport, mint
 
-from freshet import AsyncFreshet, FreshetError
+from freshet import AsyncFreshet, Freshet, FreshetError
 from freshet.agui import follow_run, store_run
+from freshet.langgraph import FreshetSaver
 
 EXAMPLE = Path(__file__).parents[3] / "examples/agent"
+JUDGE = Path(__file__).parents[3] / "testing/clients/agui/judge.js"
 STARTED = {"type": "RUN_STARTED", "threadId": "t", "runId": "r"}
 FINISHED = STARTED | {"type": "RUN_FINISHED"}
 
@@ -103,8 +109,246 @@ class Runs(IsolatedAsyncioTestCase):
             {"type": "TOOL_CALL_END", "toolCallId": "c"},
             {"type": "STEP_FINISHED", "stepName": "s"},
         ]
-        events = [event for _, event in await read_run(client, "taken")]
-        self.assertEqual(events, [STARTED, *opened, *ended, FINISHED])
+        *events, result, last = [event for _, event in await read_run(client, "taken")]
+        self.assertEqual([*events, last], [STARTED, *opened, *ended, FINISHED])
+        self.assertEqual((result["type"], result["toolCallId"]), ("TOOL_CALL_RESULT", "c"))
+
+    async def test_a_reader_whose_tail_never_answers_gets_all_of_a_finished_run(self):
+        class DeadTails(httpx.AsyncHTTPTransport):
+            async def handle_async_request(self, request):
+                if request.url.path == "/v1/tail":
+                    await asyncio.Future()
+                return await super().handle_async_request(request)
+
+        await store_run(await self.client(), "behind", iterate([STARTED, FINISHED]))
+        reader = await self.enterAsyncContext(AsyncFreshet(URL, token=mint, transport=DeadTails()))
+        events = [event for _, event in await read_run(reader, "behind")]
+        self.assertEqual(events, [STARTED, FINISHED])
+
+    async def test_a_store_that_stalls_does_not_make_a_worker_lost(self):
+        """Reads stay prompt then, and only the answers to changes wait."""
+
+        class StalledChanges(httpx.AsyncHTTPTransport):
+            async def handle_async_request(self, request):
+                if b'"claim"' in request.content or b'"append"' in request.content:
+                    await is_well.wait()
+                return await super().handle_async_request(request)
+
+        is_well, client = asyncio.Event(), await self.client()
+        with self.assertRaises(ValueError):
+            await store_run(client, "stalled", iterate([STARTED]))
+        reader = AsyncFreshet(URL, token=mint, transport=StalledChanges())
+        reading = asyncio.create_task(read_run(await self.enterAsyncContext(reader), "stalled"))
+        await asyncio.wait([reading], timeout=9)
+        await store_run(client, "stalled", iterate([FINISHED]))
+        is_well.set()
+        self.assertEqual([event for _, event in await reading], [STARTED, FINISHED])
+
+    async def test_a_reader_that_may_not_write_learns_that_the_worker_is_lost(self):
+        with self.assertRaises(ValueError):
+            await store_run(await self.client(), "lost", iterate([STARTED]))
+        reader = await self.enterAsyncContext(AsyncFreshet(URL, token=mint(write=[])))
+        [(_, first), (_, last)] = await read_run(reader, "lost")
+        self.assertEqual((first, last.get("code")), (STARTED, "worker_lost"))
+
+
+def new_event(kind, **fields):
+    return {"type": kind, **fields}
+
+
+def step(*inside, **owner):
+    started, finished = (
+        new_event(f"STEP_{it}", stepName="model") for it in ("STARTED", "FINISHED")
+    )
+    return [started | owner, *inside, finished | owner]
+
+
+def message(name, kind="TEXT_MESSAGE", role="assistant", **owner):
+    return [
+        new_event(f"{kind}_START", messageId=name, role=role, **owner),
+        new_event(f"{kind}_CONTENT", messageId=name, delta="words", **owner),
+        new_event(f"{kind}_END", messageId=name, **owner),
+    ]
+
+
+def call(name, tool, **owner):
+    return [
+        new_event("TOOL_CALL_START", toolCallId=name, toolCallName=tool, **owner),
+        new_event("TOOL_CALL_ARGS", toolCallId=name, delta="{}", **owner),
+        new_event("TOOL_CALL_END", toolCallId=name, **owner),
+    ]
+
+
+def work_of(worker, subagent):
+    """A step that uses each thing that can be left open. It ends with two calls for the page to run."""
+    own = {"subagentRunId": subagent}
+    return step(
+        new_event("REASONING_START", messageId=f"span {worker}"),
+        *message(f"thought {worker}", "REASONING_MESSAGE", "reasoning"),
+        new_event("REASONING_END", messageId=f"span {worker}"),
+        SubagentStartedEvent(subagent_run_id=subagent, name="search"),
+        *step(*message(f"note {worker}", **own), *call(f"find {worker}", "find", **own), **own),
+        new_event(
+            "TOOL_CALL_RESULT", toolCallId=f"find {worker}", messageId=worker, content="", **own
+        ),
+        SubagentFinishedEvent(subagent_run_id=subagent),
+        *call(f"pay {worker}", "pay"),
+        new_event("TOOL_CALL_CHUNK", toolCallId=f"mail {worker}", toolCallName="mail", delta="{"),
+        new_event("TOOL_CALL_CHUNK", delta="}"),
+    )
+
+
+class Takeovers(IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        self.client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint))
+
+    async def judged(self, *runs):
+        """Each run is its workers' events. All workers but the last die when theirs are stored."""
+
+        async def text_of(number, workers):
+            stream = f"{self.id()}/{number}"
+            for events in workers[:-1]:
+                with self.assertRaises(ValueError):
+                    await store_run(self.client, stream, iterate([STARTED, *events]))
+            await store_run(self.client, stream, iterate([STARTED, *workers[-1], FINISHED]))
+            return "".join([it async for it in follow_run(self.client, stream)])
+
+        texts = json.dumps(await asyncio.gather(*(text_of(*it) for it in enumerate(runs))))
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        node = await asyncio.create_subprocess_exec("node", JUDGE, **pipes)
+        output, errors = await node.communicate(texts.encode())
+        self.assertEqual(node.returncode, 0, errors)
+        return json.loads(output.splitlines()[-1])
+
+    async def test_ag_uis_client_accepts_a_run_wherever_two_workers_have_died(self):
+        first, second, last = (work_of(it, f"agent {it}") for it in "abc")
+        cuts = range(len(first) + 1)
+        runs = [[first[:cut], second[: cut * 7 % len(cuts)], last] for cut in cuts]
+        for run, seen in zip(runs, await self.judged(*runs)):
+            finished = [
+                it.subagent_run_id
+                for events in run
+                for it in events
+                if isinstance(it, SubagentFinishedEvent)
+            ]
+            expected = {"error": None, "succeeded": finished, "pending": ["pay c", "mail c"]}
+            self.assertEqual(seen, expected, [*map(len, run)])
+
+    async def test_a_successor_may_begin_a_subagent_again_under_its_id(self):
+        first, last = (work_of(it, "agent") for it in "ab")
+        expected = {"error": None, "succeeded": ["agent"], "pending": ["pay b", "mail b"]}
+        for seen in await self.judged(*([first[:cut], last] for cut in range(len(first) + 1))):
+            self.assertEqual(seen, expected)
+
+    async def test_a_successor_may_go_on_behind_a_stored_step(self):
+        """The first worker's whole call stays for the page, and its subagent can still succeed."""
+        *started, finished = step(*call("pay", "pay"))
+        started.insert(0, SubagentStartedEvent(subagent_run_id="agent", name="search"))
+        rest = [finished, SubagentFinishedEvent(subagent_run_id="agent")]
+        expected = {"error": None, "succeeded": ["agent"], "pending": ["pay"]}
+        self.assertEqual(await self.judged([started, rest]), [expected])
+
+
+class Answer(TypedDict, total=False):
+    answer: str
+
+
+class RunsOfGraphs(IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        self.client, self.thread = await self.connect(), {"configurable": {"thread_id": self.id()}}
+
+    async def connect(self, **options):
+        return await self.enterAsyncContext(AsyncFreshet(URL, token=mint, **options))
+
+    def graph(self, node):
+        steps = StateGraph(Answer).add_node("model", node).add_edge(START, "model")
+        return steps.compile(FreshetSaver(self.client))
+
+    async def events(self, node, news):
+        yield STARTED
+        graph = self.graph(node)
+        async for it in graph.astream(news, self.thread, stream_mode="custom", durability="sync"):
+            yield it
+        yield FINISHED
+
+    async def test_a_step_is_not_stored_before_its_events(self):
+        network = FaultyTransport()
+
+        async def refuse_the_last_word(forward):
+            is_refused = b"last word" in network.requests[-1]
+            return httpx.Response(403) if is_refused else await forward()
+
+        async def model(_):
+            get_stream_writer()(new_event("CUSTOM", name="word", value="last word"))
+            return {"answer": "whole"}
+
+        network.plan = [refuse_the_last_word] * 1000
+        with self.assertRaises(FreshetError):
+            await store_run(await self.connect(transport=network), "words", self.events(model, {}))
+        state = await self.graph(model).aget_state(self.thread)
+        self.assertEqual((state.values, state.next), ({}, ("model",)))
+
+    async def test_a_graph_may_block_the_loop_that_stores_its_events(self):
+        saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint)))
+        inner = self.graph(lambda _: {"answer": "inner"}).builder.compile()
+
+        async def call_inner(state):
+            return inner.invoke(state)
+
+        async def events():
+            yield STARTED
+            await self.graph(call_inner).builder.compile(saver).ainvoke({}, self.thread)
+            state = inner.builder.compile(saver).invoke({"answer": ""}, self.thread)
+            yield FINISHED | {"result": state}
+
+        await store_run(self.client, "blocked", events())
+        *_, (_, last) = await read_run(self.client, "blocked")
+        self.assertEqual(last["result"], {"answer": "inner"})
+
+    async def test_a_fenced_worker_stops_its_graph_before_it_fails(self):
+        has_begun, has_stopped = asyncio.Event(), asyncio.Event()
+
+        async def talk(_):
+            try:
+                has_begun.set()
+                while True:
+                    get_stream_writer()(new_event("CUSTOM", name="word", value=None))
+                    await asyncio.sleep(0.01)
+            finally:
+                has_stopped.set()
+
+        events = self.events(talk, {})
+        first = asyncio.create_task(store_run(await self.connect(), "talk", events))
+        await has_begun.wait()
+        await store_run(self.client, "talk", self.events(lambda _: {"answer": "second"}, None))
+        with self.assertRaises(FreshetError):
+            await first
+        self.assertTrue(has_stopped.is_set())
+        self.assertIsNone(events.ag_frame)
+
+    async def test_a_fenced_worker_that_reaches_its_graph_late_takes_no_thread(self):
+        is_waiting, is_at_work, may_answer = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+        async def late():
+            is_waiting.set()
+            await is_at_work.wait()
+            await self.graph(lambda _: {"answer": "late"}).ainvoke({}, self.thread)
+
+        async def model(_):
+            is_at_work.set()
+            await may_answer.wait()
+            return {"answer": "successor"}
+
+        # The first worker does not learn from a beat that it is fenced.
+        with patch("freshet._timing.RUN_BEAT_INTERVAL", 3600):
+            first = asyncio.create_task(store_run(await self.connect(), "late", iterate([late])))
+            await is_waiting.wait()
+            second = asyncio.create_task(store_run(self.client, "late", self.events(model, {})))
+            await asyncio.gather(first, return_exceptions=True)
+            may_answer.set()
+            await second
+        state = await self.graph(model).aget_state(self.thread)
+        self.assertEqual(state.values, {"answer": "successor"})
 
 
 class TheExample(IsolatedAsyncioTestCase):

@@ -181,19 +181,61 @@ class LoopThread:
             callback(*args)
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
+        ended: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
+        cancel = self._hand_over(work, ended.put)
+        try:
+            task = ended.get()
+        except BaseException:
+            # After Ctrl-C, the work is still going on.
+            cancel()
+            raise
+        if task.cancelled():
+            raise concurrent.futures.CancelledError
+        return task.result()
+
+    async def run_from_loop(self, work: Coroutine[Any, Any, T]) -> T:
+        """Like `run`, for a caller on another event loop. No thread waits meanwhile."""
+        caller = asyncio.get_running_loop()
+        ended: asyncio.Future[asyncio.Task[T]] = caller.create_future()
+
+        def settle(task: asyncio.Task[T]) -> None:
+            if not ended.done():
+                ended.set_result(task)
+
+        def report(task: asyncio.Task[T]) -> None:
+            with suppress(RuntimeError):  # The caller's loop is closed.
+                caller.call_soon_threadsafe(settle, task)
+
+        cancel = self._hand_over(work, report)
+        try:
+            task = await ended
+        except asyncio.CancelledError:
+            cancel()
+            raise
+        if task.cancelled():
+            raise RuntimeError(_CLOSED)
+        return task.result()
+
+    def _hand_over(
+        self, work: Coroutine[Any, Any, T], on_end: Callable[[asyncio.Task[T]], None]
+    ) -> Callable[[], None]:
+        """Starts `work` on the loop, and gives a function that cancels it from any thread."""
         if self._process != current_process():
             work.close()
             raise RuntimeError("this reading began before fork(); begin another in this process")
         started: list[asyncio.Task[T]] = []
-        ended: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
 
         def start() -> None:
             started.append(self.loop.create_task(work))
-            started[0].add_done_callback(ended.put)
+            started[0].add_done_callback(on_end)
 
         def cancel() -> None:
             self._take_calls()
             started[0].cancel()
+
+        def cancel_soon() -> None:
+            with suppress(RuntimeError):
+                self.loop.call_soon_threadsafe(cancel)
 
         try:
             self.check_may_wait()
@@ -202,16 +244,7 @@ class LoopThread:
         except RuntimeError:
             work.close()
             raise
-        try:
-            task = ended.get()
-        except BaseException:
-            # After Ctrl-C, the work is still going on.
-            with suppress(RuntimeError):
-                self.loop.call_soon_threadsafe(cancel)
-            raise
-        if task.cancelled():
-            raise concurrent.futures.CancelledError
-        return task.result()
+        return cancel_soon
 
     def iterate(self, items: AsyncGenerator[T, None]) -> Generator[T, None, None]:
         """Yields the items. If they are dropped unfinished, the event loop closes their generator."""

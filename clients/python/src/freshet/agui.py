@@ -7,32 +7,24 @@ so that a reader can tell a slow model from a dead worker.
 import asyncio
 import json
 import time
-from collections.abc import AsyncGenerator, AsyncIterable, Iterable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterable, Mapping
 from contextlib import aclosing, suppress
 from typing import Any, Protocol, Unpack
 
 from . import _timing
-from ._client import AsyncClaim, AsyncFreshet
+from ._batch import Item, send_batch
+from ._client import AsyncFreshet
 from ._error import FreshetError
+from ._event_gate import CURRENT_GATE, EventGate
 from ._records import Record, StreamSettings
+from ._run_so_far import LAST_TYPES, WORKER_LOST, RunSoFar
 from ._tail import Start
 
 __all__ = ["WORKER_LOST", "follow_run", "store_run"]
 
-WORKER_LOST = "worker_lost"
-"""The `code` of the `RUN_ERROR` with which a reader is told that the run's worker has gone silent."""
-
 _BEAT = {"type": "CUSTOM", "name": "freshet.beat", "value": None}
-_LAST_TYPES = ("RUN_FINISHED", "RUN_ERROR")
-# For each event that opens something: the type of the event that ends it, and the field that names it.
-_ENDINGS = {
-    "TEXT_MESSAGE_START": ("TEXT_MESSAGE_END", "messageId"),
-    "TOOL_CALL_START": ("TOOL_CALL_END", "toolCallId"),
-    "REASONING_START": ("REASONING_END", "messageId"),
-    "REASONING_MESSAGE_START": ("REASONING_MESSAGE_END", "messageId"),
-    "STEP_STARTED": ("STEP_FINISHED", "stepName"),
-    "SUBAGENT_STARTED": ("SUBAGENT_FINISHED", "subagentRunId"),
-}
+# The headers of the beat with which a successor begins.
+_TAKEOVER = {"takeover": "true"}
 
 
 class _Model(Protocol):
@@ -49,62 +41,69 @@ async def store_run(
 
     An event is one of `ag_ui.core`, or its JSON as a dict. If an earlier worker has begun the run, this
     call goes on with it: that worker's call fails with `stale_producer`, and what it left open is ended.
-    `events` is iterated only after that, and not at all if the run has ended.
+    `events` is iterated only after that, and not at all if the run has ended. However its iteration
+    ends, it is closed. A `FreshetSaver` that `events` uses stores each step only after the step's events.
     """
     claim = await client.claim(stream, create=True, **settings)
-    before = [it.value async for it in client.read(stream, before=claim.info.next_offset)]
-    if any(event["type"] in _LAST_TYPES for event in before):
+    run = RunSoFar()
+    async for record in client.read(stream, before=claim.info.next_offset):
+        if record.headers == _TAKEOVER:
+            run.take_over()
+        elif record.value != _BEAT:
+            run.note(record.value)
+    if run.has_ended:
         return
-    has_started = any(event["type"] == "RUN_STARTED" for event in before)
-    for ending in _endings(before):
-        await claim.append(ending)
+    gate = EventGate(claim, _BEAT)
+    tasks = [asyncio.create_task(it) for it in (_store(events, run, gate), _keep_beating(gate))]
+    try:
+        waited: list[asyncio.Future[Any]] = [*tasks, gate.failure]
+        ended, _ = await asyncio.wait(waited, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        # Cancelling `events` in the midst of its work stops its graph, even while the model is silent.
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    # This also marks a failure as reported, so that closing the client does not raise it again.
+    with suppress(FreshetError):
+        await claim.flush()
+    if not gate.has_ended:
+        if gate.failure.done():
+            raise gate.failure.result()
+        ended.pop().result()
 
-    async def values() -> AsyncGenerator[Any, None]:
-        async for event in events:
+
+async def _store(
+    events: AsyncIterable[_Model | Mapping[str, Any]], run: RunSoFar, gate: EventGate
+) -> None:
+    CURRENT_GATE.set(gate)
+    iterator = aiter(events)
+    try:
+        if run.has_begun:
+            await gate.queue(_BEAT, _TAKEOVER)
+            for ending in run.take_over():
+                run.note(ending)
+                await gate.queue(ending)
+        async for event in iterator:
             value = (
                 event
                 if isinstance(event, Mapping)
                 else json.loads(event.model_dump_json(by_alias=True))
             )
-            if value["type"] != "RUN_STARTED" or not has_started:
-                yield value
-            if value["type"] in _LAST_TYPES:
-                return
+            for admitted in run.admit(value):
+                run.note(admitted)
+                await gate.queue(admitted)
+            if run.has_ended:
+                return await gate.finish()
         raise ValueError("end the run's events with RUN_FINISHED or RUN_ERROR")
-
-    storing = asyncio.create_task(claim.append_all(values()))
-    try:
-        await _beat_until(storing, claim)
-    except FreshetError:
-        # This marks the failure as reported, so that closing the client does not raise it again.
-        with suppress(FreshetError):
-            await claim.flush()
-        raise
     finally:
-        storing.cancel()
+        if close := getattr(iterator, "aclose", None):
+            await close()
 
 
-async def _beat_until(storing: asyncio.Task[None], claim: AsyncClaim) -> None:
-    """A beat that is refused ends the run at once, even while its model is silent."""
-    while not storing.done():
-        await (await claim.append(_BEAT))
-        await asyncio.wait([storing], timeout=_timing.RUN_BEAT_INTERVAL)
-    storing.result()
-
-
-def _endings(events: Iterable[Mapping[str, Any]]) -> list[dict[str, Any]]:
-    """The events that end what these have left open, the innermost first."""
-    endings: dict[tuple[str, str], dict[str, Any]] = {}
-    fields = {kind: name for kind, name in _ENDINGS.values()}
-    for event in events:
-        kind = event["type"].replace("SUBAGENT_ERROR", "SUBAGENT_FINISHED")
-        if kind in _ENDINGS:
-            kind, name = _ENDINGS[kind]
-            own = {it: event[it] for it in (name, "subagentRunId") if it in event}
-            endings[kind, event[name]] = {"type": kind, **own}
-        elif kind in fields:
-            endings.pop((kind, event[fields[kind]]), None)
-    return list(reversed(endings.values()))
+async def _keep_beating(gate: EventGate) -> None:
+    while True:
+        await gate.beat()
+        await asyncio.sleep(_timing.RUN_BEAT_INTERVAL)
 
 
 async def follow_run(
@@ -115,66 +114,105 @@ async def follow_run(
     If the worker is silent, or the run has not begun, for about 7 s, the last is a `RUN_ERROR` with the code
     `worker_lost`. That one is not stored, so another worker can go on with the run.
     """
-    start = Start(from_offset=last_event_id) if last_event_id else Start()
     if last_event_id and await _has_ended_before(client, stream, last_event_id):
         return
-    async with aclosing(_tail_once_created(client, stream, start)) as records:
-        while True:
-            arriving = asyncio.ensure_future(anext(records, None))
-            try:
-                has_arrived = await _arrives(arriving, client, stream)
-            finally:
-                if not arriving.done():
-                    arriving.cancel()
-                    await asyncio.wait([arriving])
-            if not has_arrived:
+    async with aclosing(_records(client, stream, last_event_id)) as records:
+        async for record in records:
+            if not record:
                 lost = {"type": "RUN_ERROR", "code": WORKER_LOST, "message": "the worker is silent"}
                 yield f"data: {json.dumps(lost)}\n\n"
-                return
-            if not (record := arriving.result()):
-                return
-            if record.value == _BEAT:
+            elif record.value == _BEAT:
                 yield ":\n\n"
-                continue
-            yield f"id: {record.next_offset}\ndata: {json.dumps(record.value)}\n\n"
-            if record.value["type"] in _LAST_TYPES:
-                return
+            else:
+                yield f"id: {record.next_offset}\ndata: {json.dumps(record.value)}\n\n"
+                if record.value["type"] in LAST_TYPES:
+                    return
 
 
 async def _has_ended_before(client: AsyncFreshet, stream: str, offset: str) -> bool:
     page = await client.page(stream, before=offset, limit=1, backwards=True)
-    return any(record.value["type"] in _LAST_TYPES for record in page.records)
+    return any(record.value["type"] in LAST_TYPES for record in page.records)
+
+
+async def _records(
+    client: AsyncFreshet, stream: str, position: str | None
+) -> AsyncGenerator[Record | None, None]:
+    """Yields the records after `position` as they come, and `None` at last if the worker is lost."""
+    while True:
+        async with aclosing(_tail_once_created(client, stream, position)) as tail:
+            while True:
+                arriving = asyncio.ensure_future(anext(tail, None))
+                asking = asyncio.ensure_future(_ask_in_silence(client, stream, position))
+                racing: list[asyncio.Future[Any]] = [arriving, asking]
+                try:
+                    done, _ = await asyncio.wait(racing, return_when=asyncio.FIRST_COMPLETED)
+                finally:
+                    for task in racing:
+                        task.cancel()
+                    await asyncio.gather(*racing, return_exceptions=True)
+                if arriving not in done:
+                    break
+                if not (record := arriving.result()):
+                    return
+                position = record.next_offset
+                yield record
+        if not (missed := asking.result()):
+            yield None
+            return
+        for record in missed:
+            position = record.next_offset
+            yield record
+
+
+def _start_at(position: str | None) -> Start:
+    return Start(from_offset=position) if position else Start()
 
 
 async def _tail_once_created(
-    client: AsyncFreshet, stream: str, start: Start
+    client: AsyncFreshet, stream: str, position: str | None
 ) -> AsyncGenerator[Record, None]:
-    while not start and await _end_of(client, stream) is None:
+    while not position and not await _exists(client, stream):
         await asyncio.sleep(_timing.RUN_CREATION_POLL)
-    async with aclosing(client.tail(stream, **start)) as records:
+    async with aclosing(client.tail(stream, **_start_at(position))) as records:
         async for record in records:
             yield record
 
 
-async def _arrives(arriving: asyncio.Future[Any], client: AsyncFreshet, stream: str) -> bool:
-    """Waits for a record. Silence may be the tail's fault, or a failover's.
-
-    So it shows a dead worker only if the stream's owner names the same end twice in a row, and promptly.
-    """
-    prompt_ends: list[int | None] = []
-    while not (await asyncio.wait([arriving], timeout=_timing.RUN_BEAT_INTERVAL + 1))[0]:
-        asked = time.monotonic()
-        end = await _end_of(client, stream)
-        prompt_ends = [*prompt_ends[-1:], end] if time.monotonic() - asked < 1 else []
-        if prompt_ends == [end, end]:
-            return arriving.done()
-    return True
-
-
-async def _end_of(client: AsyncFreshet, stream: str) -> int | None:
+async def _exists(client: AsyncFreshet, stream: str) -> bool:
     try:
-        return (await client.info(stream)).next
+        await client.info(stream)
     except FreshetError as error:
         if error.code != "not_found":
             raise
-        return None
+        return False
+    return True
+
+
+async def _ask_in_silence(client: AsyncFreshet, stream: str, position: str | None) -> list[Record]:
+    """Gives the records that a silent tail has missed, or none if the worker is lost.
+
+    Silence may be the tail's fault, a failover's or the store's. So the worker is lost only if the
+    stream's owner says promptly, and twice in a row, that it has nothing after the reader's position.
+    """
+    prompt_answers = 0
+    while prompt_answers < 2:
+        await asyncio.sleep(_timing.RUN_BEAT_INTERVAL + 1)
+        asked = time.monotonic()
+        await _wait_for_accepted_records(client, stream)
+        try:
+            if missed := (await client.page(stream, **_start_at(position))).records:
+                return missed
+        except FreshetError as error:
+            if error.code != "not_found" or position:
+                raise
+        prompt_answers = prompt_answers + 1 if time.monotonic() - asked < 1 else 0
+    return []
+
+
+async def _wait_for_accepted_records(client: AsyncFreshet, stream: str) -> None:
+    """A read shows only what is durable, but a refusal of a change waits for what the owner has accepted.
+
+    This claim is always refused, since no claim has the epoch 1. It is no error if the token may not claim.
+    """
+    claim = Item(stream, "none", json.dumps({"claim": {"stream": stream, "if_epoch": 1}}))
+    await send_batch(client._cluster, [claim], client._cluster.router.owner_of(stream))

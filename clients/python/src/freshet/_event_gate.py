@@ -1,0 +1,105 @@
+"""Ties a graph to the `store_run` that takes its events.
+
+A successor goes on behind the last step that the thread has stored, so readers must have all of that
+step's events by then. `store_run` therefore puts a gate into the context in which it iterates its
+events, and the checkpointer stores nothing until the gate lets it.
+"""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from contextvars import ContextVar
+from typing import Any, TypeVar
+
+from ._client import AsyncClaim
+from ._records import Headers
+
+T = TypeVar("T")
+
+# A node's events pass some queues and tasks of LangGraph's, each within a few turns of the event loop.
+_QUIET_TURNS = 32
+# Another branch may give events without a pause.
+_MOST_TURNS = 4096
+
+
+async def on_loop(loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, T]) -> T:
+    """Awaits work that belongs to `loop`, from any loop."""
+    if loop is asyncio.get_running_loop():
+        return await work
+    return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, loop))
+
+
+class EventGate:
+    """Stores a run's events under its claim, and knows how far they are durable."""
+
+    def __init__(self, claim: AsyncClaim, beat: object) -> None:
+        self._claim = claim
+        self._beat = beat
+        self._loop = asyncio.get_running_loop()
+        self._taken = 0
+        # It is clear while an event waits for room in the client's buffer.
+        self._queued = asyncio.Event()
+        self._queued.set()
+        self._last: asyncio.Future[int] | None = None
+        self.failure: asyncio.Future[BaseException] = self._loop.create_future()
+        """Gives the error of the first event or beat that has failed."""
+        self.has_ended = False
+        """Whether the run's last event is stored. A graph that outlives the run is then on its own."""
+
+    async def queue(self, event: object, headers: Headers | None = None) -> None:
+        self._taken += 1
+        self._queued.clear()
+        try:
+            self._last = await self._append(event, headers)
+        finally:
+            self._queued.set()
+
+    async def finish(self) -> None:
+        """Waits for the run's last event, which has been queued."""
+        if self._last:
+            await asyncio.shield(self._last)
+        self.has_ended = True
+
+    async def beat(self) -> None:
+        await asyncio.shield(await self._append(self._beat))
+
+    async def _append(self, value: object, headers: Headers | None = None) -> asyncio.Future[int]:
+        receipt = await self._claim.append(value, headers=headers)
+        receipt.add_done_callback(self._note_outcome)
+        return receipt
+
+    def _note_outcome(self, receipt: asyncio.Future[int]) -> None:
+        if (error := receipt.exception()) and not self.failure.done():
+            self.failure.set_result(error)
+
+    def is_on_callers_loop(self) -> bool:
+        return asyncio._get_running_loop() is self._loop
+
+    async def wait_for_events(self) -> None:
+        """Returns once the events so far are durable, and raises if they never will be."""
+        await self._unless_ended(self._wait_for_events)
+
+    async def confirm(self) -> None:
+        """Raises unless the worker has held the run at some time after this call began."""
+        await self._unless_ended(self.beat)
+
+    async def _unless_ended(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        if self.has_ended:
+            return
+        if self.failure.done():
+            raise self.failure.result()
+        await on_loop(self._loop, work())
+
+    async def _wait_for_events(self) -> None:
+        """A task's writes can reach the checkpointer before its last events have left LangGraph."""
+        quiet, taken = 0, self._taken
+        for _ in range(_MOST_TURNS):
+            await asyncio.sleep(0)
+            await self._queued.wait()
+            quiet, taken = quiet + 1 if taken == self._taken else 0, self._taken
+            if quiet == _QUIET_TURNS:
+                break
+        if self._last:
+            await asyncio.shield(self._last)
+
+
+CURRENT_GATE: ContextVar[EventGate | None] = ContextVar("freshet_event_gate", default=None)

@@ -1,0 +1,1 @@
+"""How the checkpointer for LangGraph keeps a thread: in one stream, with one writer at a time."""

@@ -1,0 +1,117 @@
+"""Claims a stream, and then stores nothing once another has claimed it, written to it or deleted it."""
+
+import asyncio
+import json
+from collections.abc import Awaitable, Callable
+from typing import Self
+
+from .._batch import Item, last_deletion_of, send_batch
+from .._client import AsyncFreshet
+from .._error import FreshetError
+from .._operations import AppendOptions, AtomicAppend, TakeOver, TakeStamp
+from .._records import StreamInfo, StreamSettings, encode_settings
+from .._stream_queue import ClaimedOpening
+
+CONTENT_TYPE = "application/octet-stream"
+_NAME_IS_CONTESTED = ("deleted_since", "exists")
+
+
+class _StampedAppend(AtomicAppend):
+    """An append whose stamp and last deletion are its claim's."""
+
+    def __init__(
+        self, stream: str, value: bytes, seq: int, claim: ClaimedOpening, counter: int
+    ) -> None:
+        super().__init__(stream, [value], AppendOptions(content_type=CONTENT_TYPE, if_next=seq))
+        self.looks_up = None
+        self._stamp = json.dumps({"id": claim.id, "epoch": claim.epoch, "seq": counter})
+        self._last_deletion = claim.last_deletion
+
+    def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
+        return super().item(self._last_deletion, lambda _: self._stamp)
+
+
+class GuardedLog:
+    """No append waits for the one before. Each has the claim's counter, and a condition on the end.
+
+    So the owner puts them in order, and takes none behind one that it has refused. The condition is for
+    writers without a claim, and lets the holder know each record's number beforehand.
+    """
+
+    def __init__(self, client: AsyncFreshet, info: StreamInfo, claim: ClaimedOpening) -> None:
+        self.claimed_at = info.next_offset
+        self._client = client
+        self._stream = info.name
+        self._claim = claim
+        self._first = self._end = self._stored_end = info.next
+        # The last append, unless that is stored. A task keeps its caller's context alive.
+        self._latest: asyncio.Task[None] | None = None
+
+    @classmethod
+    async def claim(
+        cls,
+        client: AsyncFreshet,
+        stream: str,
+        settings: StreamSettings,
+        check_right: Callable[[], Awaitable[None]],
+    ) -> Self:
+        """Creates the stream if need be, in the same commit as the claim.
+
+        `check_right` raises if the caller may no longer take the stream from another. It is called after
+        the other's claim has been seen, and only that claim is then replaced.
+        """
+        cluster, backoff = client._cluster, client._cluster.backoff()
+        last_deletion, epoch = await last_deletion_of(cluster, stream), 0
+        while True:
+            common = {"stream": stream, "last_deletion": last_deletion}
+            create = json.dumps({"create": common | encode_settings(settings)})
+            take = json.dumps({"claim": common | {"if_epoch": epoch}})
+            items = [Item(stream, "idempotent", it) for it in (create, take)]
+            await send_batch(cluster, items, cluster.router.owner_of(stream))
+            created, taken = (it.last for it in items)
+            if not isinstance(taken, FreshetError):
+                return cls(client, *TakeOver(stream).decode(taken, last_deletion))
+            if taken.code == "stale_producer":
+                epoch = taken.epoch or 0
+                await check_right()
+            elif taken.code not in ("not_found", "deleted_since"):
+                raise taken
+            elif isinstance(created, FreshetError) and created.code not in _NAME_IS_CONTESTED:
+                raise created
+            else:
+                last_deletion, epoch = await last_deletion_of(cluster, stream), 0
+            if not backoff.allows_correction():
+                raise FreshetError("unavailable", f"{stream} keeps being claimed or deleted")
+
+    def append(self, value: bytes) -> None:
+        """Gives the record its place at once, and stores it in the background."""
+        self._latest = asyncio.create_task(self._store(value, self._end, self._latest))
+        self._latest.add_done_callback(self._note_outcome)
+        self._end += 1
+
+    async def wait_until_stored(self, end: int | None = None) -> None:
+        """Waits for the records before `end`, or for all so far. Cancelling this stops none of them."""
+        if self._latest and self._stored_end < (self._end if end is None else end):
+            await asyncio.shield(self._latest)
+
+    def _note_outcome(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled() and not task.exception() and task is self._latest:
+            self._latest = None
+
+    async def _store(self, value: bytes, seq: int, earlier: asyncio.Task[None] | None) -> None:
+        if earlier and earlier.done():
+            earlier.result()
+        operation = _StampedAppend(self._stream, value, seq, self._claim, seq - self._first)
+        executor = self._client._executors.get()
+        try:
+            await executor.one(operation)
+        except FreshetError as error:
+            if not earlier:
+                raise
+            # It may have come before the earlier record.
+            await earlier
+            try:
+                await executor.one(operation)
+            except FreshetError as again:
+                raise (error if error.code == "unknown" else again) from None
+        self._stored_end = max(self._stored_end, seq + 1)

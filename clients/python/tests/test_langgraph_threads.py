@@ -1,0 +1,396 @@
+"""Who may write a LangGraph thread, what a load costs, and the threads that 0.4.0 has stored."""
+
+import asyncio
+import base64
+import gc
+import json
+import multiprocessing
+import threading
+import uuid
+import weakref
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypedDict
+from unittest import IsolatedAsyncioTestCase
+
+import httpx
+from graph_worker import Calls
+from langgraph.checkpoint.base import empty_checkpoint
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import START, StateGraph
+from langgraph.types import Send
+from rig import URL, mint
+from test_langgraph import State, chain, new_thread, step
+
+from freshet import AsyncFreshet, Freshet, FreshetError
+from freshet.langgraph import FreshetSaver, StaleWorkerError
+
+BYTES = {"content_type": "application/octet-stream"}
+
+
+def gist_of(value):
+    return sorted(value) if isinstance(value, set) else value.node
+
+
+def in_child(work, *args, **options):
+    child = multiprocessing.get_context("fork").Process(target=work, args=args, kwargs=options)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+
+
+class Pause:
+    """A node that waits until it is told to go on."""
+
+    def __init__(self, name):
+        self.name, self.is_reached, self.may_end = name, asyncio.Event(), asyncio.Event()
+
+    async def __call__(self, _):
+        self.is_reached.set()
+        await self.may_end.wait()
+        return {"steps": [self.name]}
+
+    async def within(self, run):
+        running = asyncio.create_task(run)
+        await self.is_reached.wait()
+        return running
+
+
+class Reads(httpx.AsyncHTTPTransport):
+    """Keeps the stream of each read that it has sent."""
+
+    def __init__(self):
+        super().__init__()
+        self.sent = []
+
+    async def handle_async_request(self, request):
+        if b'"read"' in request.content:
+            self.sent.append(json.loads(request.content)[0]["read"]["stream"])
+        return await super().handle_async_request(request)
+
+
+class WithSavers(IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        asyncio.get_running_loop().set_debug(False)
+        self.prefix, self.thread = f"{uuid.uuid4()}/", new_thread()
+        self.client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint))
+
+    async def saver(self, ttl=None, **options):
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint, **options))
+        return FreshetSaver(client, self.prefix, ttl=ttl)
+
+    async def streams(self):
+        return [it.name async for it in self.client.list(self.prefix)]
+
+
+class Fence(WithSavers):
+    async def test_the_newest_run_wins_though_the_older_writes_first(self):
+        for thread_id in "text", uuid.uuid4():
+            for is_nested in False, True:
+                self.prefix = f"{uuid.uuid4()}/"
+                await self.check_newest_wins({"configurable": {"thread_id": thread_id}}, is_nested)
+
+    async def check_newest_wins(self, thread, is_nested):
+        saver, older, newer = await self.saver(), Pause("older"), Pause("newer")
+
+        def graph(pause):
+            steps = chain(step("a"), ("b", pause))
+            return (chain(("inner", steps.compile())) if is_nested else steps).compile(saver)
+
+        first = await older.within(graph(older).ainvoke({"steps": []}, thread, durability="sync"))
+        second = await newer.within(graph(newer).ainvoke(None, thread))
+        older.may_end.set()
+        with self.assertRaises(StaleWorkerError):
+            await first
+        newer.may_end.set()
+        self.assertEqual((await second)["steps"], ["a", "newer"])
+
+    async def test_a_subgraph_that_begins_late_does_not_join_the_newer_run(self):
+        saver, older, newer = await self.saver(), Pause("older"), Pause("newer")
+        thread, inner = {"configurable": {"thread_id": 7}}, chain(step("inner")).compile()
+
+        async def call_late(state):
+            await older(state)
+            return await inner.ainvoke(state)
+
+        late, other = (chain(("a", it)).compile(saver) for it in (call_late, newer))
+        first = await older.within(late.ainvoke({"steps": []}, thread, durability="sync"))
+        second = await newer.within(other.ainvoke(None, thread))
+        older.may_end.set()
+        with self.assertRaises(StaleWorkerError):
+            await first
+        newer.may_end.set()
+        await second
+        namespaces = {
+            it.config["configurable"]["checkpoint_ns"] async for it in saver.alist(thread)
+        }
+        self.assertEqual(namespaces, {""})
+
+    async def test_the_queued_checkpoints_of_a_stopped_run_do_not_replace_the_next_turn(self):
+        may_store, pause = asyncio.Event(), Pause("stopped")
+
+        class Slow(FreshetSaver):
+            async def aput(self, config, checkpoint, metadata, versions):
+                if "is_slow" in config["configurable"] and metadata["source"] == "loop":
+                    await may_store.wait()
+                return await super().aput(config, checkpoint, metadata, versions)
+
+        saver = Slow(self.client, self.prefix)
+        slow = {"configurable": self.thread["configurable"] | {"is_slow": True}}
+        graph = chain(step("a"), ("b", pause)).compile(saver)
+        stopped = await pause.within(graph.ainvoke({"steps": ["first"]}, slow))
+        while not await saver.aget_tuple(self.thread):
+            pass
+        stopped.cancel()
+        state = (
+            await chain(step("a"), step("b"))
+            .compile(saver)
+            .ainvoke({"steps": ["next"]}, self.thread)
+        )
+        may_store.set()
+        await asyncio.wait([stopped])
+        self.assertEqual((await graph.aget_state(self.thread)).values, state)
+
+    async def test_a_run_does_not_bring_back_a_thread_that_was_deleted_and_begun_anew(self):
+        saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint())), self.prefix)
+        pause, other = Pause("old"), chain(step("a")).compile(saver)
+        graph = chain(("a", pause)).compile(await self.saver())
+        other.invoke({"steps": ["secret"]}, self.thread, durability="exit")
+        run = await pause.within(graph.ainvoke({"steps": []}, self.thread, durability="exit"))
+        in_child(saver.delete_thread, self.thread["configurable"]["thread_id"])
+        in_child(other.invoke, {"steps": ["fresh"]}, self.thread, durability="exit")
+        pause.may_end.set()
+        with self.assertRaises(StaleWorkerError):
+            await run
+        self.assertEqual((await graph.ainvoke({}, self.thread))["steps"], ["fresh", "a", "old"])
+
+    async def test_no_look_at_a_thread_disturbs_its_run_nor_does_a_node_of_another(self):
+        saver, pause = await self.saver(), Pause("a")
+        graph = chain(("a", pause)).compile(saver)
+        run = await pause.within(graph.ainvoke({"steps": []}, self.thread, durability="sync"))
+
+        async def look(_, config):
+            await saver.aget_tuple({"configurable": config["configurable"] | looked_at})
+            await graph.aget_state(self.thread, subgraphs=True)
+
+        looked_at = self.thread["configurable"] | {"checkpoint_ns": ""}
+        await chain(("look", look)).compile(saver).ainvoke({"steps": []}, new_thread())
+        json.dumps([it.config async for it in graph.aget_state_history(self.thread)])
+        pause.may_end.set()
+        self.assertEqual((await run)["steps"], ["a"])
+
+    async def test_a_node_may_run_a_subgraph_in_another_thread_or_on_another_loop(self):
+        inner, elsewhere = chain(step("b"), step("c")).compile(checkpointer=True), new_thread()
+
+        def call(_, config):
+            names = config["configurable"] | elsewhere["configurable"]
+            asyncio.run(inner.ainvoke({"steps": []}))
+            return asyncio.run(inner.ainvoke({"steps": []}, config | {"configurable": names}))
+
+        graph = chain(("call", call)).compile(await self.saver())
+        for turns in 1, 2:
+            state = await graph.ainvoke({"steps": []}, new_thread())
+            self.assertEqual(state["steps"], ["b", "c"] * turns)
+
+    async def test_the_configs_that_a_run_shows_are_json(self):
+        graph = chain(("inner", chain(step("a")).compile())).compile(await self.saver())
+        shown = graph.astream({"steps": []}, self.thread, stream_mode="checkpoints", subgraphs=True)
+        configs = [it["config"] async for _, it in shown]
+        configs.append((await graph.aget_state(self.thread)).config)
+        self.assertEqual(json.loads(json.dumps(configs)), configs)
+
+    async def test_a_forked_child_can_take_a_turn_between_its_parents(self):
+        saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint())), self.prefix)
+        graph = chain(step("a")).compile(saver)
+        graph.invoke({"steps": []}, self.thread)
+        in_child(graph.invoke, {"steps": []}, self.thread)
+        self.assertEqual(graph.invoke({"steps": []}, self.thread)["steps"], ["a"] * 3)
+
+
+class Contents(WithSavers):
+    async def test_a_checkpoint_that_is_stored_late_does_not_have_later_branches(self):
+        class Late(FreshetSaver):
+            async def aput(self, *args):
+                await has_ended.wait()
+                return await super().aput(*args)
+
+        async def end(_):
+            has_ended.set()
+
+        def build(is_deferred, is_sent):
+            """Two rounds of a short and a long branch. `Send` may begin the short one."""
+            steps = (
+                StateGraph(State).add_node(*step("join"), defer=is_deferred).add_node("end", end)
+            )
+            for name, earlier in ("a", START), ("c", "a"), ("d", "c"), ("e", "d"):
+                steps.add_node(*step(name)).add_edge(earlier, name)
+            steps.add_node(*step("b")).add_edge(["b", "e"], "join")
+            steps.add_conditional_edges("a", lambda it: [Send("b", it)] if is_sent else "b")
+            return steps.add_conditional_edges(
+                "join", lambda it: "a" if it["steps"].count("join") % 2 else "end"
+            )
+
+        for steps in build(False, False), build(True, False), build(False, True):
+            histories, thread = [], new_thread()
+            for saver, durability in (Late(self.client), "async"), (InMemorySaver(), "sync"):
+                graph = steps.compile(saver)
+                for _ in range(2):
+                    has_ended = asyncio.Event()
+                    await graph.ainvoke({"steps": []}, thread, durability=durability)
+                histories.append(
+                    [it.checkpoint["channel_values"] async for it in saver.alist(thread)]
+                )
+            self.assertEqual(*(json.dumps(it, default=gist_of, sort_keys=True) for it in histories))
+
+    async def test_a_thread_with_subgraphs_has_one_ttl(self):
+        graph = chain(("inner", chain(step("a")).compile())).compile(await self.saver(ttl=3600))
+        await graph.ainvoke({"steps": []}, self.thread)
+        self.assertEqual([(await self.client.info(it)).ttl for it in await self.streams()], [3600])
+
+    async def test_a_saver_keeps_nothing_of_a_run(self):
+        class Document(dict):
+            pass
+
+        class Chat(TypedDict):
+            document: dict
+
+        saver, document = await self.saver(), Document()
+        inner = chain(("read", lambda _: None), state=Chat).compile()
+        graph = chain(("inner", inner), state=Chat).compile(saver)
+        await graph.ainvoke({"document": document}, self.thread)
+        kept = weakref.ref(document)
+        del document
+        # Connections and their timers may have been made within the run.
+        await saver._client.aclose()
+        await asyncio.sleep(0)
+        gc.collect()
+        self.assertIsNone(kept())
+
+    async def test_a_plain_client_needs_no_thread_of_the_applications_loop(self):
+        async def model(_):
+            return {"steps": ["a"]}
+
+        saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint)), self.prefix)
+        loop, has_ended = asyncio.get_running_loop(), threading.Event()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        busy = loop.run_in_executor(None, has_ended.wait, 60)
+        try:
+            await chain(("a", model)).compile(saver).ainvoke({"steps": []}, self.thread)
+            self.assertFalse(busy.done())
+        finally:
+            has_ended.set()
+
+    async def test_a_history_of_any_number_of_pages_can_be_read(self):
+        class SmallPages(httpx.AsyncHTTPTransport):
+            """Makes each page end after one record, as it does for a large state."""
+
+            async def handle_async_request(self, request):
+                if b'"read"' in request.content:
+                    items = [
+                        {"read": it["read"] | {"max_bytes": 1}}
+                        for it in json.loads(request.content)
+                    ]
+                    headers = {k: v for k, v in request.headers.items() if k != "content-length"}
+                    request = httpx.Request("POST", request.url, headers=headers, json=items)
+                return await super().handle_async_request(request)
+
+        graph = chain(*map(step, "abcdefghijklmnopqrst")).compile(await self.saver())
+        await graph.ainvoke({"steps": []}, self.thread)
+        reader = await self.saver(transport=SmallPages())
+        self.assertEqual(len([it async for it in reader.alist(self.thread)]), 22)
+
+    async def test_a_load_reads_little_however_many_subgraphs_have_run(self):
+        calls = 150
+        inner = chain(step("x")).compile()
+        expert = chain(step("memory")).compile(checkpointer=True)
+        steps = chain(("expert", expert)).add_node("inner", inner)
+        steps.add_conditional_edges("expert", lambda _: [Send("inner", {"steps": []})] * calls)
+        saver, network = await self.saver(), Reads()
+        await steps.compile(saver).ainvoke({"steps": []}, self.thread)
+        everything = [it async for it in saver.alist(self.thread)]
+        latest = {it.config["configurable"]["checkpoint_ns"]: it for it in reversed(everything)}
+        self.assertEqual(len(latest), calls + 2)
+
+        reader = await self.saver(transport=network)
+        for namespace in "", "expert", "inner:never", *[*latest][2::10]:
+            network.sent.clear()
+            names = self.thread["configurable"] | {"checkpoint_ns": namespace}
+            found, expected = (
+                await reader.aget_tuple({"configurable": names}),
+                latest.get(namespace),
+            )
+            self.assertEqual(found and found.checkpoint, expected and expected.checkpoint)
+            # The last records, the directory's segments, and the namespace's own.
+            self.assertLessEqual(len(network.sent), 12 if namespace else 1)
+
+    async def test_a_program_may_write_at_once_without_a_run(self):
+        saver = await self.saver()
+        config = await saver.aput(self.thread, empty_checkpoint(), {}, {})
+        await asyncio.gather(*(saver.aput_writes(config, [("c", it)], it) for it in "abcde"))
+        writes = (await saver.aget_tuple(self.thread)).pending_writes
+        self.assertEqual(writes, [(it, "c", it) for it in "abcde"])
+
+
+class From040(WithSavers):
+    """The sample is what the saver of 0.4.0 stored for `graph_worker`'s graph. Never write it anew.
+
+    Its second turn waits for an answer within a subgraph, and another subgraph has a memory of the first.
+    """
+
+    SAMPLE = json.loads((Path(__file__).parent / "data/thread-0.4.0.json").read_text())
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        self.thread = {"configurable": {"thread_id": self.SAMPLE["thread_id"]}}
+        for name, records in self.SAMPLE["streams"].items():
+            headers, values = zip(*((own, base64.b64decode(it)) for own, it in records))
+            await self.client.append(
+                self.prefix + name, values, headers=headers, create=True, **BYTES
+            )
+        self.reference = Calls(InMemorySaver())
+        for method, *args in self.SAMPLE["calls"]:
+            await getattr(self.reference, method)(self.thread, *args)
+
+    async def test_a_thread_loads_whole_and_can_be_continued_and_deleted(self):
+        saver = await self.saver()
+        calls = [
+            ["answer", "yes", "sync"],
+            ["ask", "three", ["helper", "expert"], "sync"],
+            ["go_back", 0.9, "replay", "sync"],
+            ["update", "four", ["expert"]],
+            ["go_on", "exit"],
+            ["delete"],
+        ]
+        for call in [["history"], *calls]:
+            for method, *args in call, ["state"], ["history"]:
+                got, expected = [
+                    await getattr(it, method)(self.thread, *args)
+                    for it in (Calls(saver, is_async=True), self.reference)
+                ]
+                self.assertEqual(got, expected, call)
+            listed = [it async for it in saver.alist(None)]
+            self.assertEqual(len(listed), len([*self.reference.graph.checkpointer.list(None)]))
+        self.assertEqual(await self.streams(), [])
+
+    async def test_a_load_renews_the_streams_of_subgraphs_that_the_thread_still_needs(self):
+        network = Reads()
+        saver = await self.saver(ttl=3600, transport=network)
+
+        async def renewed():
+            network.sent.clear()
+            await saver.aget_tuple(self.thread)
+            return sorted(set(network.sent))
+
+        root, expert, helper = await self.streams()
+        self.assertEqual(await renewed(), [root, expert, helper])
+        await Calls(saver, is_async=True).answer(self.thread, "yes", "sync")
+        self.assertEqual(await renewed(), [root, expert])
+
+    async def test_a_worker_of_0_4_0_stores_nothing_once_a_run_has_written(self):
+        """Such a worker appends at the end that it has loaded, and needs each record's headers to load."""
+        root = await self.client.info((await self.streams())[0])
+        await Calls(await self.saver(), is_async=True).answer(self.thread, "yes", "sync")
+        with self.assertRaises(FreshetError) as raised:
+            await self.client.append(root.name, [b"late"], if_next=root.next, **BYTES)
+        self.assertEqual(raised.exception.code, "not_next")
+        self.assertEqual((await self.client.page(root.name, last=1)).records[0].headers, {})
