@@ -186,7 +186,8 @@ async fn at_shutdown_a_door_without_connections_takes_turns_for_as_long_as_anoth
     let mut rig = Rig::new(PLENTY);
     let (_client, seen) = (rig.send("GET /two HTTP/1.1\r\n\r\n").await, rig.seen.clone());
     let wake_both = async {
-        sleep(5 * SECOND).await;
+        // This is between two regular looks at the sockets.
+        sleep(5 * SECOND + 5 * MOMENT).await;
         seen.lock().turns = 0;
         seen.lock().wakers.iter().for_each(|it| it.wake_by_ref());
         sleep(MOMENT).await;
