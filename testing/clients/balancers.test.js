@@ -20,7 +20,7 @@ process.setMaxListeners(40);
 
 const EMPTY_HTTP2_SETTINGS = Buffer.from([0, 0, 0, 4, 0, 0, 0, 0, 0]);
 
-/** Three servers that keep each change that they get. They hang up on requests to a path with "fatal". */
+/** Three servers that keep each change that they get. They hang up on requests to a path with "fatal", and never answer "/held". */
 async function startStandIns(t) {
   const changes = [];
   const servers = range(3).map(() =>
@@ -28,7 +28,7 @@ async function startStandIns(t) {
       const body = await text(request);
       if (request.method !== "GET") changes.push(`${request.method} ${request.url} ${body}`);
       if (request.url.includes("fatal")) response.destroy();
-      else response.end();
+      else if (request.url !== "/held") response.end();
     }),
   );
   await Promise.all(servers.map((server) => once(server.listen(0, "127.0.0.1"), "listening")));
@@ -40,6 +40,21 @@ async function startStandIns(t) {
 }
 
 for (const [name, startBalancer] of Object.entries({ HAProxy: startHaproxy, nginx: startNginx })) {
+  test(`${name} passes on that a client has hung up`, { timeout: 60_000 }, async (t) => {
+    const cluster = await startStandIns(t);
+    // nginx would end the request by itself after a few seconds.
+    const url = await startBalancer(t, cluster, (it) => it.replace(/proxy_read_timeout 6500ms/, "proxy_read_timeout 80s"));
+    const held = new Promise((resolve) => {
+      for (const server of cluster.servers) server.on("request", (it) => it.url === "/held" && resolve(it.socket));
+    });
+    const client = net.connect(Number(new URL(url).port), new URL(url).hostname);
+    client.write("DELETE /held HTTP/1.1\r\nhost: node\r\n\r\n");
+    const socket = await held;
+    const closed = new Promise((resolve) => socket.on("close", resolve));
+    client.destroy();
+    await closed;
+  });
+
   for (const method of ["DELETE", "PUT", "POST"]) {
     const body = method === "DELETE" ? "" : "record";
 
