@@ -13,3 +13,5 @@ A `DELETE` or an erasure, whose late copy destroys records, is refused after any
 No node can close that gap, since a request that a proxy has held is byte for byte a new one. Only its sender can, with that header.
 
 **The tests** are `a_change_that_may_have_waited_out_a_long_pause_is_refused` and `a_deletion_that_may_have_waited_out_a_short_pause_is_refused`.
+
+The refusal for age has since given way to [a check at the owner](../decisions/late-changes.md), and its tests to that check's model.

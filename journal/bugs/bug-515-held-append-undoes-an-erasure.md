@@ -12,3 +12,5 @@ Freshet's clients name a last deletion. The check comes after the body, which ma
 **What is left.** A node notices no pause of under 1.8 s, and nothing that a proxy holds. An unanswered request without a condition may take effect later.
 
 **The tests** are `an_append_that_may_have_waited_out_a_short_pause_brings_no_erased_stream_back`, and `after_a_short_pause_only_what_may_create_or_delete_without_a_last_deletion_is_refused`. The rule has not been tried under load.
+
+The refusal for age has since given way to [a check at the owner](../decisions/late-changes.md), and its tests to that check's model.

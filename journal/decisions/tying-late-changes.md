@@ -1,9 +1,9 @@
 # Tying a late change to its stream
 
-**Status:** in use.
+**Status:** replaced by [one check at the owner](late-changes.md). The room for connections that it describes is in use.
 
 **Decision.** A change that may have lain in the node for a second is *tied*: the node gives it the `Freshet-Last-Deletion` that its client could have sent, and the owner refuses it if its name has been deleted since.
-The code is [`held.rs`](../../crates/request/src/held.rs) and [`history.rs`](../../crates/relay/src/calls/history.rs).
+The code is `crates/request/src/held.rs` of `dc03e746`.
 
 ## The problem
 

@@ -7,6 +7,7 @@
 //! No quota is needed for that: a single tenant may use most of the node, and gives way when another
 //! comes. An operator may still set limits, and a request then waits for its [`RateLimiter`] too.
 
+mod arrival;
 mod client_pool;
 mod eviction;
 mod executor;
@@ -19,10 +20,12 @@ mod tenant;
 mod timing;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use freshet_host::Host;
 use tokio::sync::Notify;
 
+pub use arrival::{RequestArrival, RequestOrder};
 pub use client_pool::{ClientPool, Registration};
 pub use eviction::Holder;
 pub use executor::FairExecutor;
@@ -32,7 +35,7 @@ pub use queue::{Claim, FairPermit, FairQueue, Flow};
 pub use rate_limiter::RateLimiter;
 pub use scheduler::{LongWork, Scheduler, cost};
 pub use tenant::{Tenant, TenantKey};
-pub use timing::{IMPATIENT_MAX_CPU_WAIT, MAX_RETRY_AFTER_S, MIN_RETRY_AFTER_S};
+pub use timing::{IMPATIENT_MAX_CPU_WAIT, LATE_AFTER, MAX_RETRY_AFTER_S, MIN_RETRY_AFTER_S};
 
 /// The CPU and the pools of memory that the clients of one port compete for.
 ///
@@ -59,6 +62,7 @@ pub struct Admission {
     pub responses: ClientPool,
     /// Tells the port to send some of its clients to other nodes.
     pub dismissals: Notify,
+    connections_opened: AtomicU32,
 }
 
 /// The size of each of the pools in [`Admission`], in bytes.
@@ -83,6 +87,12 @@ impl Admission {
             requests: ClientPool::new(host, memory.requests),
             responses: ClientPool::new(host, memory.responses),
             dismissals: Notify::new(),
+            connections_opened: AtomicU32::new(0),
         })
+    }
+
+    /// The place of a new connection's first request.
+    pub fn open_connection(&self) -> RequestOrder {
+        RequestOrder { connection: self.connections_opened.fetch_add(1, Relaxed), request: 0 }
     }
 }

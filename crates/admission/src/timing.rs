@@ -63,3 +63,8 @@ const _: () = assert!(
     HOLDER_STALLED_AFTER.as_millis() + EVICTION_INTERVAL.as_millis() < PATIENT_MAX_WAIT.as_millis()
 );
 const _: () = assert!(IMPATIENT_MAX_WAIT.as_millis() < PATIENT_MAX_WAIT.as_millis());
+
+/// A change that is decided sooner after its arrival races with all other requests, as if the network had taken that long.
+/// A later one is checked against what has happened to its name since. Checking them all would refuse one of any two clients
+/// that use a name at the same moment.
+pub const LATE_AFTER: Duration = Duration::from_millis(250);

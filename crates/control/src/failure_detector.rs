@@ -165,6 +165,7 @@ impl FailureDetector {
         let began = host.now();
         let heartbeats = Arc::new(metadata.read_heartbeats().await.ok()?);
         let (earlier, read_at) = replace(&mut *self.last_read.lock(), (heartbeats.clone(), began));
+        self.context.owner_progress.note_heartbeats(&heartbeats);
         self.heartbeater.relay_watch.learn(self.own, &heartbeats, began);
         let passed = host.now() - read_at;
         let has_jumped = heartbeats.iter().any(|(node, heartbeat)| {

@@ -76,7 +76,7 @@ pub(crate) struct BacklogPlace {
     pub connection: ConnectionId,
     pub kind: PlaceKind,
     pub joined: Instant,
-    /// Its requests' [`Arrival::behind_since`](crate::Arrival::behind_since).
+    /// Its requests' [earliest arrival](freshet_admission::RequestArrival::earliest).
     pub behind_since: Instant,
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
+use freshet_admission::{LATE_AFTER, RequestArrival, RequestOrder, Tenant};
 use freshet_host::{Instant, Task};
 use http::Version;
 
@@ -11,7 +11,7 @@ use crate::framing::{self, Head};
 use crate::mailbox::{ConnectionActivity, ConnectionStatus, NEW_CONNECTION_BYTES};
 use crate::socket::{BoundedWriter, Socket};
 use crate::storm::{ClientConduct, Storms};
-use crate::timing::CANCELLATIONS_UNSEEN_AFTER;
+use crate::timing::HELD_BACK_BYTES_COME_WITHIN;
 use crate::{Arrival, RequestId};
 
 /// What a connection that has shown a valid token is charged besides what it holds. It covers the kernel's socket.
@@ -59,8 +59,8 @@ pub(crate) struct DoorConnection {
     pub conduct: ClientConduct,
     /// `None` unless some of its requests wait in a backlog, or have just left it.
     pub backlog: Option<Box<BacklogShare>>,
-    /// Until then, it may bring cancellations that were sent long ago.
-    pub stale_until: Instant,
+    /// That of its next request.
+    pub order: RequestOrder,
     pub is_touched: bool,
     pub has_spoken: bool,
     pub has_written: bool,
@@ -131,14 +131,15 @@ impl DoorConnection {
         (self.has_had_request, self.was_inside_head, self.last_used) = (true, false, now);
         self.turn_requests += 1;
         self.has_flooded |= self.turn_requests.max(self.requests.len() as u32) > FLOOD_REQUESTS;
-        let (received_at, behind_since) = match &self.backlog {
+        let order = self.order;
+        self.order.request = order.request.wrapping_add(1);
+        let (received_at, earliest) = match &self.backlog {
             Some(share) => (share.received_at, share.behind_since),
             None => (self.queued_at.unwrap_or(now), self.earliest_arrival(now)),
         };
         Arrival {
             received_at,
-            behind_since,
-            unblocked_at: Instant::default(),
+            request: RequestArrival { earliest, order },
             is_multiplexed: head.version() == Version::HTTP_2,
             is_alone: self.requests.len() == 1,
             has_accept_backlog: now < self.backlog_until,
@@ -158,10 +159,10 @@ impl DoorConnection {
     pub fn note_read(&mut self, count: usize, now: Instant) {
         (self.has_spoken, self.last_read) = (true, now);
         if count >= FULL_SOCKET_BYTES
-            && self.behind_since.is_some_and(|since| now - since >= CANCELLATIONS_UNSEEN_AFTER)
+            && self.behind_since.is_some_and(|since| now - since >= LATE_AFTER)
             && self.framing.version() != Some(Version::HTTP_11)
         {
-            self.backed_up = Some((self.earliest_arrival(now), now + CANCELLATIONS_UNSEEN_AFTER));
+            self.backed_up = Some((self.earliest_arrival(now), now + HELD_BACK_BYTES_COME_WITHIN));
         }
     }
 

@@ -28,7 +28,7 @@ use crate::mailbox::{ConnectionStatus, Mailbox, NEW_CONNECTION_BYTES, Newcomer, 
 use crate::socket::{MemorySocket, Socket, watch_with_runtime};
 use crate::timing::{
     ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, NOTE_KEPT_AWAY_EVERY, SHED_CONNECTION_AFTER,
-    SHUTDOWN_TIMEOUT, STALL_TIMEOUT, TCP_KEEP_ALIVE_INTERVAL,
+    SHUTDOWN_TIMEOUT, STALL_TIMEOUT, TCP_KEEP_ALIVE_INTERVAL, next_look_after,
 };
 use crate::turn::Turns;
 use crate::{Application, pace, priority};
@@ -80,19 +80,24 @@ impl Doors {
     /// While there is no memory for one connection, the next ones wait in the kernel's backlog.
     pub async fn serve(mut self, listener: TcpListener, closing: CancellationToken) {
         let listener = adopt(listener);
-        // The second is when the kernel's queue of connections was last known to be empty.
-        let (mut backlog_waited, mut queued_since) = (Duration::ZERO, self.admission.host.now());
+        // The second is when the kernel's queue of connections was last known to be empty. It has filled while the node started.
+        let (mut backlog_waited, mut queued_since) = (Duration::ZERO, Instant::default());
         while !closing.is_cancelled() {
+            let now = self.admission.host.now();
             let stream = match listener.get_ref().accept() {
                 Ok((stream, _)) => stream,
                 Err(error) => {
                     backlog_waited = Duration::ZERO;
-                    let next = closing.run_until_cancelled(self.accept(&listener));
-                    let Some(stream) = next.await else { break };
-                    if error.kind() == ErrorKind::WouldBlock {
-                        queued_since = self.admission.host.now();
+                    let is_empty = error.kind() == ErrorKind::WouldBlock;
+                    if is_empty {
+                        queued_since = now;
                     }
-                    stream
+                    tokio::select! {
+                        biased;
+                        () = closing.cancelled() => break,
+                        stream = self.accept(&listener) => stream,
+                        () = sleep(next_look_after(now) - now), if is_empty => continue,
+                    }
                 }
             };
             let began = self.admission.host.now();

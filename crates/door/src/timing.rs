@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use freshet_admission::Patience;
+use freshet_admission::{LATE_AFTER, Patience};
+use freshet_host::Instant;
 
 // Turns.
 
@@ -45,9 +46,12 @@ pub const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(5);
 /// append that overtakes its predecessor by so little waits for that at its owner.
 pub const BACKLOG_SKEW: Duration = Duration::from_millis(100);
 
-/// Once a socket has been left unread for so long, a client may have cancelled a request there, and gone on to delete
-/// its stream. The doubt outlasts the socket's turn by as long, in which the rest of its bytes come.
-pub const CANCELLATIONS_UNSEEN_AFTER: Duration = Duration::from_secs(1);
+/// A door that has connections looks at them this often, and so does a listener. A look that comes [`LATE_AFTER`] the last
+/// shows a pause, and what it finds may have come at any time in between.
+pub const LOOK_AT_SOCKETS_EVERY: Duration = LATE_AFTER.checked_div(2).expect("2 is not 0");
+
+/// Once a full socket is read again, the bytes that have waited at its client come within this time.
+pub const HELD_BACK_BYTES_COME_WITHIN: Duration = Duration::from_secs(1);
 
 // Storms of retries.
 
@@ -142,3 +146,9 @@ const _: () = assert!(SHUTDOWN_GRACE.as_secs() + 10 < SHUTDOWN_TIMEOUT.as_secs()
 // An upload gets its own answer before its connection counts as stalled.
 const _: () =
     assert!(UPLOAD_MEMORY_WAIT.as_secs() + UPLOAD_TIMEOUT.as_secs() < STALL_TIMEOUT.as_secs());
+
+/// When to look at sockets next. All threads choose the same moments, so that an idle machine wakes once for them all.
+pub fn next_look_after(now: Instant) -> Instant {
+    let into_period = now.0.as_nanos() % LOOK_AT_SOCKETS_EVERY.as_nanos();
+    now + (LOOK_AT_SOCKETS_EVERY - Duration::from_nanos(into_period as u64))
+}

@@ -68,7 +68,7 @@ impl<A: Application> Turns<A> {
     pub fn take_turn(&mut self) -> u32 {
         let is_behind = std::mem::take(&mut self.door.is_hurried);
         self.door.mailbox.silence();
-        self.door.read_clock();
+        self.door.begin_turn();
         self.door.obey_orders();
         self.door.poll_sockets();
         self.deliver();

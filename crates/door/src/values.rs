@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use freshet_admission::MemoryPermit;
+use freshet_admission::{MemoryPermit, RequestArrival};
 use freshet_host::Instant;
 use futures::stream::BoxStream;
 
@@ -35,11 +35,8 @@ impl RequestId {
 pub struct Arrival {
     /// When the door saw that its bytes were there, which may be some turns before it read them.
     pub received_at: Instant,
-    /// The earliest time at which it can have come, unless the whole process was paused. That is when its connection last
-    /// began to have unread bytes, or to wait to be accepted.
-    pub behind_since: Instant,
-    /// When its body last ended a wait for memory. Until then, it was not its client that was slow.
-    pub unblocked_at: Instant,
+    /// Its earliest time is when its connection last began to have unread bytes, or to wait to be accepted.
+    pub request: RequestArrival,
     /// Whether it came over HTTP/2.
     pub is_multiplexed: bool,
     /// Whether no other request was open on its connection.

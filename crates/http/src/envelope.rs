@@ -14,8 +14,6 @@ pub struct Envelope {
     pub requester: Requester,
     /// When the request reached the node, which may be before it was parsed.
     pub received_at: Instant,
-    /// The time by which to judge whether it [has lain through a pause](crate::held).
-    pub behind_since: Instant,
     pub is_read: bool,
     pub outline: RequestOutline,
     pub cors: CorsPolicy,

@@ -26,7 +26,7 @@ mod streams;
 mod turn;
 
 use freshet_request::{
-    auth, error, handler, held, inputs, json_text, notation, response, tenancy, timing, token_ends,
+    auth, error, handler, inputs, json_text, notation, response, tenancy, timing, token_ends,
 };
 use freshet_subscriptions as subscriptions;
 

@@ -6,7 +6,6 @@ use std::task::Context;
 use std::time::Duration;
 
 use freshet_admission::{MIN_RETRY_AFTER_S, Patience, Tenant};
-use freshet_core::stream::Refusal;
 use freshet_core::{Bodies, StreamName};
 use freshet_door::framing::{Head, Name};
 use freshet_door::{Application, Body, BodyError, Door, Notice, RequestId};
@@ -23,12 +22,12 @@ use crate::explain::RequestOutline;
 use crate::handler::{self, CountedConnection, RequestContext, RequestMeter, Upload};
 use crate::inputs::RouteInputs;
 use crate::response::{ResponseBody, ResponseBuilder};
-use crate::streams::StreamRequest;
+use crate::streams::{ChangeRequest, LiveRead, OrdinaryRequest, StreamRequest};
 use crate::subscriptions::{
     SubscriptionRequest, SubscriptionService, WebhookTargets, take_over_forever,
 };
 use crate::tenancy::Account;
-use crate::timing::{MAY_HAVE_GIVEN_UP_AFTER, PREFLIGHT_MAX_AGE_S};
+use crate::timing::PREFLIGHT_MAX_AGE_S;
 use crate::turn::{COST_PER_TURN, NewRequest, PortQueue, QueuedCount, TurnWork};
 use crate::{AllowedHosts, AllowedOrigins, Port, batch, cluster_id, openapi, streams, tenancy};
 
@@ -135,7 +134,15 @@ struct ClientRouter {
 
 /// A request whose path and headers have been parsed. Its body has not been read yet.
 enum ParsedRequest {
-    Stream(StreamRequest),
+    /// A [turn](crate::turn) works on this and the next.
+    Change(StreamName, ChangeRequest),
+    Live(StreamName, LiveRead),
+    Handled(HandledRequest),
+}
+
+/// A request that has an ordinary handler.
+enum HandledRequest {
+    Stream(OrdinaryRequest),
     Batch(batch::BatchCall),
     List(streams::ListStreamsRequest),
     Erasure(streams::ErasureRequest),
@@ -145,8 +152,27 @@ enum ParsedRequest {
     Preflight,
 }
 
+impl From<StreamRequest> for ParsedRequest {
+    fn from(request: StreamRequest) -> Self {
+        match request {
+            StreamRequest::Change(name, change) => Self::Change(name, change),
+            StreamRequest::Live(name, read) => Self::Live(name, read),
+            StreamRequest::Ordinary(request) => Self::Handled(HandledRequest::Stream(request)),
+        }
+    }
+}
+
 impl ParsedRequest {
     /// Refuses the parts of the request that would have no effect.
+    fn check_inputs(&self, head: &Head) -> Result<(), ApiError> {
+        match self {
+            Self::Change(..) | Self::Live(..) => RouteInputs::of_stream(head).check(head),
+            Self::Handled(request) => request.check_inputs(head),
+        }
+    }
+}
+
+impl HandledRequest {
     fn check_inputs(&self, head: &Head) -> Result<(), ApiError> {
         use streams::ErasureRequest::{EraseRoots, LinkForks};
         let inputs = match self {
@@ -176,12 +202,12 @@ impl ClientRouter {
         self.origins.admit(head)?;
         // Browsers send no token with a CORS preflight.
         if head.method() == Method::OPTIONS {
-            return Ok((ParsedRequest::Preflight, Access::EVERYTHING));
+            return Ok((ParsedRequest::Handled(HandledRequest::Preflight), Access::EVERYTHING));
         }
         // The OpenAPI document is public: it reveals nothing of this cluster, and says how to
         // authenticate.
         if head.method() == Method::GET && head.path() == openapi::PATH {
-            return Ok((ParsedRequest::OpenApi, Access::EVERYTHING));
+            return Ok((ParsedRequest::Handled(HandledRequest::OpenApi), Access::EVERYTHING));
         }
         if let Some(route) = SubscriptionRequest::route_in(head.path()) {
             return SubscriptionRequest::parse(
@@ -191,7 +217,9 @@ impl ClientRouter {
                 &self.subscriptions,
                 self.is_encrypted,
             )
-            .map(|(parsed, access)| (ParsedRequest::Subscription(parsed), access));
+            .map(|(parsed, access)| {
+                (ParsedRequest::Handled(HandledRequest::Subscription(parsed)), access)
+            });
         }
         let access = access?;
         Ok((route(head, &access, self.is_encrypted)?, access))
@@ -210,32 +238,36 @@ impl ClientRouter {
 }
 
 fn route(head: &Head, access: &Access, is_encrypted: bool) -> Result<ParsedRequest, ApiError> {
+    match streams::name_in(head.path()) {
+        Some(name) => StreamRequest::parse(name, head, access, is_encrypted).map(Into::into),
+        None => route_to_handler(head, access).map(ParsedRequest::Handled),
+    }
+}
+
+fn route_to_handler(head: &Head, access: &Access) -> Result<HandledRequest, ApiError> {
     match head.path() {
-        path if let Some(name) = streams::name_in(path) => {
-            StreamRequest::parse(name, head, access, is_encrypted).map(ParsedRequest::Stream)
-        }
         "/v1/streams" if head.method() == Method::GET => {
-            streams::ListStreamsRequest::parse(head, access).map(ParsedRequest::List)
+            streams::ListStreamsRequest::parse(head, access).map(HandledRequest::List)
         }
         "/v1/forks" if matches!(*head.method(), Method::GET | Method::POST) => {
-            streams::ErasureRequest::parse_forks(head, access).map(ParsedRequest::Erasure)
+            streams::ErasureRequest::parse_forks(head, access).map(HandledRequest::Erasure)
         }
         "/v1/deleted" if head.method() == Method::GET => {
-            streams::UndoRequest::parse_list(head, access).map(ParsedRequest::Undo)
+            streams::UndoRequest::parse_list(head, access).map(HandledRequest::Undo)
         }
         "/v1/undelete" if head.method() == Method::POST => {
-            streams::UndoRequest::parse_undelete(head, access).map(ParsedRequest::Undo)
+            streams::UndoRequest::parse_undelete(head, access).map(HandledRequest::Undo)
         }
         "/v1/undelete" => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
         "/v1/streams" | "/v1/deleted" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
         "/v1/erase" if head.method() == Method::POST => {
-            streams::ErasureRequest::parse_erase(head, access).map(ParsedRequest::Erasure)
+            streams::ErasureRequest::parse_erase(head, access).map(HandledRequest::Erasure)
         }
         "/v1/erase" if head.method() == Method::GET => {
-            streams::ErasureRequest::parse_plan(head, access).map(ParsedRequest::Erasure)
+            streams::ErasureRequest::parse_plan(head, access).map(HandledRequest::Erasure)
         }
         "/v1/erase" | "/v1/forks" => Err(ApiError::MethodNotAllowed { allowed: "GET, POST" }),
-        _ if let Some(parsed) = batch::BatchCall::parse(head) => parsed.map(ParsedRequest::Batch),
+        _ if let Some(parsed) = batch::BatchCall::parse(head) => parsed.map(HandledRequest::Batch),
         "/" | "/health" | "/ready" | "/metrics" => Err(ApiError::not_found(
             "streams are at /v1/stream/{name}; the console, health checks and metrics are on the \
              admin port, which is 4438 by default",
@@ -246,12 +278,12 @@ fn route(head: &Head, access: &Access, is_encrypted: bool) -> Result<ParsedReque
 
 /// The streams whose TTLs a request would renew, as far as its head tells.
 fn used_streams(
-    request: &Result<ParsedRequest, ApiError>,
+    request: &Result<HandledRequest, ApiError>,
     keyring: Option<&Keyring>,
 ) -> RefusedStreams {
     match request {
-        Ok(ParsedRequest::Stream(StreamRequest::Ordinary(request))) => request.used_stream(),
-        Ok(ParsedRequest::Batch(call)) if call.uses_streams() => RefusedStreams::Unknown,
+        Ok(HandledRequest::Stream(request)) => request.used_stream(),
+        Ok(HandledRequest::Batch(call)) if call.uses_streams() => RefusedStreams::Unknown,
         // Anybody can send a token that is put off for a fetch of keys, so only a real outage may delay TTLs.
         Err(error)
             if error.retry_after().is_some() && keyring.is_some_and(Keyring::is_provider_away) =>
@@ -265,13 +297,13 @@ fn used_streams(
 /// Returns the `error` of a request that a limit refuses. A batch call's body is read for the streams that it `used`.
 async fn refuse_for_limit(
     error: ApiError,
-    request: Result<ParsedRequest, ApiError>,
+    request: Result<HandledRequest, ApiError>,
     upload: Upload,
     access: &Access,
     context: &RequestContext,
     used: &mut RefusedStreams,
 ) -> ApiError {
-    if let Ok(ParsedRequest::Batch(call)) = request
+    if let Ok(HandledRequest::Batch(call)) = request
         && call.uses_streams()
     {
         *used = call.used_streams(upload, access, context).await;
@@ -367,46 +399,44 @@ impl Application for ClientDoor {
             requester: Requester {
                 patience: patience.unwrap_or(Patience::Waits),
                 arrived: Some(door.now()),
+                arrival: Some(door.arrival(request).request),
                 ..tenant.into()
             },
             received_at: door.arrival(request).received_at,
-            behind_since: door.arrival(request).behind_since,
             is_read: head.method().is_safe(),
             outline: RequestOutline::of(head),
             cors: router.origins.cors(head),
         };
-        // Other threads take and free memory all the time, so a second look could give another answer.
-        let has_room = handler::has_room(door, tenant);
-        match route {
-            Ok(ParsedRequest::Stream(StreamRequest::Change(name, change))) => {
+        let handled = match route {
+            // A change waits for its memory.
+            Ok(ParsedRequest::Change(name, change)) => {
                 if let Some(request) = Self::for_turn(door, client, (request, head), envelope, name)
                 {
                     self.work.open_change(door, request, change);
                 }
+                return;
             }
-            Ok(ParsedRequest::Stream(StreamRequest::Live(name, read))) if has_room => {
-                if let Some(request) = Self::for_turn(door, client, (request, head), envelope, name)
-                {
-                    self.work.open_reader(door, request, read);
-                }
-            }
-            mut route if has_room => {
-                if !envelope.is_read && route.is_ok() && door.may_be_abandoned(request) {
-                    route = Err(Refusal::Unavailable.into());
-                }
-                handler::hand_over(door, request, head, tenant, |context, upload| {
-                    ClientRouter::handle(router.clone(), context, envelope, route, head, upload)
-                });
-            }
-            _ => {
+            _ if !handler::has_room(door, tenant) => {
                 let refusal = router.refuse(head);
                 if refusal.head().status == StatusCode::TOO_MANY_REQUESTS && is_authenticated {
                     let retry_after = Duration::from_secs(MIN_RETRY_AFTER_S.into());
                     router.node.streams(tenant).note_refusal(RefusedStreams::Unknown, retry_after);
                 }
-                door.respond(request, refusal.head(), &[]);
+                return door.respond(request, refusal.head(), &[]);
             }
-        }
+            Ok(ParsedRequest::Live(name, read)) => {
+                if let Some(request) = Self::for_turn(door, client, (request, head), envelope, name)
+                {
+                    self.work.open_reader(door, request, read);
+                }
+                return;
+            }
+            Ok(ParsedRequest::Handled(handled)) => Ok(handled),
+            Err(error) => Err(error),
+        };
+        handler::hand_over(door, request, head, tenant, |context, upload| {
+            ClientRouter::handle(router.clone(), context, envelope, handled, head, upload)
+        });
     }
 
     fn body(&mut self, door: &mut Door, request: RequestId, body: Result<Body<'_>, BodyError>) {
@@ -459,11 +489,10 @@ impl ClientRouter {
         router: Arc<Self>,
         context: Arc<RequestContext>,
         envelope: Envelope,
-        mut route: Result<ParsedRequest, ApiError>,
+        mut route: Result<HandledRequest, ApiError>,
         head: &Head,
         upload: Upload,
     ) -> impl Future<Output = ResponseBuilder> + Send + use<> {
-        let deletes = head.method() == Method::DELETE;
         let is_head = head.method() == Method::HEAD;
         Timeline::record(async move {
             let node = &router.node;
@@ -483,46 +512,32 @@ impl ClientRouter {
             if let Err(error) = access.check_current().await {
                 route = Err(error);
             }
-            // A proxy need not pass on that its client has hung up, and a late deletion could hit a later stream.
-            let may_be_late = || match deletes || matches!(route, Ok(ParsedRequest::Erasure(_))) {
-                true => {
-                    node.host().now() - envelope.behind_since >= MAY_HAVE_GIVEN_UP_AFTER
-                        || node.may_have_held_briefly(context.behind_since())
-                }
-                false => node.may_have_held(context.behind_since()),
-            };
-            if !is_read && route.is_ok() && may_be_late() {
-                route = Err(Refusal::Unavailable.into());
-            }
             let response = match route {
                 route if let Some(error) = over_limit => Err(Box::pin(refuse_for_limit(
                     *error, route, upload, access, &context, &mut used,
                 ))
                 .await),
-                Ok(ParsedRequest::Stream(StreamRequest::Change(..) | StreamRequest::Live(..))) => {
-                    unreachable!("a turn works on those")
-                }
-                Ok(ParsedRequest::Stream(StreamRequest::Ordinary(parsed))) => {
+                Ok(HandledRequest::Stream(parsed)) => {
                     parsed.respond(upload, access, node, &context).await
                 }
-                Ok(ParsedRequest::Batch(parsed)) => {
+                Ok(HandledRequest::Batch(parsed)) => {
                     Box::pin(parsed.respond(upload, access, node, &context, &mut used)).await
                 }
-                Ok(ParsedRequest::List(parsed)) => {
+                Ok(HandledRequest::List(parsed)) => {
                     Box::pin(parsed.respond(upload, node, &context)).await
                 }
-                Ok(ParsedRequest::Erasure(parsed)) => {
+                Ok(HandledRequest::Erasure(parsed)) => {
                     Box::pin(parsed.respond(upload, access, node, &context)).await
                 }
-                Ok(ParsedRequest::Undo(parsed)) => {
+                Ok(HandledRequest::Undo(parsed)) => {
                     Box::pin(parsed.respond(upload, access, node, &context)).await
                 }
-                Ok(ParsedRequest::Subscription(parsed)) => {
+                Ok(HandledRequest::Subscription(parsed)) => {
                     let subscriptions = &router.subscriptions;
                     Box::pin(parsed.respond(upload, access, subscriptions, &context)).await
                 }
-                Ok(ParsedRequest::OpenApi) => Ok(openapi::respond()),
-                Ok(ParsedRequest::Preflight) => Ok(preflight()),
+                Ok(HandledRequest::OpenApi) => Ok(openapi::respond()),
+                Ok(HandledRequest::Preflight) => Ok(preflight()),
                 Err(error) => Err(error),
             };
             // A read may have waited for an owner, and found records that are newer than its token's end.

@@ -22,6 +22,7 @@ use crate::metadata::{
     BucketCheck, BucketClaims, ClusterClock, ClusterIdentity, IfEmpty, MapWatcher, MetadataClient,
     RollbackCheck,
 };
+use crate::owner_progress::OwnerProgress;
 use crate::pause_detector::PauseDetector;
 use crate::quarantine::Quarantine;
 use crate::receive_memory::ReceiveMemory;
@@ -53,6 +54,7 @@ pub struct NodeContext {
     pub reach_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
     /// The latest epoch in which any node has connected to this one. The map may not have reached its `Join`.
     pub newest_caller: Mutex<NodeEpoch>,
+    pub owner_progress: OwnerProgress,
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
     pub testimonies: Testimonies,
@@ -125,6 +127,7 @@ impl NodeContext {
                 map_watcher.clone(),
             )),
             hasher: TableHasher::new(&host),
+            owner_progress: OwnerProgress::default(),
             pause_detector: PauseDetector::new(host.clone()),
             testimonies: Testimonies::new(&host),
             ref_checks: ForkRefCheckQueue::default(),

@@ -15,6 +15,7 @@ pub mod memory;
 pub mod metadata;
 pub mod new_owners;
 pub mod outage_log;
+pub mod owner_progress;
 pub mod pause_detector;
 pub mod quarantine;
 pub mod receive_memory;

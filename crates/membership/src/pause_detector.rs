@@ -3,7 +3,6 @@
 //! A timer on a thread pool measures how late that pool runs its tasks, as jHiccup and Hadoop's
 //! `JvmPauseMonitor` do.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +10,7 @@ use freshet_host::{Host, Instant, Task, ThreadPool};
 use parking_lot::Mutex;
 
 use crate::timing::control::{
-    BUSY_TICK_DELAY, HELD_REQUESTS_READ_WITHIN, HUNG_TICK_DELAY, LONG_PAUSE, PAUSE_DETECTOR_TICK,
-    PAUSED_TICK_GAP,
+    BUSY_TICK_DELAY, HUNG_TICK_DELAY, PAUSE_DETECTOR_TICK, PAUSED_TICK_GAP,
 };
 
 pub struct PauseDetector {
@@ -27,11 +25,6 @@ struct Ticker {
     host: Host,
     /// The time of the last tick, and the gap between that tick and the one before.
     last: Mutex<(Instant, Duration)>,
-    /// The ticks before and after the last pause. A pause that begins while another's requests are still being read
-    /// counts as part of the other.
-    pause: Mutex<Option<Range<Instant>>>,
-    /// The time of the first tick after the last [`LONG_PAUSE`].
-    woke_from_long_at: Mutex<Option<Instant>>,
 }
 
 impl PauseDetector {
@@ -55,27 +48,6 @@ impl PauseDetector {
         self.control.gap() >= PAUSED_TICK_GAP
     }
 
-    /// If a request that was received at this time may have waited out a pause, a time before that pause.
-    pub fn held_since(&self, received_at: Instant) -> Option<Instant> {
-        let pause = self.control.pause_as_of(*self.control.last.lock(), self.host.now())?;
-        (received_at < pause.end + HELD_REQUESTS_READ_WITHIN).then_some(pause.start)
-    }
-
-    /// Like [`Self::may_have_held`], for a pause of any length that shows.
-    pub fn may_have_held_briefly(&self, received_at: Instant) -> bool {
-        self.held_since(received_at).is_some()
-    }
-
-    /// Whether a request that was received at this time may have waited out a long pause, in a socket or in a queue.
-    pub fn may_have_held(&self, received_at: Instant) -> bool {
-        self.control.gap() >= LONG_PAUSE
-            || self
-                .control
-                .woke_from_long_at
-                .lock()
-                .is_some_and(|at| received_at < at + HELD_REQUESTS_READ_WITHIN)
-    }
-
     pub fn is_busy(&self) -> bool {
         self.requests.gap() >= PAUSE_DETECTOR_TICK + BUSY_TICK_DELAY
     }
@@ -88,28 +60,13 @@ impl PauseDetector {
 impl Ticker {
     fn new(host: &Host) -> Arc<Self> {
         let last = Mutex::new((host.now(), PAUSE_DETECTOR_TICK));
-        Arc::new(Self {
-            host: host.clone(),
-            last,
-            pause: Mutex::default(),
-            woke_from_long_at: Mutex::default(),
-        })
+        Arc::new(Self { host: host.clone(), last })
     }
 
     /// The time between the last two ticks, or since the last one if that is longer.
     fn gap(&self) -> Duration {
         let (tick, gap) = *self.last.lock();
         gap.max(self.host.now() - tick)
-    }
-
-    /// The last pause, given the `last` tick and its gap. A pause lasts until one tick has come in time again.
-    fn pause_as_of(&self, last: (Instant, Duration), now: Instant) -> Option<Range<Instant>> {
-        let ((tick, gap), before) = (last, self.pause.lock().clone());
-        if gap.max(now - tick) < PAUSED_TICK_GAP {
-            return before;
-        }
-        let joined = before.filter(|it| tick < it.end + HELD_REQUESTS_READ_WITHIN);
-        Some(joined.map_or(tick, |it| it.start)..now)
     }
 
     async fn run_forever(&self) -> ! {
@@ -119,14 +76,7 @@ impl Ticker {
             self.host.sleep(PAUSE_DETECTOR_TICK).await;
             let now = self.host.now();
             let mut last = self.last.lock();
-            if now - last.0 >= PAUSED_TICK_GAP {
-                let pause = self.pause_as_of(*last, now);
-                *self.pause.lock() = pause;
-            }
             *last = (now, now - last.0);
-            if last.1 >= LONG_PAUSE {
-                *self.woke_from_long_at.lock() = Some(now);
-            }
         }
     }
 }

@@ -231,21 +231,21 @@ async fn serve_until_closed(
         if caller.is_gone() {
             return;
         }
+        // In this order, a pause between the two readings only makes the calls look older.
+        let (now, uptime) = (host.now(), OwnerTime::now(host));
+        let into_call = |request: PeerRequest| request.into_call(now, uptime);
         let mut requests = packets.into_iter().flatten().peekable();
         while let Some(request) = requests.next() {
             match request {
-                first @ (PeerRequest::Call(_) | PeerRequest::Change(..)) => {
+                first @ (PeerRequest::Call(_)
+                | PeerRequest::Change(..)
+                | PeerRequest::Dated(..)) => {
                     let rest = std::iter::from_fn(|| requests.next_if(PeerRequest::is_call));
                     let calls = std::iter::once(first).chain(rest);
-                    submit_on_threads(
-                        owner,
-                        calls.filter_map(PeerRequest::into_call),
-                        &caller,
-                        threads,
-                    )
+                    submit_on_threads(owner, calls.filter_map(into_call), &caller, threads)
                 }
                 PeerRequest::Lease(end) => {
-                    let call = requests.next().and_then(PeerRequest::into_call);
+                    let call = requests.next().and_then(into_call);
                     let leased =
                         call.map(|(call, deadline)| (call, deadline.map(|it| it.min(end))));
                     owner.server.submit(leased, &caller)

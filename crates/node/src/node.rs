@@ -259,29 +259,12 @@ impl Node {
         self.supervisor.owner().map(|owner| owner.epoch)
     }
 
-    /// Whether a load balancer should send requests here. It should not while every change is refused after a long pause.
+    /// Whether a load balancer should send requests here.
     pub fn is_ready(&self) -> bool {
         self.supervisor.controller().is_some_and(|it| !it.has_started_before_cluster())
             && !self.supervisor.status.borrow().is_draining
             && !self.supervisor.context.pause_detector.was_just_paused()
-            && !self.may_have_held(self.host().now())
             && !self.supervisor.relay.isolation.is_isolated()
-    }
-
-    /// Whether a request that was received at this time may have waited out a long pause of this node. Its client may
-    /// since have made it again elsewhere, and gone on to use the stream's name.
-    pub fn may_have_held(&self, received_at: freshet_host::Instant) -> bool {
-        self.supervisor.context.pause_detector.may_have_held(received_at)
-    }
-
-    /// Like [`Self::may_have_held`], for a pause of any length that this node can notice.
-    pub fn may_have_held_briefly(&self, received_at: freshet_host::Instant) -> bool {
-        self.supervisor.context.pause_detector.may_have_held_briefly(received_at)
-    }
-
-    /// If a request [may have waited out a pause](Self::may_have_held_briefly), a time before that pause.
-    pub fn held_since(&self, received_at: freshet_host::Instant) -> Option<freshet_host::Instant> {
-        self.supervisor.context.pause_detector.held_since(received_at)
     }
 
     /// For how long the database has not answered this node's reads, heartbeats or commits. It does

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use freshet_admission::{MemoryPermit, MemoryPool, Patience, Priority, Tenant};
+use freshet_admission::{MemoryPermit, MemoryPool, Patience, Priority, RequestArrival, Tenant};
 use freshet_host::Instant;
 use freshet_membership::timing::relay::{CALL_DEADLINE, MIN_CALL_TIME};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub struct Requester {
     pub patience: Patience,
     /// When the client's request arrived, if it has queued since.
     pub arrived: Option<Instant>,
+    /// The request's changes reach only the streams that their names had at this arrival. `None` if no client waits for them.
+    pub arrival: Option<RequestArrival>,
     /// The deadline of a request that has several steps. None of them may outlast it.
     pub deadline: Option<Instant>,
 }

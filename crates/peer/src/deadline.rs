@@ -31,6 +31,11 @@ impl OwnerTime {
     pub fn plus(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(duration.as_millis() as u64))
     }
+
+    /// How long after `earlier` this is.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
 }
 
 /// What a relay knows of an owner's clock: a stamp, and when it was heard.
@@ -51,6 +56,17 @@ impl OwnerClock {
         let left = deadline - heard;
         stamp.plus(left - left / CLOCK_DRIFT_PARTS)
     }
+
+    /// A time that the owner's clock had reached when the relay's showed `at`.
+    ///
+    /// The time from the stamp to a later `at` counts in full. It is at most that between two pings, and a tenth of that
+    /// would make every request over an idle link look late.
+    pub fn reached_by(&self, at: Instant) -> OwnerTime {
+        let Some((stamp, heard)) = self.0 else { return OwnerTime::default() };
+        let age = heard - at;
+        let age = (age + age / CLOCK_DRIFT_PARTS).as_millis() as u64;
+        OwnerTime(stamp.plus(at - heard).0.saturating_sub(age))
+    }
 }
 
 #[cfg(test)]
@@ -70,5 +86,14 @@ mod tests {
 
         clock.note(slow_clock(1001), second(1006));
         assert_eq!(clock.translate(second(1010)), slow_clock(1010));
+    }
+
+    #[test]
+    fn an_arrival_is_not_late_on_a_fast_clock_and_an_old_stamp_does_not_age_it() {
+        let fast_clock = |number: u64| OwnerTime((number - 900) * 1100);
+        let mut clock = OwnerClock::default();
+        clock.note(fast_clock(1000), second(1000));
+        assert_eq!(clock.reached_by(second(990)), fast_clock(990));
+        assert_eq!(clock.reached_by(second(1005)).since(fast_clock(1000)).as_secs(), 5);
     }
 }

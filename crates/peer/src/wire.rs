@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
-use freshet_admission::Tenant;
+use freshet_admission::{RequestArrival, RequestOrder, Tenant};
 use freshet_core::cluster::{ClusterMap, Moment};
 use freshet_core::feed::FeedKind;
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
-    Annotations, Answer, Meta, Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use,
+    Annotations, Answer, LateRule, Meta, Op, Outcome, Read, Refusal, Stamp, Start, Terms, Use,
 };
 use freshet_core::view::{StreamDetails, View};
 use freshet_core::{
     BatchNo, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, SaltRange, Salted, Salts,
     Span, StreamEpoch, StreamId, StreamName, StreamTag, Timestamp,
 };
+use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
 pub use super::cut_schedule::CutForecast;
@@ -53,18 +54,34 @@ pub enum PeerRequest<C = Call> {
     FeedOfKind(FeedPoll, FeedKind),
     /// Changes the stems under which this link's feeds of hints report.
     Stems(StemUpdate),
+    /// A [`Self::Call`] or a [`Self::Change`], with its [arrival](Call::arrival). It needs a link of version 4.
+    Dated(C, Option<OwnerTime>, SentArrival),
+}
+
+/// A [`CallArrival`], by the owner's clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SentArrival {
+    pub earliest: OwnerTime,
+    pub order: RequestOrder,
+    pub reached: LogicalTime,
 }
 
 impl PeerRequest {
     pub fn is_call(&self) -> bool {
-        matches!(self, Self::Call(_) | Self::Change(..))
+        matches!(self, Self::Call(_) | Self::Change(..) | Self::Dated(..))
     }
 
-    /// The call, and its deadline if it is a change.
-    pub fn into_call(self) -> Option<(Call, Option<OwnerTime>)> {
+    /// The call, and its deadline if it is a change. The owner's clock showed `now` when its uptime was `uptime`.
+    pub fn into_call(self, now: Instant, uptime: OwnerTime) -> Option<(Call, Option<OwnerTime>)> {
         match self {
             Self::Call(call) => Some((call, None)),
             Self::Change(call, deadline) => Some((call, Some(deadline))),
+            Self::Dated(mut call, deadline, SentArrival { earliest, order, reached }) => {
+                let earliest = Instant(now.0.saturating_sub(uptime.since(earliest)));
+                call.arrival =
+                    Some(CallArrival { request: RequestArrival { earliest, order }, reached });
+                Some((call, deadline))
+            }
             _ => None,
         }
     }
@@ -144,6 +161,19 @@ pub struct Call {
     pub terms: Terms,
     pub class: TrafficClass,
     pub kind: CallKind,
+    /// For a client's change: what the [rule for late changes](LateRule) goes by. It is sent beside the rest, in a
+    /// [`PeerRequest::Dated`].
+    #[serde(skip)]
+    pub arrival: Option<CallArrival>,
+}
+
+/// The earliest moment at which a call's request can have arrived at its relay.
+#[derive(Clone, Copy, Debug)]
+pub struct CallArrival {
+    /// Its time is by the clock of the node that has this value.
+    pub request: RequestArrival,
+    /// A logical time that the stream's shard had reached by then. Unlike a clock's time, it holds for any later owner.
+    pub reached: LogicalTime,
 }
 
 impl Call {
@@ -170,6 +200,15 @@ impl Call {
             terms: Terms::default(),
             class,
             kind,
+            arrival: None,
+        }
+    }
+
+    pub fn late_rule(&self) -> LateRule {
+        match &self.kind {
+            CallKind::Do(op) => LateRule::of_op(op, &self.terms),
+            CallKind::Fork(step) => LateRule::of_step(step),
+            CallKind::Subscribe(..) | CallKind::Unsubscribe => LateRule::Exempt,
         }
     }
 }

@@ -16,14 +16,14 @@ use freshet_core::stream::fork::{Fork, ForkStep, Relatives};
 use freshet_core::stream::{Op, Outcome, Refusal, Start, Terms};
 use freshet_core::undo::{DeletedPage, Deletion, UndeletedPage};
 use freshet_core::view::{PageOfView, View, ViewError, ViewQuery};
-use freshet_core::{LogicalTime, Offset, StreamId, StreamName, StreamTag, Timestamp};
-use freshet_host::Instant;
+use freshet_core::{Offset, StreamId, StreamName, StreamTag, Timestamp};
 use freshet_membership::refusals::RefusedStreams;
 use freshet_peer::admission::Requester;
 use freshet_peer::wire::CallKind;
 use futures::future::try_join_all;
 
 use crate::calls::{AnswerInbox, SubmittedCalls, UnsentCall};
+use crate::forks::LateErasureCheck;
 use crate::view::page_of_view;
 use crate::{CallFuture, Erasure, FanOut, Feed, LiveView, OrderedCalls, Relay, RetryFeed, Tail};
 
@@ -55,12 +55,6 @@ impl<'a> Streams<'a> {
         inbox: &Arc<AnswerInbox>,
     ) -> SubmittedCalls {
         self.relay.calls.submit_to_inbox(self.requester, calls, inbox)
-    }
-
-    /// A [last deletion](Terms::last_deletion) that a client could have named at the time `at`. A change with that term
-    /// is refused if its name has been deleted since.
-    pub fn last_deletion_as_of(self, at: Instant, name: &StreamName) -> LogicalTime {
-        self.relay.calls.reached_by(at, name)
     }
 
     /// Notes that a request has been refused, and its client told to try again after `retry_after`. The TTLs of its
@@ -198,7 +192,10 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
-        erasure.within_deadline(erasure.erase_name(&name)).await
+        let late = LateErasureCheck::of_name(&self.relay.calls, self.for_steps().requester);
+        // Restores would take a later stream for erased once the name has been logged.
+        late.run(std::slice::from_ref(&name)).await?;
+        erasure.within_deadline(erasure.erase_name(&name, &late)).await
     }
 
     /// [Erases](Self::erase) these very streams, and so no later ones, however late it is called. If they
@@ -288,17 +285,34 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, PrefixError> {
         let this = self.for_steps();
+        let late = LateErasureCheck::of_prefix(&self.relay.calls, this.requester);
+        let names =
+            |plan: &ErasurePlan| Vec::from_iter(plan.streams.iter().map(|it| it.name.clone()));
         let mut plan = this.plan_erasure_of_segments(prefix, after.clone()).await?;
+        late.run(&names(&plan)).await?;
+        let is_begun = plan.planned.is_some();
         if let Some(planned) = &plan.planned {
             // The prefix is logged and fenced before the page is found. So a late first record or a restore's import
             // is either refused, or has created its stream in time for the page.
             this.erase_roots(Vec::new(), Some(planned), may_delete).await?;
-            plan = this.plan_erasure_of_segments(prefix, after).await?;
         }
-        let ErasurePlan { streams, planned, next_after } = plan;
-        let planned = planned.filter(|_| !streams.is_empty());
-        let erased = this.erase_roots(streams, planned.as_ref(), may_delete).await?;
-        Ok(ErasedPage { next_after, ..erased })
+        let erase_page = async {
+            if is_begun {
+                plan = this.plan_erasure_of_segments(prefix, after).await?;
+                late.run(&names(&plan)).await?;
+            }
+            let ErasurePlan { streams, planned, next_after } = plan;
+            let planned = planned.filter(|_| !streams.is_empty());
+            let erased = this.erase_roots(streams, planned.as_ref(), may_delete).await?;
+            Ok(ErasedPage { next_after, ..erased })
+        };
+        erase_page.await.map_err(|error| match error {
+            // The log and the fence are effects too.
+            PrefixError::Refused(Refusal::Unavailable | Refusal::Overloaded(_)) if is_begun => {
+                Refusal::Unknown.into()
+            }
+            error => error,
+        })
     }
 
     /// A handle whose calls all have the deadline of a request that begins now.
@@ -308,6 +322,8 @@ impl<'a> Streams<'a> {
 
     fn erasure(self, may_delete: &'a (dyn Fn(&StreamName) -> bool + Sync)) -> Erasure<'a> {
         let Relay { calls, fencer, .. } = self.relay;
-        Erasure { calls, fencer, requester: self.for_steps().requester, may_delete }
+        // Its steps name their streams, and its log is no client's.
+        let requester = Requester { arrival: None, ..self.for_steps().requester };
+        Erasure { calls, fencer, requester, may_delete }
     }
 }

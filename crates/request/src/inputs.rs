@@ -70,6 +70,8 @@ const CREATION_HEADERS: &[&str] = &[
     "freshet-retention",
     "freshet-keep-last",
 ];
+/// Every change of a stream takes these conditions.
+const CHANGE_HEADERS: &[&str] = &["freshet-last-deletion"];
 const APPEND_HEADERS: &[&str] = &[
     "producer-id",
     "producer-epoch",
@@ -78,12 +80,11 @@ const APPEND_HEADERS: &[&str] = &[
     "stream-seq",
     "stream-closed",
     "freshet-if-next",
-    "freshet-last-deletion",
     "freshet-trim",
     "freshet-meta",
     "freshet-snapshot",
 ];
-const CLAIM_HEADERS: &[&str] = &["freshet-claim", "freshet-if-epoch", "freshet-last-deletion"];
+const CLAIM_HEADERS: &[&str] = &["freshet-claim", "freshet-if-epoch"];
 const PATCH_HEADERS: &[&str] = &[
     "stream-ttl",
     "stream-expires-at",
@@ -91,7 +92,6 @@ const PATCH_HEADERS: &[&str] = &[
     "freshet-keep-last",
     "freshet-stream-id",
     "freshet-meta",
-    "freshet-last-deletion",
 ];
 const PUT_HEADERS: &[&str] = &[
     "stream-closed",
@@ -99,18 +99,20 @@ const PUT_HEADERS: &[&str] = &[
     "stream-fork-offset",
     "stream-fork-sub-offset",
     "freshet-meta",
-    "freshet-last-deletion",
 ];
 
 /// What a route takes.
 pub struct RouteInputs {
     parameters: &'static [&'static str],
     headers: &'static [&'static [&'static str]],
+    /// Whether it is for one stream, and so takes [`CHANGE_HEADERS`] too.
+    is_of_stream: bool,
     has_body: bool,
 }
 
 impl RouteInputs {
-    pub const NONE: Self = Self { parameters: &[], headers: &[], has_body: false };
+    pub const NONE: Self =
+        Self { parameters: &[], headers: &[], is_of_stream: false, has_body: false };
     pub const BODY: Self = Self { has_body: true, ..Self::NONE };
     pub const TAIL: Self = Self { headers: &[&["freshet-as-of"]], ..Self::BODY };
     pub const LIST: Self = Self {
@@ -123,7 +125,7 @@ impl RouteInputs {
     pub fn of_stream(head: &Head) -> Self {
         // What an append's headers ask for does not concern a read.
         let read = Self { headers: &[APPEND_HEADERS, CREATION_HEADERS], ..Self::NONE };
-        match *head.method() {
+        let inputs = match *head.method() {
             Method::POST if head.contains(Name::FreshetClaim) => {
                 Self { headers: &[CLAIM_HEADERS], ..Self::NONE }
             }
@@ -150,7 +152,8 @@ impl RouteInputs {
                 Self { parameters: &["before"], headers: &[CREATION_HEADERS], ..Self::NONE }
             }
             _ => read,
-        }
+        };
+        Self { is_of_stream: true, ..inputs }
     }
 
     pub fn check(&self, head: &Head) -> Result<(), ApiError> {
@@ -197,6 +200,7 @@ impl RouteInputs {
 
     fn takes_header(&self, name: &str) -> bool {
         self.headers.iter().any(|taken| taken.contains(&name))
+            || self.is_of_stream && CHANGE_HEADERS.contains(&name)
     }
 
     fn check_header(&self, name: &str, method: &Method) -> Result<(), ApiError> {
@@ -204,8 +208,9 @@ impl RouteInputs {
             "if-match" | "if-none-match" | "if-unmodified-since" => {
                 "make an append conditional with Freshet-If-Next; a PUT answers 201 only if it creates"
             }
-            "idempotency-key" if method == Method::POST && !self.takes_header(name) => {
-                "an append takes it, and each append in a batch takes a `key`"
+            "idempotency-key" if !method.is_safe() && !self.takes_header(name) => {
+                "an append takes it, and each append in a batch takes a `key`; \
+                 Freshet-Last-Deletion keeps the repeat of any change from a later stream"
             }
             "content-range" => "send each append whole",
             "x-http-method-override" => "use that method itself",

@@ -8,7 +8,6 @@
 pub mod auth;
 pub mod error;
 pub mod handler;
-pub mod held;
 pub mod inputs;
 pub mod json_text;
 pub mod notation;

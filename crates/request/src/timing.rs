@@ -105,14 +105,6 @@ pub const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 
 // The queue.
 
-/// After a wait of this length in the node, for whatever cause, a client may have given up without a sign. A proxy need
-/// not pass on that it has hung up. A call may wait about as long for its owner.
-pub const MAY_HAVE_GIVEN_UP_AFTER: Duration = Patience::Waits.longest_wait();
-
-/// A change that may have lain in the node for so long is [tied](crate::held) to the stream that had its name when it came.
-/// Tying every change would refuse an append that closely follows the deletion and creation of its stream.
-pub const TIE_TO_STREAM_AFTER: Duration = Duration::from_secs(1);
-
 /// How long a request may wait for room in its owner's window. The relay then needs the rest of the 10 s within which a
 /// request is promised an answer.
 pub const OWNER_WINDOW_WAIT: Duration = Patience::Waits.longest_wait();

@@ -13,7 +13,6 @@ use super::store::{StateStream, WORKING_BYTES};
 use freshet_request::auth::{Access, AuthResult, Right, SUBSCRIPTION_PREFIX};
 use freshet_request::error::ApiError;
 use freshet_request::handler::{RequestContext, Upload};
-use freshet_request::held::refuse_if_held;
 use freshet_request::response::ResponseBuilder;
 use freshet_request::{notation, stream_path};
 
@@ -119,9 +118,6 @@ impl SubscriptionRequest {
         let body = upload.read(MAX_BODY_BYTES, context).await?;
         let _memory = context.reserve_response(WORKING_BYTES).await?;
         access.check_current().await?;
-        if matches!(operation, SubscriptionOperation::Create { .. }) {
-            refuse_if_held(&service.node, context)?;
-        }
         let store = StateStream { streams: service.node.streams(context.requester()), name: &name };
         let handler = SubscriptionHandler { service, store, access, context };
         match operation {

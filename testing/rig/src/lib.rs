@@ -13,6 +13,7 @@ pub mod faults;
 pub mod feed;
 pub mod links;
 pub mod log_stores;
+pub mod pauses;
 pub mod producers;
 pub mod rebuild;
 pub mod restored_streams;

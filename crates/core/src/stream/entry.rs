@@ -30,6 +30,9 @@ pub struct Entry {
     pub change: Change,
     /// A copy of the time in the stream's [creation](Creation::cleared), or else zero. It puts that time
     /// in each of the stream's rows, so that it outlasts the loss of the first.
+    ///
+    /// A change that [begins a stream](Change::begins_stream) has that time itself. Its entry has the time at which the
+    /// stream [began](super::StreamHead::began) here.
     pub cleared: LogicalTime,
     /// For a write, the salt of the offset at its end. That is the writer's own, unless the write creates no offset.
     pub salt: Option<Salt>,
@@ -291,6 +294,11 @@ impl Change {
                 | Self::Keep { released: None, .. }
                 | Self::Undelete { .. }
         )
+    }
+
+    /// Whether this change gives the name a stream: it is a creation, or the undoing of a deletion.
+    pub fn begins_stream(&self) -> bool {
+        matches!(self, Self::Undelete { .. } | Self::Write(Write { creation: Some(_), .. }))
     }
 
     /// Whether this change replaces all earlier state under the name: it is a creation, a

@@ -65,6 +65,10 @@ pub struct StreamHead {
     pub annotations: Option<Box<Annotations>>,
     #[serde(skip)]
     pub undo: Option<Box<UndoState>>,
+    /// The first logical time after the delta's creation or undoing of a deletion. It is zero if the delta has neither, or
+    /// if the cluster did not have version 4 then.
+    #[serde(skip)]
+    pub began: LogicalTime,
 }
 
 /// The last creation or deletion in a delta. `cleared` is a logical time after every deletion of
@@ -106,7 +110,8 @@ impl StreamHead {
             Change::Write(write) => {
                 if let Some(creation) = &write.creation {
                     let (settings, cleared) = (creation.settings.clone(), creation.cleared);
-                    self.origin = Origin::Created { settings, cleared };
+                    (self.origin, self.began) =
+                        (Origin::Created { settings, cleared }, entry.cleared);
                     self.first = write.span.first;
                     if let Some(lineage) = &creation.ancestry.lineage {
                         self.first = lineage.fork_ref.records.start;
@@ -180,7 +185,8 @@ impl StreamHead {
                 at
             }
             Change::Undelete { stream, cleared, at } => {
-                *self = Self::undeleted_from(stream, *cleared, *at);
+                *self =
+                    Self { began: entry.cleared, ..Self::undeleted_from(stream, *cleared, *at) };
                 *at
             }
             // The remaining changes are not uses of the stream, so they leave `touched` alone.

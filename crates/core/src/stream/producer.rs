@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::key::{KeyUse, is_key_epoch};
@@ -201,7 +201,35 @@ pub struct Producers {
     /// The first producer is kept outside the map, because most streams have only one and a
     /// `BTreeMap`'s first node is ten times its size.
     first: Option<(ProducerId, ProducerState)>,
-    others: BTreeMap<ProducerId, ProducerState>,
+    others: OtherProducers,
+}
+
+/// A map that takes one word while it is empty, since an owner has millions of heads in memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[expect(clippy::box_collection, reason = "the map itself takes three words")]
+struct OtherProducers(Option<Box<BTreeMap<ProducerId, ProducerState>>>);
+
+impl OtherProducers {
+    fn of(map: BTreeMap<ProducerId, ProducerState>) -> Self {
+        Self((!map.is_empty()).then(|| Box::new(map)))
+    }
+
+    fn map(&self) -> &BTreeMap<ProducerId, ProducerState> {
+        static NONE: BTreeMap<ProducerId, ProducerState> = BTreeMap::new();
+        self.0.as_deref().unwrap_or(&NONE)
+    }
+}
+
+impl Serialize for OtherProducers {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.map().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for OtherProducers {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        BTreeMap::deserialize(deserializer).map(Self::of)
+    }
 }
 
 impl Producers {
@@ -209,28 +237,28 @@ impl Producers {
     pub fn parts(
         &self,
     ) -> (Option<&(ProducerId, ProducerState)>, &BTreeMap<ProducerId, ProducerState>) {
-        (self.first.as_ref(), &self.others)
+        (self.first.as_ref(), self.others.map())
     }
 
     pub fn from_parts(
         first: Option<(ProducerId, ProducerState)>,
         others: BTreeMap<ProducerId, ProducerState>,
     ) -> Self {
-        Self { first, others }
+        Self { first, others: OtherProducers::of(others) }
     }
 
     pub fn count(&self) -> usize {
-        usize::from(self.first.is_some()) + self.others.len()
+        usize::from(self.first.is_some()) + self.others.map().len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&ProducerId, &ProducerState)> {
-        self.first.iter().map(|(id, producer)| (id, producer)).chain(&self.others)
+        self.first.iter().map(|(id, producer)| (id, producer)).chain(self.others.map())
     }
 
     pub fn get(&self, id: &ProducerId) -> Option<&ProducerState> {
         match &self.first {
             Some((first, producer)) if first == id => Some(producer),
-            _ => self.others.get(id),
+            _ => self.others.map().get(id),
         }
     }
 
@@ -247,7 +275,8 @@ impl Producers {
     }
 
     pub(super) fn absorb(&mut self, newer: Self) {
-        for (id, producer) in newer.first.into_iter().chain(newer.others) {
+        let others = newer.others.0.into_iter().flat_map(|map| *map);
+        for (id, producer) in newer.first.into_iter().chain(others) {
             self.update(&id, producer);
         }
     }
@@ -256,10 +285,13 @@ impl Producers {
         match &mut self.first {
             None => self.first = Some((id.clone(), newer)),
             Some((first, known)) if first == id => known.absorb(newer),
-            Some(_) => match self.others.get_mut(id) {
-                Some(known) => known.absorb(newer),
-                None => drop(self.others.insert(id.clone(), newer)),
-            },
+            Some(_) => {
+                let others = self.others.0.get_or_insert_default();
+                match others.get_mut(id) {
+                    Some(known) => known.absorb(newer),
+                    None => drop(others.insert(id.clone(), newer)),
+                }
+            }
         }
     }
 }

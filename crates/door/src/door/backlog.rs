@@ -5,7 +5,7 @@ use freshet_admission::{ClientPool, Tenant};
 use super::{Door, PendingNews};
 use crate::backlog::{BacklogPlace, LineId, PlaceKind};
 use crate::connection::BacklogShare;
-use crate::timing::{CANCELLATIONS_UNSEEN_AFTER, NOTE_KEPT_AWAY_EVERY};
+use crate::timing::NOTE_KEPT_AWAY_EVERY;
 use crate::values::ConnectionId;
 use crate::{Notice, RequestId, priority};
 
@@ -53,7 +53,7 @@ impl Door {
         if connection.backlog.is_some() || is_quiet && self.backlogs.try_pass(tenant) {
             return false;
         }
-        let behind_since = arrival.behind_since;
+        let behind_since = arrival.request.earliest;
         let connection = &mut self.connections[index as usize];
         connection.framing.set_aside();
         connection.backlog = Some(Box::new(BacklogShare {
@@ -65,16 +65,6 @@ impl Door {
         }));
         self.add_place(index, PlaceKind::Request(id));
         true
-    }
-
-    /// Whether the request's client may have given up some time ago, since a backlog has kept its socket unread.
-    pub fn may_be_abandoned(&self, request: RequestId) -> bool {
-        self.find(request).filter(|it| it.is_open()).is_some_and(|request| {
-            let connection = &self.connections[request.connection as usize];
-            let is_long = |since| self.now - since >= CANCELLATIONS_UNSEEN_AFTER;
-            self.now < connection.stale_until
-                || connection.backlog.is_some() && connection.behind_since.is_some_and(is_long)
-        })
     }
 
     fn add_place(&mut self, index: u32, kind: PlaceKind) {
@@ -144,7 +134,6 @@ impl Door {
 
     /// Lets the place's requests go on. Returns false if its connection has ended.
     pub(crate) fn leave_backlog(&mut self, place: BacklogPlace) -> bool {
-        let now = self.now;
         let Some(connection) = self.connection(place.connection) else { return false };
         let has_earlier_bytes = connection.framing.has_events();
         let share = connection.backlog.as_mut().expect("it is kept for as long as it has places");
@@ -154,13 +143,7 @@ impl Door {
         }
         match place.kind {
             PlaceKind::Piece => connection.framing.release_piece(),
-            PlaceKind::Read => {
-                share.reads -= 1;
-                if connection.behind_since.is_some_and(|it| now - it >= CANCELLATIONS_UNSEEN_AFTER)
-                {
-                    connection.stale_until = now + CANCELLATIONS_UNSEEN_AFTER;
-                }
-            }
+            PlaceKind::Read => share.reads -= 1,
             PlaceKind::Request(id) => self.news.push_back(PendingNews::Notice(id, Notice::Resumed)),
         }
         self.touch(place.connection.index);

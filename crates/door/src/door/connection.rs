@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_admission::Tenant;
+use freshet_admission::{LATE_AFTER, Tenant};
 use freshet_host::{Instant, Task};
 use http::Version;
 
@@ -16,9 +16,9 @@ use crate::socket::{Poller, Socket, SocketReadiness};
 use crate::storm::ClientConduct;
 use crate::timers::Timer;
 use crate::timing::{
-    ACCEPT_BACKLOG_LASTS, CANCELLATIONS_UNSEEN_AFTER, CLOSE_TIMEOUT, HANDSHAKES_BACKLOGGED_AFTER,
-    IDLE_TIMEOUT, LINGER, NOTE_KEPT_AWAY_EVERY, REFUSE_BACKLOG_AFTER, SHUTDOWN_GRACE,
-    STALL_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
+    ACCEPT_BACKLOG_LASTS, CLOSE_TIMEOUT, HANDSHAKES_BACKLOGGED_AFTER, IDLE_TIMEOUT, LINGER,
+    NOTE_KEPT_AWAY_EVERY, REFUSE_BACKLOG_AFTER, SHUTDOWN_GRACE, STALL_TIMEOUT,
+    TLS_HANDSHAKE_TIMEOUT,
 };
 use crate::values::ConnectionId;
 
@@ -76,7 +76,7 @@ impl Door {
             ConnectionPhase::Broken
         };
         // Its first request may have waited with it, unless a handshake has to come first.
-        let has_waited = self.tls.is_none() && now - waiting_since >= CANCELLATIONS_UNSEEN_AFTER;
+        let has_waited = self.tls.is_none() && now - waiting_since >= LATE_AFTER;
         self.connections.insert(Box::new(DoorConnection {
             generation: id.generation,
             socket,
@@ -98,7 +98,7 @@ impl Door {
             is_refused: false,
             conduct: ClientConduct::new(now),
             backlog: None,
-            stale_until: Instant::default(),
+            order: self.mailbox.admission.open_connection(),
             is_touched: false,
             has_spoken: false,
             has_written: false,
@@ -164,6 +164,18 @@ impl Door {
         let Some(connection) = self.connections.get_mut(index as usize) else { return };
         connection.is_readable |= is_readable;
         connection.has_hung_up |= has_hung_up;
+        if is_readable {
+            connection.behind_since.get_or_insert(self.unwatched_since);
+        }
+        // Its client has given up on all that it has sent, and may have gone on since.
+        let is_abandoned = has_hung_up
+            && connection.behind_since.is_some_and(|since| self.now - since >= LATE_AFTER);
+        if is_abandoned {
+            connection.write(LEAST_WRITE_BYTES, self.now);
+            connection.phase = ConnectionPhase::Broken;
+            self.lose_requests(index);
+            return self.touch(index);
+        }
         let was_full = is_writable && connection.full_since.take().is_some();
         if was_full || has_hung_up {
             self.touch(index);

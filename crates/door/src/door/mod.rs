@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use freshet_admission::{Admission, Tenant};
+use freshet_admission::{Admission, LATE_AFTER, Tenant};
 use freshet_host::{Instant, prefetch};
 use rustls::ServerConfig;
 use slab::Slab;
@@ -30,7 +30,7 @@ use crate::request::{DoorRequest, Stage, UploadState};
 use crate::socket::Poller;
 use crate::storm::Storms;
 use crate::timers::{Timer, Timers};
-use crate::timing::{LOOK_FOR_ROOM_EVERY, NOTE_KEPT_AWAY_EVERY, RENEW_DATE_EVERY};
+use crate::timing::{LOOK_FOR_ROOM_EVERY, NOTE_KEPT_AWAY_EVERY, RENEW_DATE_EVERY, next_look_after};
 use crate::values::ConnectionId;
 use crate::{Arrival, Body, BodyError, Notice, RequestHandle, RequestId};
 
@@ -42,6 +42,10 @@ pub struct Door {
     /// Made for the first TCP socket.
     poller: Option<Poller>,
     now: Instant,
+    /// When the last turn began, and so looked at the sockets.
+    looked_at: Instant,
+    /// The earliest time at which the bytes can have come that this turn is the first to see.
+    unwatched_since: Instant,
     date: (Instant, Date),
     connections: Slab<Box<DoorConnection>>,
     requests: Slab<DoorRequest>,
@@ -187,6 +191,8 @@ impl Door {
             first_tenant,
             poller: None,
             now,
+            looked_at: now,
+            unwatched_since: now,
             date: (now, SystemTime::now().into()),
             connections: Slab::new(),
             requests: Slab::new(),
@@ -207,6 +213,15 @@ impl Door {
             is_hurried: false,
             is_shutting_down: false,
         }
+    }
+
+    /// Reads the clock before the sockets are looked at. A door that has been asleep was woken by their bytes, unless it has
+    /// missed its [regular look](crate::timing::LOOK_AT_SOCKETS_EVERY).
+    pub(crate) fn begin_turn(&mut self) {
+        self.read_clock();
+        let last_look = std::mem::replace(&mut self.looked_at, self.now);
+        let has_missed = self.now - last_look >= LATE_AFTER && !self.connections.is_empty();
+        self.unwatched_since = if has_missed { last_look } else { self.now };
     }
 
     pub(crate) fn read_clock(&mut self) {
@@ -236,7 +251,8 @@ impl Door {
 
     pub(crate) fn earliest_timer(&self) -> Option<Instant> {
         let next_look = (self.backlogs.len() > 0).then(|| self.now + LOOK_FOR_ROOM_EVERY);
-        self.timers.earliest().into_iter().chain(next_look).min()
+        let for_pauses = (!self.connections.is_empty()).then(|| next_look_after(self.looked_at));
+        self.timers.earliest().into_iter().chain(next_look).chain(for_pauses).min()
     }
 
     pub(crate) fn poller(&self) -> Option<&Poller> {

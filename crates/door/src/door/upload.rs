@@ -215,7 +215,6 @@ impl Door {
         let (purpose, waker) = (*purpose, self.mailbox.waker(move || Order::Poll(request)));
         let Poll::Ready(memory) = wait.poll_unpin(&mut Context::from_waker(&waker)) else { return };
         partial.wait = None;
-        self.requests[request.index()].arrival.unblocked_at = self.now;
         match memory {
             Some(memory) => self.use_memory(request.index, purpose, memory),
             None => self.fail_upload(request.index, BodyError::NoMemory),

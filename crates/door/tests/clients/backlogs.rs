@@ -112,7 +112,7 @@ async fn the_open_requests_of_a_connection_go_on_while_its_later_ones_wait() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_that_is_cancelled_while_it_waits_is_dropped_or_known_to_be_in_doubt() {
+async fn a_request_that_is_cancelled_while_it_waits_is_dropped_or_dated_before_its_cancellation() {
     for (connections, has_doubt) in [(1 << 30, false), (1 << 18, true)] {
         let rig = Rig::new(ClientMemory { connections, ..PLENTY });
         let (client, mut responses) = (rig.http2(65_535).await, Vec::new());
@@ -120,14 +120,14 @@ async fn a_request_that_is_cancelled_while_it_waits_is_dropped_or_known_to_be_in
             responses.push(queue(&client, number, 1000).await);
         }
         sleep(SECOND).await;
-        let mut numbers = 0..;
+        let (mut numbers, cancelled_at) = (0.., rig.admission.host.now());
         responses.retain(|_| numbers.next().unwrap() % 10 != 0);
         sleep(3 * SECOND).await;
         assert_all_answered(&rig, responses).await;
         let seen = rig.seen.lock();
-        let mut cancelled = seen.numbers.iter().filter(|&number| number % 10 == 0);
-        assert!(cancelled.all(|number| seen.doubtful.contains(number)));
-        assert_eq!(!seen.doubtful.is_empty(), has_doubt);
+        let cancelled = Vec::from_iter(seen.dated_numbers.iter().filter(|it| it.0 % 10 == 0));
+        assert!(cancelled.iter().all(|&&(_, date)| date < cancelled_at));
+        assert_eq!(!cancelled.is_empty(), has_doubt);
     }
 }
 

@@ -4,6 +4,7 @@
 mod backlogs;
 mod handshakes;
 mod lifetime;
+mod pauses;
 mod responses;
 mod rig;
 mod storms;

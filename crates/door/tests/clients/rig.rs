@@ -46,8 +46,8 @@ pub struct Seen {
     /// How many more requests to `/queued` it takes, and the numbers in the bodies that it has got.
     pub room: usize,
     pub numbers: Vec<usize>,
-    /// Those of the numbers whose clients might have given up unseen.
-    pub doubtful: Vec<usize>,
+    /// The numbers, each with the earliest time at which its request can have come.
+    pub dated_numbers: Vec<(usize, Instant)>,
     /// For each body, the earliest time at which its request can have come.
     pub dates: Vec<Instant>,
     behind_for: Option<RequestId>,
@@ -118,8 +118,9 @@ impl Application for TestApplication {
         let text = body.iter().flat_map(|it| str::from_utf8(&it.bytes));
         let number = text.flat_map(str::parse::<usize>).next();
         seen.numbers.extend(number);
-        seen.dates.push(door.arrival(request).behind_since);
-        seen.doubtful.extend(number.filter(|_| door.may_be_abandoned(request)));
+        let arrival = door.arrival(request).request;
+        seen.dates.push(arrival.earliest);
+        seen.dated_numbers.extend(number.map(|number| (number, arrival.earliest)));
         door.respond(request, &ResponseHead::new(status_for(&body)), &[]);
     }
 

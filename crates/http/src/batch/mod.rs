@@ -10,7 +10,6 @@ mod tail;
 mod tailer;
 mod watch;
 
-use std::iter::repeat;
 use std::sync::Arc;
 
 use freshet_admission::cost;
@@ -18,7 +17,7 @@ use freshet_core::StreamName;
 use freshet_core::batch::{self, Follow, Item, Routes};
 use freshet_core::cluster::Moment;
 use freshet_core::feed::{GroupName, ParkingRequest};
-use freshet_core::stream::{Op, Refusal, Terms};
+use freshet_core::stream::{Op, Refusal};
 use freshet_core::view::ViewQuery;
 use freshet_door::framing::{Head, Name};
 use freshet_node::{Node, RefusedStreams, Timeline};
@@ -34,8 +33,7 @@ use crate::auth::{Access, Right};
 use crate::cluster_id;
 use crate::compression::ContentCoding;
 use crate::error::ApiError;
-use crate::handler::{ReceivedBody, RequestContext, Upload};
-use crate::held::{is_unsafe_when_late, refuse_if_held, tie_changes, untie};
+use crate::handler::{ReceivedBody, RequestContext, SMALL_BODY_BYTES, Upload};
 use crate::notation;
 use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
@@ -210,7 +208,7 @@ impl BatchCall {
                 // A call waits for its turn before it is decoded, and so takes a third of the memory meanwhile.
                 let mut work = context.begin_long_work(cost::of_batch(body.len()))?;
                 work.acquire_cpu(cost::of_reading(body.len())).await;
-                let (mut items, mut terms) = encoding.items(&body)?;
+                let (mut items, terms) = encoding.items(&body)?;
                 if let Some(memory) = &mut memory {
                     memory.resize(body.len() + size_of_val(&items[..]) + size_of_val(&terms[..]));
                 }
@@ -244,13 +242,6 @@ impl BatchCall {
                 access.while_valid(paying).await.inspect_err(|_| note())?;
                 let _for_results =
                     context.reserve_response(count * RESULT_BYTES).await.inspect_err(|_| note())?;
-                let no_terms = Terms::default();
-                let mut with_terms = items.iter().zip(terms.iter().chain(repeat(&no_terms)));
-                if with_terms.any(|(item, terms)| is_unsafe_when_late(&item.op, terms)) {
-                    refuse_if_held(node, context).inspect_err(|_| note())?;
-                }
-                let tied =
-                    tie_changes(node, context, &items, &mut terms).inspect_err(|_| note())?;
                 let calls = submit(items, terms, work, access, node, context).await?;
                 drop(memory);
                 let (mut outcomes, _for_records) = collect(calls, encoding, context).await;
@@ -259,7 +250,6 @@ impl BatchCall {
                 }
                 // The token ended before the last items were submitted.
                 outcomes.resize(count, Err(Refusal::Unavailable));
-                tied.into_iter().for_each(|place| untie(&mut outcomes[place]));
                 let refusal = freshet_metrics::count_batch(&outcomes);
                 let results = encoding.results(&outcomes).into();
                 drop(outcomes);
@@ -320,8 +310,6 @@ impl BatchCall {
                 access.may(Right::Write, &request.group)?;
                 context.acquire_cpu(cost::LISTING).await;
                 access.check_unexpired()?;
-                // A commit creates its group's stream.
-                refuse_if_held(node, context)?;
                 let assignment = node.streams(context.requester()).commit_feed(&request).await?;
                 let assignment = serde_json::to_vec(&assignment).expect("it is plain data");
                 response(json::MEDIA_TYPE).body(assignment)
@@ -343,6 +331,7 @@ impl BatchCall {
                 access.may(Right::Read, &request.group)?;
                 if request.is_change() {
                     access.may(Right::Write, &request.group)?;
+                    context.reserve_answer(SMALL_BODY_BYTES).await?;
                 }
                 context.acquire_cpu(cost::LISTING).await;
                 access.check_unexpired()?;

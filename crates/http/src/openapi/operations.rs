@@ -160,9 +160,9 @@ fn configure() -> Operation {
 }
 
 fn delete() -> Operation {
-    Operation::new("delete", "Delete a stream, or trim it", &["before"])
+    Operation::new("delete", "Delete a stream, or trim it", &["before Freshet-Last-Deletion"])
         .answers(204, "Done. A trim is answered with the stream's state.", &[STATE])
-        .fails(&[404, 410])
+        .fails(&[404, 410, 412])
 }
 
 fn list(schemas: &mut Schemas) -> Operation {

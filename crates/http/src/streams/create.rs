@@ -14,20 +14,28 @@ use super::write::WriteHeaders;
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::handler::{RequestContext, Upload};
-use crate::held::refuse_if_held;
 use crate::records;
 use crate::response::ResponseBuilder;
 
-/// The parsed headers of a create.
+/// The parsed headers of a `PUT`.
+pub enum PutRequest {
+    Create(CreateRequest),
+    Fork(ForkRequest),
+}
+
 pub struct CreateRequest {
     settings: Settings,
     closed: bool,
     terms: Terms,
     location: Vec<u8>,
-    fork: Option<Box<Fork>>,
 }
 
-impl CreateRequest {
+pub struct ForkRequest {
+    fork: Box<Fork>,
+    location: Vec<u8>,
+}
+
+impl PutRequest {
     pub fn parse(
         name: &StreamName,
         head: &Head,
@@ -42,35 +50,32 @@ impl CreateRequest {
         let settings =
             Settings { content_type, expiry: fields.expiry()?, retention: fields.retention()? };
         access.may_create_with(name, &settings)?;
-        Ok(Self {
-            settings,
-            closed: fields.closes(),
-            terms: Terms {
-                annotate: fields.annotate(name, access)?,
-                ..fields.last_deletion()?.into()
-            },
-            location: location(head, is_encrypted),
-            fork: fork::parse(&fields, access)?,
+        let annotate = fields.annotate(name, access)?;
+        let terms = Terms { annotate, ..fields.last_deletion()?.into() };
+        let (closed, location) = (fields.closes(), location(head, is_encrypted));
+        Ok(match fork::parse(&fields, access)? {
+            Some(fork) => Self::Fork(ForkRequest { fork, location }),
+            None => Self::Create(CreateRequest { settings, closed, terms, location }),
         })
     }
+}
 
-    pub fn is_fork(&self) -> bool {
-        self.fork.is_some()
-    }
-
-    /// The call that creates a stream which is no fork, with the body's records, and the stream's URL.
+impl CreateRequest {
+    /// The call that creates the stream with the body's records, and the stream's URL.
     pub fn into_call(
         self,
         body: &[u8],
         record_bytes: usize,
     ) -> Result<(Op, Terms, Vec<u8>), ApiError> {
-        let Self { settings, closed, terms, location, .. } = self;
+        let Self { settings, closed, terms, location } = self;
         let bodies = records::split(body, &settings.content_type, record_bytes)?;
         Ok((Op::Create(Create { settings, bodies, closed }), terms, location))
     }
+}
 
+impl ForkRequest {
     /// Reads the body, and creates the fork. That takes several calls, and so an ordinary handler.
-    pub async fn fork(
+    pub async fn respond(
         self,
         name: StreamName,
         upload: Upload,
@@ -80,11 +85,8 @@ impl CreateRequest {
     ) -> Result<ResponseBuilder, ApiError> {
         let body = upload.read(Bodies::MAX_APPEND_BYTES, context).await?;
         access.check_current().await?;
-        if self.terms.last_deletion.is_none() {
-            refuse_if_held(node, context)?;
-        }
-        let (fork, streams) = (self.fork.expect("it is a fork"), node.streams(context.requester()));
-        let (outcome, tag) = fork::create(name, fork, body, access, streams, node).await?;
+        let streams = node.streams(context.requester());
+        let (outcome, tag) = fork::create(name, self.fork, body, access, streams, node).await?;
         response_to(outcome, tag, &self.location, true)
     }
 }

@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use crate::audit::AuditLine;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
-use crate::handler::{RequestContext, Upload};
+use crate::handler::{RequestContext, SMALL_BODY_BYTES, Upload};
 use crate::notation;
 use crate::response::ResponseBuilder;
 
@@ -125,6 +125,10 @@ impl ErasureRequest {
             _memory = body.memory;
         } else {
             upload.ignore(cost::LISTING, context).await;
+        }
+        if matches!(self, Self::EraseStream(_) | Self::ErasePrefix { .. } | Self::EraseRoots { .. })
+        {
+            context.reserve_answer(SMALL_BODY_BYTES).await?;
         }
         access.check_current().await?;
         let streams = node.streams(context.requester());

@@ -25,12 +25,10 @@ mod undo;
 pub mod view;
 mod write;
 
-use std::slice;
 use std::sync::Arc;
 
 use freshet_admission::cost;
 use freshet_core::StreamName;
-use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, Op, ProducerId, Terms};
 use freshet_door::framing::{Head, Name};
 use freshet_node::{Node, RefusedStreams};
@@ -47,7 +45,6 @@ use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
 use crate::handler::{RequestContext, Upload};
-use crate::held::{tie_changes, untie};
 use crate::notation;
 use crate::response::ResponseBuilder;
 pub use freshet_request::stream_path::name_in;
@@ -69,7 +66,7 @@ pub struct OrdinaryRequest {
 }
 
 enum StreamOperation {
-    Fork(create::CreateRequest),
+    Fork(create::ForkRequest),
     Read(read::ReadRequest),
     /// An op that takes no body.
     Bare(Box<(Op, Terms)>),
@@ -112,19 +109,24 @@ impl StreamRequest {
                 read if read.query.live.is_none() => StreamOperation::Read(read),
                 read => return Ok(Self::Live(name, LiveRead::new(read, head)?)),
             },
-            Method::PUT => match create::CreateRequest::parse(&name, head, access, is_encrypted)? {
-                fork if fork.is_fork() => StreamOperation::Fork(fork),
-                create => return Ok(Self::Change(name, ChangeRequest::Create(create))),
+            Method::PUT => match create::PutRequest::parse(&name, head, access, is_encrypted)? {
+                create::PutRequest::Fork(fork) => StreamOperation::Fork(fork),
+                create::PutRequest::Create(create) => {
+                    return Ok(Self::Change(name, ChangeRequest::Create(create)));
+                }
             },
             Method::HEAD => StreamOperation::bare(Op::Inspect, Terms::default()),
-            Method::DELETE => match head.query() {
-                Some(query) => {
-                    let before = query::trim_point(query)?;
-                    let trim = Op::Trim { before: before.first_needed() };
-                    StreamOperation::bare(trim, Terms::requiring(Some(before.boundary)))
-                }
-                None => StreamOperation::bare(Op::Delete, Terms::default()),
-            },
+            Method::DELETE => {
+                let (op, terms) = match head.query().map(query::trim_point).transpose()? {
+                    Some(before) => (
+                        Op::Trim { before: before.first_needed() },
+                        Terms::requiring(Some(before.boundary)),
+                    ),
+                    None => (Op::Delete, Terms::default()),
+                };
+                let last_deletion = WriteHeaders::of(head)?.last_deletion()?;
+                StreamOperation::bare(op, Terms { last_deletion, ..terms })
+            }
             _ => return Err(ApiError::MethodNotAllowed { allowed: METHODS }),
         };
         if let StreamOperation::Bare(call) = &operation {
@@ -151,7 +153,7 @@ impl OrdinaryRequest {
     ) -> Result<ResponseBuilder, ApiError> {
         let (op, mut terms) = match self.operation {
             StreamOperation::Fork(fork) => {
-                return Box::pin(fork.fork(self.name, upload, access, node, context)).await;
+                return Box::pin(fork.respond(self.name, upload, access, node, context)).await;
             }
             StreamOperation::Read(read) => {
                 upload.ignore(cost::REQUEST, context).await;
@@ -165,13 +167,7 @@ impl OrdinaryRequest {
         access.check_current().await?;
         access.sign_deletion(&op, &mut terms);
         let streams = node.streams(context.requester());
-        let (item, mut terms) = (Item { name: self.name, op }, vec![terms]);
-        let is_tied = !tie_changes(node, context, slice::from_ref(&item), &mut terms)?.is_empty();
-        let mut call = streams.call_conditional(item.name, item.op, terms.remove(0));
-        let (mut outcome, tag) = call.tagged().await;
-        if is_tied {
-            untie(&mut outcome);
-        }
+        let (outcome, tag) = streams.call_conditional(self.name, op, terms).tagged().await;
         match outcome.map_err(|refusal| ApiError::Refused(refusal, tag))? {
             Answer::Claimed { epoch, info } => Ok(describe::describe(StatusCode::OK, &info)
                 .text(Name::ProducerId, ProducerId::of_claims(info.id).as_str())

@@ -65,6 +65,8 @@ impl UndoRequest {
                 let body = upload.receive(MAX_ROOTS_BYTES, context).await?;
                 context.acquire_cpu(cost::LISTING).await;
                 let deletions = parse_deletions(&body.bytes, &prefix)?;
+                // The answer lists at most the names in the request.
+                context.reserve_answer(body.bytes.len()).await?;
                 access.check_current().await?;
                 let mut line = AuditLine::begin("undelete", access);
                 line.scope_hash = Some(node.seed().hash_bytes(prefix.as_bytes()));

@@ -10,9 +10,7 @@ use super::port_queue::ADMITTED_BODY_BYTES;
 use super::request::{NewRequest, OpenRequest, ReadyChange, RequestWork};
 use super::table::RequestTable;
 use crate::error::ApiError;
-use crate::held::{PauseCheck, is_unsafe_when_late, tie_as_of, untie};
 use crate::streams::ChangeRequest;
-use crate::timing::{MAY_HAVE_GIVEN_UP_AFTER, TIE_TO_STREAM_AFTER};
 
 /// The memory that a change is charged besides its name and its records: its entries here, in the queue and in the relay.
 const CHANGE_BYTES: usize = size_of::<OpenRequest>() + 256;
@@ -73,8 +71,7 @@ pub(super) fn take_body(
     if let (Err(BodyError::NoMemory), Some(request)) = (&body, &table.requests[index]) {
         table.queue.note_refusal(table.entry_of(request, 0));
     }
-    if let Err(error) =
-        body.map_err(ApiError::from).and_then(|body| make_call(table, door, index, &body))
+    if let Err(error) = body.map_err(ApiError::from).and_then(|body| make_call(table, index, &body))
     {
         return table.respond(door, index, Err(error));
     }
@@ -93,14 +90,9 @@ pub(super) fn take_body(
     );
 }
 
-fn make_call(
-    table: &mut RequestTable,
-    door: &Door,
-    index: usize,
-    body: &Body<'_>,
-) -> Result<(), ApiError> {
+fn make_call(table: &mut RequestTable, index: usize, body: &Body<'_>) -> Result<(), ApiError> {
     let request = table.requests[index].as_mut().expect("only open requests are worked on");
-    let OpenRequest { id, envelope, meter, name, work, .. } = &mut **request;
+    let OpenRequest { envelope, meter, name, work, .. } = &mut **request;
     let RequestWork::Unread(change) = std::mem::replace(work, RequestWork::None) else {
         unreachable!("only a change asks for its body, and only once");
     };
@@ -111,12 +103,9 @@ fn make_call(
     envelope.access.confine_producer(name, &mut op, terms.annotate.as_deref());
     let bytes = CHANGE_BYTES + name.as_str().len() + op.bytes();
     let memory = table.node.admission().requests.memory().charge(envelope.requester.tenant, bytes);
-    let asked_at = envelope.requester.arrived.unwrap_or(door.now());
     *work = RequestWork::Change(ReadyChange {
         call: Some((op, terms)),
         gap: None,
-        is_tied: false,
-        upload_time: door.now() - asked_at.max(door.arrival(*id).unblocked_at),
         reply,
         body_bytes,
         memory,
@@ -124,41 +113,18 @@ fn make_call(
     Ok(())
 }
 
-/// The call of a change whose turn has come, unless its wait has outlasted its token or a pause of the node.
-pub(super) fn begin_change(
-    table: &mut RequestTable,
-    door: &Door,
-    index: usize,
-    pauses: &mut PauseCheck,
-) -> Result<UnsentCall, ApiError> {
+/// The call of a change whose turn has come, unless its wait has outlasted its token.
+pub(super) fn begin_change(table: &mut RequestTable, index: usize) -> Result<UnsentCall, ApiError> {
     let request = table.requests[index].as_mut().expect("only open requests are worked on");
     let RequestWork::Change(change) = &mut request.work else { unreachable!("it has been queued") };
     let call = if request.counter.is_some() { change.call.clone() } else { change.call.take() };
-    let (op, mut terms) = call.expect("only a producer's append begins twice");
+    let (op, terms) = call.expect("only a producer's append begins twice");
     request.envelope.access.check_unexpired()?;
-    let since = request.envelope.behind_since;
-    let paused_at = pauses.refuse_if_held(&table.node, since, &op, &terms)?;
-    let age = door.now() - since;
-    // The time that a large body has taken to come was the client's own.
-    let is_late = age >= MAY_HAVE_GIVEN_UP_AFTER && change.body_bytes <= ADMITTED_BODY_BYTES;
-    // A tie would not do for such a change, since the deletion of a name that is free leaves no trace.
-    if is_unsafe_when_late(&op, &terms) && (is_late || door.may_be_abandoned(request.id)) {
-        return Err(Refusal::Unavailable.into());
-    }
-    let has_waited = age >= TIE_TO_STREAM_AFTER
-        && (age >= TIE_TO_STREAM_AFTER + change.upload_time || door.may_be_abandoned(request.id));
-    if let Some(at) = tie_as_of(since, paused_at, has_waited)
-        && terms.last_deletion.is_none()
-    {
-        let streams = table.node.streams(request.envelope.requester);
-        terms.last_deletion = Some(streams.last_deletion_as_of(at, &request.name));
-        change.is_tied = true;
-    }
     // The relay charges the records from here on.
     if change.body_bytes > CHANGE_BYTES {
         change.memory.resize(CHANGE_BYTES);
     }
-    Ok(UnsentCall::new(request.name.clone(), op, terms))
+    Ok(UnsentCall::new(request.name.clone(), op, terms).arrived(request.envelope.requester.arrival))
 }
 
 /// An append that has overtaken its predecessor goes back into the queue, if that waits there. A refusal would put
@@ -187,17 +153,9 @@ pub(super) fn report_gap(table: &mut RequestTable, door: &mut Door, index: usize
     answer_change(table, door, index, *gap);
 }
 
-fn answer_change(
-    table: &mut RequestTable,
-    door: &mut Door,
-    index: usize,
-    mut answered: AnsweredCall,
-) {
+fn answer_change(table: &mut RequestTable, door: &mut Door, index: usize, answered: AnsweredCall) {
     let request = table.remove(index);
     let RequestWork::Change(change) = &request.work else { unreachable!("it has been submitted") };
-    if change.is_tied {
-        untie(&mut answered.outcome);
-    }
     let response = change.reply.response_to(answered.outcome, answered.tag);
     table.send_response(door, &request, response, answered.timeline);
 }

@@ -1,7 +1,6 @@
 //! The state of one request that a turn works on.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_admission::{MemoryPermit, cost};
 use freshet_core::StreamName;
@@ -74,10 +73,6 @@ pub(super) struct ReadyChange {
     pub call: Option<(Op, Terms)>,
     /// The owner's last answer, if that was a refusal for a gap in the producer's counters.
     pub gap: Option<Box<AnsweredCall>>,
-    /// Whether it has been [tied](crate::held) to its stream.
-    pub is_tied: bool,
-    /// How long its body took to come once the node was ready for it.
-    pub upload_time: Duration,
     pub reply: ChangeReply,
     pub body_bytes: usize,
     pub memory: MemoryPermit,

@@ -14,7 +14,6 @@ use super::request::{RequestWork, Wait};
 use super::table::RequestTable;
 use super::{changes, readers};
 use crate::error::ApiError;
-use crate::held::PauseCheck;
 use crate::timing::{CPU_WAIT_BEFORE_DEADLINE, SUBMISSION_SPAN};
 
 /// The calls of one tenant that go to the relay together. They share a deadline, which counts from the first's arrival.
@@ -54,7 +53,7 @@ pub(super) fn begin_requests(
         }
     }
     let mut submissions = Vec::new();
-    let (mut pauses, most) = (PauseCheck::default(), begun.len());
+    let most = begun.len();
 
     for Begun { ticket: (_, ticket), stalled_since, window, .. } in begun.drain(..) {
         let Some(index) = table.find(ticket) else {
@@ -66,7 +65,7 @@ pub(super) fn begin_requests(
         request.queued.leave();
         let call = match request.work {
             RequestWork::Read(_) => Ok(readers::begin_read(table, index)),
-            _ => changes::begin_change(table, door, index, &mut pauses),
+            _ => changes::begin_change(table, index),
         };
         match call {
             Ok(call) => {
@@ -105,6 +104,8 @@ fn requester_of(
     let counted_from = queued_at.max(stalled_since.map_or(uncounted, |since| since.min(uncounted)));
     Requester {
         arrived: Some(counted_from),
+        // Each call has its own.
+        arrival: None,
         // A client that tails expects to wait, and an `EventSource` never retries a refusal.
         patience: if envelope.is_read { Patience::Waits } else { envelope.requester.patience },
         ..envelope.requester

@@ -130,3 +130,29 @@ async fn a_key_is_kept_for_a_day_and_then_leaves_the_runs_while_a_producer_stays
         assert_eq!(ask(&node, "POST", STREAM, &producer, "1").await.status(), 204);
     }
 }
+
+/// The relay repeats the appends that were in flight. One has been stored, and one has not.
+#[tokio::test(start_paused = true)]
+async fn the_only_append_with_a_key_is_no_repeat_though_its_owner_dies() {
+    let mut rig = Rig::new();
+    let (owner, faults) = rig.start_faulty().await;
+    rig.config.weight = 0;
+    let relay = rig.start(1).await.remove(0);
+    assert_eq!(ask(&relay, "PUT", STREAM, &[], "").await.status(), 201);
+    let spawn = |key| {
+        let relay = relay.clone();
+        tokio::spawn(async move { append(&relay, key, &[], "1").await })
+    };
+
+    let unheard = faults.hold_answers("put log/");
+    let stored = spawn("stored");
+    unheard.caught(1).await;
+    let unsent = faults.hold("put log/");
+    let lost = spawn("lost");
+    unsent.caught(1).await;
+    drop(owner);
+    rig.config.weight = 1;
+    let _new_owner = rig.start(1).await;
+    assert_eq!([stored.await.unwrap(), lost.await.unwrap()], [(200, Some(0)), (200, Some(1))]);
+    assert_eq!(append(&relay, "stored", &[], "1").await, (204, Some(0)));
+}

@@ -302,10 +302,6 @@ pub const PAUSE_DETECTOR_TICK: Duration = Duration::from_millis(500);
 /// A gap between ticks on the control pool that shows that the whole process was paused. By then the
 /// node has been sealed, or is about to be.
 pub const PAUSED_TICK_GAP: Duration = silent_to_all_after(1);
-/// A pause of the process during which clients may have given up their requests, and made them again elsewhere.
-pub const LONG_PAUSE: Duration = Duration::from_secs(8);
-/// The time after such a pause in which the node reads the requests that its sockets have held.
-pub const HELD_REQUESTS_READ_WITHIN: Duration = Duration::from_secs(2);
 /// A delay of a tick on the request pool that shows that the node is busy.
 pub const BUSY_TICK_DELAY: Duration = Duration::from_millis(200);
 /// A delay of a tick on the request pool that shows that the pool has hung. However busy a node is,

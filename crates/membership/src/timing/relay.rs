@@ -103,9 +103,13 @@ pub const FORK_REF_CHECK_PAUSE: Duration = Duration::from_millis(20);
 /// The same after a round in which a check failed, most likely because of a failover.
 pub const FORK_REF_CHECK_PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
-/// The shortest time between two notes of how far each shard has got. A late change is also refused for a deletion that
-/// came up to one such interval before it.
+/// The shortest time between two notes of how far each shard has got.
 pub const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(100);
+/// An erasure of a prefix that has begun on time is checked like a late one once it has run for so long. A check of each
+/// would refuse them all where streams keep being created.
+pub const PREFIX_ERASURE_LATE_AFTER: Duration = Duration::from_secs(2);
+/// A cluster of version 3 does not store when its streams began. A change whose check needs that is refused from this age on.
+pub const UNCHECKED_CHANGE_REFUSED_AFTER: Duration = Duration::from_millis(1500);
 
 // The liveness of peers, counted in ticks.
 

@@ -550,11 +550,10 @@ async fn an_idle_cluster_stops_probing_a_slow_store() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_woken_node_is_not_ready_while_it_refuses_what_may_have_waited_out_its_pause() {
+async fn a_woken_node_is_not_ready_until_its_timers_are_on_time_again() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
     tokio::time::advance(Duration::from_secs(20)).await;
-    assert!(node.may_have_held(rig.host.now()));
+    assert!(!node.is_ready());
     rig.until("readiness", async || node.is_ready()).await;
-    assert!(!node.may_have_held(rig.host.now()));
 }

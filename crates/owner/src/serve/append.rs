@@ -8,24 +8,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::MemoryPool;
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::{ClusterMap, ClusterVersion};
 use freshet_core::erasure_log;
 use freshet_core::stream::fork::{ForkReply, ForkStep};
 use freshet_core::stream::{
-    self, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info, Op, Outcome, Read,
-    Refusal, Shortage, SkippedTime, Stamp, StreamHead, TailState,
+    self, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info, KnownPast, LateRule,
+    Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp, StreamHead, TailState,
 };
 use freshet_core::{LogicalTime, StreamId, StreamName, StreamTag, Timestamp};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_peer::admission::{FEW_TO_A_CALL_BYTES, SPECULATIVE, SPECULATIVE_BATCH};
 use freshet_peer::waits::CallWait;
-use freshet_peer::wire::{Call, CallKind};
+use freshet_peer::wire::{Call, CallArrival, CallKind};
 use freshet_storage::lsm::Run;
 use parking_lot::Mutex;
 
 use super::fork_ref_memory::ForkRefMemory;
 use super::fork_refs::{check_all_fork_refs, check_first_fork_ref, check_sample_of_fork_refs};
+use super::name_events::{NameEvent, NameEvents};
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, RelayOutage, usage};
 use super::read::{RunRead, StreamReader};
@@ -48,6 +49,7 @@ pub(super) struct Sequencer {
     pub waiting_memory: Arc<MemoryPool>,
     pub fork_ref_memory: Arc<ForkRefMemory>,
     pub reader: StreamReader,
+    pub name_events: NameEvents,
     pub reorder_deadlines: ReorderDeadlines,
     pub presence_timers: PresenceTimers,
     pub relay_outage: RelayOutage,
@@ -119,6 +121,8 @@ impl Sequencer {
             pending.responder.send_overloaded(shortage, &self.context.host);
             return None;
         }
+        let late = pending.call.arrival.filter(|it| it.request.is_late(turn.now));
+        let late = late.map(|arrival| (pending.call.late_rule(), arrival));
         let kind = pending.take_kind();
         let traits = CallTraits::of(&kind);
         let now = turn.wall;
@@ -138,8 +142,11 @@ impl Sequencer {
             context.fenced = self.context.map_watcher.peek(time_of);
         }
 
-        let (mut decision, mut annotation) =
-            (self.apply_rules(shard, stream, kind, &context), None);
+        let is_allowed = late.is_none_or(|it| self.allows_late(stream, it, &context));
+        let (mut decision, mut annotation) = match is_allowed {
+            true => (self.apply_rules(shard, stream, kind, &context), None),
+            false => (Decision::Answer(Err(Refusal::Unavailable)), None),
+        };
         let wanted = pending.call.terms.annotate.as_deref();
         if wanted.is_some() || context.offsets.is_some() {
             (decision, annotation) =
@@ -157,6 +164,7 @@ impl Sequencer {
             pending.responder.send_overloaded(Shortage::Memory, &self.context.host);
             return None;
         }
+        let call = &pending.call;
         let (mut entry_bytes, answer) = match decision {
             Decision::Log(_, Change::Write(_), _)
             | Decision::LogBoth(..)
@@ -168,14 +176,14 @@ impl Sequencer {
             }
             // An accepted append takes this arm.
             Decision::Log(id, change, answer) => {
-                (self.add_to_wal(stream, batch, id, change), answer)
+                (self.add_for_call(stream, batch, id, change, call), answer)
             }
             Decision::LogBoth(id, write, other, appended) => {
-                let bytes = self.add_to_wal(stream, batch, id, write);
+                let bytes = self.add_for_call(stream, batch, id, write, call);
                 (bytes + self.add_to_wal(stream, batch, id, *other), appended)
             }
             Decision::Replace(id, deletion, append) => {
-                self.replace(stream, batch, id, deletion, append, &context)
+                self.replace(stream, batch, (id, deletion), append, call, &context)
             }
             Decision::Answer(outcome) => {
                 self.answer(turn, stream, pending.responder, outcome, &traits);
@@ -261,6 +269,19 @@ impl Sequencer {
         }
     }
 
+    /// Whether a call that has arrived long ago would still find the stream that its name had then.
+    fn allows_late(
+        &self,
+        stream: &ResidentStream,
+        (rule, arrival): (LateRule, CallArrival),
+        context: &Context,
+    ) -> bool {
+        let allows = |past| rule.allows(&stream.head, past, context);
+        // In a backlog every call is late, and nearly none needs the search.
+        allows(KnownPast { deletions: arrival.reached, creations: arrival.reached })
+            || allows(self.name_events.known_past(stream.key, context.call.node, arrival))
+    }
+
     fn apply_rules(
         &self,
         shard: &OwnedShard,
@@ -322,12 +343,12 @@ impl Sequencer {
         &self,
         stream: &mut ResidentStream,
         batch: &mut OpenBatch,
-        id: StreamId,
-        deletion: Change,
+        (id, deletion): (StreamId, Change),
         append: Append,
+        call: &Call,
         context: &Context,
     ) -> (usize, Answer) {
-        let bytes = self.add_to_wal(stream, batch, id, deletion);
+        let bytes = self.add_for_call(stream, batch, id, deletion, call);
         let (id, creation, copy, imported) = match stream::import(&stream.head, append, context) {
             Decision::Log(id, creation, imported) => (id, creation, None, imported),
             Decision::LogBoth(id, creation, copy, imported) => {
@@ -336,7 +357,10 @@ impl Sequencer {
             _ => unreachable!("the rules have tried this import under a free name"),
         };
         let changes = [creation].into_iter().chain(copy);
-        (bytes + changes.map(|it| self.add_to_wal(stream, batch, id, it)).sum::<usize>(), imported)
+        (
+            bytes + changes.map(|it| self.add_for_call(stream, batch, id, it, call)).sum::<usize>(),
+            imported,
+        )
     }
 
     /// Sends the outcome of a call that has changed nothing, and reads no records.
@@ -472,6 +496,28 @@ impl Sequencer {
         }
     }
 
+    /// Like [`Self::add_to_wal`], for what a call has asked for. That may be a creation or a deletion, which is dated.
+    fn add_for_call(
+        &self,
+        stream: &mut ResidentStream,
+        batch: &mut OpenBatch,
+        id: StreamId,
+        change: Change,
+        call: &Call,
+    ) -> usize {
+        let is_creation = change.begins_stream();
+        if !is_creation && !matches!(change, Change::Delete { .. }) {
+            return self.add_to_wal(stream, batch, id, change);
+        }
+        let time = LogicalTime { epoch: call.epoch, batch: batch.number() + 1 };
+        let cause = call.arrival.map(|arrival| (call.id.node, arrival.request.order));
+        let (key, at) = (stream.key, self.context.host.now());
+        self.name_events.note(NameEvent { key, is_creation, time, at, cause });
+        let is_stored =
+            is_creation && self.context.map_watcher.peek(|map| map.version() >= ClusterVersion::V4);
+        self.add_entry(stream, batch, id, change, is_stored.then_some(time))
+    }
+
     /// Applies a change to the stream in memory, and adds its entry to the open batch. Returns the bytes
     /// that this has added.
     pub fn add_to_wal(
@@ -481,13 +527,29 @@ impl Sequencer {
         id: StreamId,
         change: Change,
     ) -> usize {
+        self.add_entry(stream, batch, id, change, None)
+    }
+
+    /// `began` is for a change that begins a stream.
+    fn add_entry(
+        &self,
+        stream: &mut ResidentStream,
+        batch: &mut OpenBatch,
+        id: StreamId,
+        change: Change,
+        began: Option<LogicalTime>,
+    ) -> usize {
         let mut bytes = 0;
         if let (Change::Delete { .. }, Some(lineage)) = (&change, stream.head.lineage()) {
             // A fork is being deleted, so its source can drop the reference to it.
             self.context.ref_checks.push(lineage.fork_ref.ref_check(&lineage.source, id));
         }
-        let cleared =
-            stream.head.cleared().filter(|_| !change.is_fresh_start()).unwrap_or_default();
+        let cleared = stream
+            .head
+            .cleared()
+            .filter(|_| !change.is_fresh_start())
+            .or(began)
+            .unwrap_or_default();
         let salt = stream.head.salt_for(&change, self.wal.salt());
         let still_kept = stream::keep_beyond(&stream.head, id, &change);
         let entry = Entry { name: stream.name.clone(), stream: id, change, cleared, salt };
@@ -561,7 +623,14 @@ impl Sequencer {
             }
             if let Some(change) = stream::due_expiry_change(&stream.head, usage, context) {
                 if matches!(change, Change::Delete { .. } | Change::SoftDelete { .. }) {
-                    self.context.host.note(Event::StreamExpired);
+                    let host = &self.context.host;
+                    host.note(Event::StreamExpired);
+                    // The stream ended at its deadline, though only a later call may have found that out.
+                    let at = Instant(host.now().0.saturating_sub(Duration::from_millis(
+                        context.now.0.saturating_sub(deadline.0),
+                    )));
+                    let (key, time, is_creation) = (stream.key, context.after, false);
+                    self.name_events.note(NameEvent { key, is_creation, time, at, cause: None });
                 }
                 // One reader's return does not end the grace of others.
                 let tailed_until = stream.head.last_use().max(context.now);

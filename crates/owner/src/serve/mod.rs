@@ -15,6 +15,7 @@ mod fork_refs;
 mod last_records;
 mod list_page;
 mod lister;
+mod name_events;
 mod pending_call;
 mod presence;
 mod producer_cache;

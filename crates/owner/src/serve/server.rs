@@ -27,6 +27,7 @@ use smallvec::SmallVec;
 
 use super::append::Sequencer;
 use super::cold_load::{ColdLoader, ColdStream, Loaded};
+use super::name_events::NameEvents;
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, RelayOutage};
 use super::producer_cache::ProducerCache;
@@ -85,6 +86,7 @@ impl StreamServer {
             waiting_memory: waiting_memory.clone(),
             fork_ref_memory: streams.fork_ref_memory.clone(),
             reader,
+            name_events: NameEvents::default(),
             reorder_deadlines: ReorderDeadlines::default(),
             presence_timers: PresenceTimers::default(),
             relay_outage: RelayOutage::default(),

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
+use freshet_core::stream::{Ack, Answer, Outcome, Refusal, Shortage};
 use freshet_host::{Event, Instant};
 
 use super::hold_signal::HoldReason;
@@ -44,7 +44,7 @@ impl HeldCalls {
         let has_tail_links = calls.pool.table.has_tail_links();
         let links = calls.pool.table.links();
         calls.renewer.observe(&links, now);
-        calls.history.observe(&calls.context.map(), &links, || calls.context.host.now());
+        calls.history.observe(&calls.context, &links);
         calls.recall_flights_in_trouble(now, self.isolation.is_isolated());
         let is_due = |call: &RelayedCall| {
             call.is_held() || has_tail_links && call.is_tail() || self.is_overdue(call, now)
@@ -156,7 +156,9 @@ impl HeldCalls {
         pending.leased_until = pending.lease_end();
         let context = &self.calls.context;
         let is_repeatable = pending.call.kind.is_repeatable();
-        if !is_repeatable || pending.successors != Successors::None {
+        let may_repeat_blindly = is_repeatable && pending.successors == Successors::None;
+        // An owner would answer the relay's own repeat of a key like another client's.
+        if !may_repeat_blindly || pending.has_key() {
             let has_new_link = matches!(route, CallRoute::Open(link, _) if !link.is_closed());
             let own_epoch = self.calls.pool.table.own_epoch();
             let resolution = context.map_watcher.peek(|map| {
@@ -168,6 +170,7 @@ impl HeldCalls {
                 self.in_doubt.resolve(&pending.call, owner, sent, own_epoch, map)
             });
             match resolution? {
+                WriteResolution::Unknown if may_repeat_blindly => {}
                 WriteResolution::Unknown if !pending.is_change() => {
                     return Some(Err(Refusal::Unavailable));
                 }
@@ -176,11 +179,13 @@ impl HeldCalls {
                     context.host.note(Event::ChangeAbsentFromLog);
                     pending.sent = None;
                     let is_too_late = overtaken || pending.successors == Successors::Answered;
-                    return is_too_late.then_some(Err(Refusal::Unavailable));
+                    return (is_too_late && !may_repeat_blindly)
+                        .then_some(Err(Refusal::Unavailable));
                 }
-                WriteResolution::Stored(ack) if !is_repeatable => {
+                WriteResolution::Stored(ack) if !is_repeatable || pending.has_key() => {
                     context.host.note(Event::AppendFoundInLog);
-                    return Some(Ok(Answer::Appended(ack)));
+                    let highest_counter = pending.call.kind.stamp().map(|stamp| stamp.counter);
+                    return Some(Ok(Answer::Appended(Ack { highest_counter, ..ack })));
                 }
                 // The new owner will recognise the repeat, and answer it.
                 WriteResolution::Stored(_) => {}

@@ -7,14 +7,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::Shard;
 use freshet_core::{BatchNo, LogPosition, LogicalTime, NameHash, NodeEpoch, StreamEpoch};
 use freshet_host::Instant;
+use freshet_membership::context::NodeContext;
 use freshet_membership::timing::relay::NOTE_PROGRESS_EVERY;
 use parking_lot::RwLock;
 
-use super::route_table::ShardDestination;
-use crate::peers::PeerLink;
+use crate::peers::{PeerLink, PeerTable};
 
 /// The older ones are thinned out, so that their distance stays a small part of their age.
 const MOST_SAMPLES: usize = 64;
@@ -26,25 +26,60 @@ pub(super) struct ShardHistory(RwLock<Vec<Sample>>);
 struct Sample {
     at: Instant,
     map: LogPosition,
-    shards: Arc<[ShardDestination]>,
-    /// The durable prefix of each owner that has been heard from on its present link.
+    /// In the order of their ranges.
+    shards: Arc<[ShardEpoch]>,
+    /// Each owner's durable prefix, by its link or its heartbeat.
     durable: BTreeMap<NodeEpoch, BatchNo>,
 }
 
+#[derive(Clone, Copy)]
+struct ShardEpoch {
+    last: NameHash,
+    epoch: StreamEpoch,
+    /// It may be sealed.
+    owner: Option<NodeEpoch>,
+}
+
+impl ShardEpoch {
+    fn of(shard: &Shard) -> Self {
+        Self { last: shard.range.last, epoch: shard.epoch, owner: shard.owner() }
+    }
+
+    /// A shard without an owner changes next in a later epoch.
+    fn reached(self, prefix_of: impl FnOnce(NodeEpoch) -> BatchNo) -> LogicalTime {
+        match self.owner {
+            Some(owner) => LogicalTime { epoch: self.epoch, batch: prefix_of(owner) },
+            None => LogicalTime { epoch: self.epoch + 1, batch: BatchNo(0) },
+        }
+    }
+}
+
+/// A logical time that the shard of `hash` has reached by now.
+pub(super) fn reached_now(context: &NodeContext, peers: &PeerTable, hash: NameHash) -> LogicalTime {
+    context.map_watcher.peek(|map| ShardEpoch::of(map.shard_of(hash))).reached(|owner| {
+        let by_link = peers.link(owner).map(|link| link.durable_prefix());
+        context.owner_progress.of(owner).max(by_link.unwrap_or_default())
+    })
+}
+
 impl ShardHistory {
-    /// Takes a sample if one is due. It is dated by `now` after it has been taken, since the thread may stall in between.
-    pub fn observe(&self, map: &ClusterMap, links: &[Arc<PeerLink>], now: impl Fn() -> Instant) {
+    /// Takes a sample if one is due. It is dated after it has been taken, since the thread may stall in between.
+    pub fn observe(&self, context: &NodeContext, links: &[Arc<PeerLink>]) {
         let mut samples = self.0.write();
-        if samples.last().is_some_and(|last| now() - last.at < NOTE_PROGRESS_EVERY) {
+        if samples.last().is_some_and(|last| context.host.now() - last.at < NOTE_PROGRESS_EVERY) {
             return;
         }
+        let Some(mut durable) = context.owner_progress.of_all() else { return };
+        for link in links {
+            let prefix = durable.entry(link.peer).or_default();
+            *prefix = link.durable_prefix().max(*prefix);
+        }
+        let map = context.map();
         let shards = match samples.last().filter(|last| last.map == map.position) {
             Some(last) => last.shards.clone(),
-            None => map.shards().iter().map(|it| ShardDestination::of(it, map)).collect(),
+            None => map.shards().iter().map(ShardEpoch::of).collect(),
         };
-        let prefixes = links.iter().map(|link| (link.peer, link.durable_prefix()));
-        let durable = prefixes.filter(|&(_, prefix)| prefix > BatchNo(0)).collect();
-        let at = now();
+        let at = context.host.now();
         samples.push(Sample { at, map: map.position, shards, durable });
         if samples.len() > MOST_SAMPLES {
             let loss = |index: usize| {
@@ -56,21 +91,14 @@ impl ShardHistory {
         }
     }
 
-    /// A logical time that the stream's shard had reached by `at`. Every later deletion has a later one.
+    /// A logical time that the shard of `hash` had reached by `at`. Every later creation or deletion has a later one.
     ///
-    /// A node that had never heard from an owner of the shard knows only the present `map`. Earlier owners' deletions are
-    /// then taken to be earlier than `at`, or else a restart of all nodes would refuse the changes that had waited for it.
-    pub fn reached_by(&self, at: Instant, hash: NameHash, map: &ClusterMap) -> LogicalTime {
+    /// The node's first sample also stands for the time in which the node started. Otherwise a restart of all nodes would
+    /// refuse the changes that had waited for it. The result is `None` until then.
+    pub fn reached_by(&self, at: Instant, hash: NameHash) -> Option<LogicalTime> {
         let samples = self.0.read();
-        let earlier = &samples[..samples.partition_point(|it| it.at <= at)];
-        let known = earlier.iter().rev().find_map(|sample| {
-            let shard = ShardDestination::find(&sample.shards, hash);
-            Some(LogicalTime { epoch: shard.epoch, batch: *sample.durable.get(&shard.owner?)? })
-        });
-        known.unwrap_or_else(|| {
-            let shard = ShardDestination::of(map.shard_of(hash), map);
-            let epoch = StreamEpoch(shard.epoch.0 + u64::from(shard.owner.is_none()));
-            LogicalTime { epoch, batch: BatchNo(0) }
-        })
+        let sample = samples.get(samples.partition_point(|it| it.at <= at).saturating_sub(1))?;
+        let shard = sample.shards.get(sample.shards.partition_point(|it| it.last < hash))?;
+        Some(shard.reached(|owner| sample.durable.get(&owner).copied().unwrap_or_default()))
     }
 }

@@ -62,6 +62,7 @@ impl OrderedCalls {
             kind: CallKind::Do(op),
             terms,
             is_in_group: is_ordered,
+            arrival: None,
         });
         self.calls.submit_all(self.requester, Some(&self.group), calls)
     }

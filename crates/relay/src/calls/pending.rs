@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, MemoryPool, Patience};
-use freshet_core::stream::{Outcome, Refusal, Shortage, Use};
+use freshet_core::stream::{Answer, Outcome, Refusal, Shortage, Stamp, Use};
 use freshet_core::{LogicalTime, NameHash, NodeEpoch, StreamEpoch, StreamTag};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
@@ -127,7 +127,7 @@ impl RelayedCall {
             self.last_owner = Some(link.peer);
             let deadline =
                 self.is_change().then(|| deadline_at_owner(&self.call, now, self.deadline));
-            link.send_calls([(&self.call, deadline)]);
+            link.send_calls([(&self.call, deadline)], now);
         }
     }
 
@@ -164,8 +164,12 @@ impl RelayedCall {
             outcome,
             Err(Overloaded(_) | Unavailable | StoreFull | Damaged(_) | StaleProducer { .. })
         );
-        let outcome =
-            if is_inconclusive && self.may_have_applied() { Err(Unknown) } else { outcome };
+        // The append that has used the key may be this call's own first attempt.
+        let may_repeat_itself = self.has_key()
+            && self.call.first_sent.is_some()
+            && matches!(&outcome, Ok(Answer::Appended(ack)) if ack.duplicate);
+        let is_unknown = is_inconclusive && self.may_have_applied() || may_repeat_itself;
+        let outcome = if is_unknown { Err(Unknown) } else { outcome };
         if outcome == Err(Unknown) {
             host.note(Event::OutcomeUnknown);
         }
@@ -185,6 +189,10 @@ impl RelayedCall {
 
     pub(super) fn is_change(&self) -> bool {
         self.call.kind.is_change()
+    }
+
+    pub(super) fn has_key(&self) -> bool {
+        self.call.kind.stamp().is_some_and(Stamp::is_key)
     }
 
     pub(super) fn is_ordered(&self) -> bool {

@@ -5,21 +5,23 @@ use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use freshet_admission::{MemoryPool, Patience};
+use freshet_admission::{MemoryPool, Patience, RequestArrival};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::ForkReply;
 use freshet_core::stream::{Answer, Op, Read, Refusal, Shortage, Terms};
-use freshet_core::{LogicalTime, NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
+use freshet_core::{BatchNo, LogicalTime, NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
+use freshet_membership::timing::relay::UNCHECKED_CHANGE_REFUSED_AFTER;
 use freshet_peer::admission::{Requester, TrafficClass};
-use freshet_peer::wire::{Call, CallAnswer, CallKey, CallKind};
+use freshet_peer::wire::{Call, CallAnswer, CallArrival, CallKey, CallKind};
 use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use smallvec::SmallVec;
 
 use super::flights::{Arrivals, CallFlight, LinkFlights, Submission, is_tail};
 use super::group::OrderGroup;
-use super::history::ShardHistory;
+use super::history::{ShardHistory, reached_now};
 use super::hold_signal::HoldSignal;
 use super::inbox::AnswerInbox;
 use super::outcomes::{CallFuture, OutcomeBoard, OutcomeSender, OutcomesFuture, SubmittedCalls};
@@ -57,6 +59,8 @@ pub(super) struct NewCall {
     pub kind: CallKind,
     pub terms: Terms,
     pub is_in_group: bool,
+    /// Without one, a change has that of its [`Requester`].
+    pub arrival: Option<RequestArrival>,
 }
 
 /// A call that has yet to be submitted.
@@ -68,7 +72,12 @@ impl UnsentCall {
     }
 
     pub(crate) fn of_kind(name: StreamName, kind: CallKind, terms: Terms) -> Self {
-        Self(NewCall { name, kind, terms, is_in_group: false })
+        Self(NewCall { name, kind, terms, is_in_group: false, arrival: None })
+    }
+
+    /// The call of a request that has its own arrival, and shares only its [`Requester`] with others.
+    pub fn arrived(self, arrival: Option<RequestArrival>) -> Self {
+        Self(NewCall { arrival, ..self.0 })
     }
 }
 
@@ -77,6 +86,8 @@ struct OwnerPart<'a> {
     owner: NodeEpoch,
     /// `None` if no call can be sent to the owner now.
     link: Option<(&'a Arc<PeerLink>, &'a LinkFlights)>,
+    /// The durable prefix that the link has brought.
+    durable: Option<BatchNo>,
     calls: Vec<(NameHash, Call)>,
 }
 
@@ -98,10 +109,27 @@ impl CallTable {
         }
     }
 
-    /// See [`ShardHistory::reached_by`].
-    pub fn reached_by(&self, at: Instant, name: &StreamName) -> LogicalTime {
-        let hash = self.context.hash(name);
-        self.context.map_watcher.peek(|map| self.history.reached_by(at, hash, map))
+    /// Adds a logical time to a request's arrival. `linked` is the present one, if the shard's owner has a link.
+    fn date(
+        &self,
+        request: RequestArrival,
+        hash: NameHash,
+        linked: Option<LogicalTime>,
+        now: Instant,
+    ) -> CallArrival {
+        let known = match request.is_late(now) {
+            true => self.history.reached_by(request.earliest, hash),
+            false => linked,
+        };
+        let reached = known.unwrap_or_else(|| reached_now(&self.context, &self.pool.table, hash));
+        CallArrival { request, reached }
+    }
+
+    /// Whether the call may be late, and its owner could not tell if its stream is a later one.
+    fn cannot_be_checked(&self, call: &Call, arrival: RequestArrival, now: Instant) -> bool {
+        now - arrival.earliest >= UNCHECKED_CHANGE_REFUSED_AFTER
+            && call.late_rule().needs_creations()
+            && self.context.map_watcher.peek(|map| map.version() < ClusterVersion::V4)
     }
 
     /// Starts a call. It has been sent, held or deferred by the time this returns.
@@ -176,14 +204,21 @@ impl CallTable {
         let mut parts = SmallVec::<[OwnerPart; 4]>::new();
         let mut waiting = Vec::new();
         let mut waiting_streams = BTreeSet::new();
-        for (place, NewCall { name, kind, terms, is_in_group }) in calls.enumerate() {
+        for (place, NewCall { name, kind, terms, is_in_group, arrival }) in calls.enumerate() {
             let hash = self.context.hash(&name);
             let shard = routes.destination(hash);
             // A read that names its stream's ID comes from a tail that has fallen behind.
             let is_urgent = matches!(kind, CallKind::Subscribe(Read { stream: Some(_), .. }, _));
             let class = TrafficClass { tenant, is_urgent, is_ordered: is_in_group };
             let id = StreamId { node, serial: first_serial + place as u64 };
-            let call = Call { id, name, epoch: shard.epoch, first_sent: None, terms, class, kind };
+            let arrival = arrival.or(requester.arrival.filter(|_| kind.is_change()));
+            let mut call = Call { id, terms, class, ..Call::internal(name, shard.epoch, kind) };
+            if arrival.is_some_and(|arrival| self.cannot_be_checked(&call, arrival, now)) {
+                let outcome = OutcomeSender::new(board, place);
+                let call = RelayedCall::new(hash, call, &origin, outcome, self.memory());
+                call.complete(&self.context, Err(Refusal::Unavailable));
+                continue;
+            }
             let part = shard.owner.map(|owner| {
                 let index =
                     parts.iter().position(|part| part.owner == owner).unwrap_or_else(|| {
@@ -193,11 +228,15 @@ impl CallTable {
                         let share = (share + 2 * share.isqrt()).max(1);
                         let calls =
                             Vec::with_capacity(if parts.is_empty() { places } else { share });
-                        parts.push(OwnerPart { owner, link, calls });
+                        let durable = link.map(|(link, _)| link.durable_prefix());
+                        parts.push(OwnerPart { owner, link, durable, calls });
                         parts.len() - 1
                     });
                 &mut parts[index]
             });
+            let durable = part.as_ref().and_then(|part| part.durable);
+            let linked = durable.map(|batch| LogicalTime { epoch: shard.epoch, batch });
+            call.arrival = arrival.map(|arrival| self.date(arrival, hash, linked, now));
             match part {
                 Some(OwnerPart { link: Some((link, _)), calls, .. })
                     if !waiting_streams.contains(&hash)
@@ -229,7 +268,7 @@ impl CallTable {
         for (link, flight) in departing {
             let lease =
                 |call: &Call| call.kind.is_change().then(|| deadline_at_owner(call, now, deadline));
-            link.send_calls(flight.calls.iter().map(|(_, call)| (call, lease(call))));
+            link.send_calls(flight.calls.iter().map(|(_, call)| (call, lease(call))), now);
         }
         for (hash, call, outcome) in waiting {
             self.enqueue(
@@ -443,7 +482,7 @@ impl CallTable {
         let call = Call::internal(name, epoch, CallKind::Unsubscribe);
         for link in [self.pool.table.link(owner), self.pool.table.tail_link(owner)].iter().flatten()
         {
-            link.send_calls([(&call, None)]);
+            link.send_calls([(&call, None)], self.context.host.now());
         }
     }
 

@@ -22,6 +22,7 @@ use freshet_peer::wire::CallKind;
 use futures::future::{join_all, try_join_all};
 
 use super::fan_out::{BYTES_PER_STREAM, FanOut};
+use super::late_erasure::LateErasureCheck;
 use super::prefix_fence::PrefixFencer;
 use super::ref_checks::drop_ref_unless_alive;
 use super::requests::{find_orphans, fork_step};
@@ -380,7 +381,11 @@ impl Erasure<'_> {
     }
 
     /// Erases the stream that has this name now. The name is logged and fenced first, even if there is none.
-    pub async fn erase_name(&self, name: &StreamName) -> Result<ErasedPage, Refusal> {
+    pub async fn erase_name(
+        &self,
+        name: &StreamName,
+        late: &LateErasureCheck<'_>,
+    ) -> Result<ErasedPage, Refusal> {
         let mark = ErasureMark::of_name(self.calls.context.identity.seed, name);
         self.log(&[mark]).await?;
         self.fence_name(name).await?;
@@ -393,6 +398,7 @@ impl Erasure<'_> {
                 if roots.is_empty() || missed.replace(roots.clone()).as_ref() == Some(&roots) {
                     break;
                 }
+                late.run(std::slice::from_ref(&stored)).await?;
                 let ErasedPage { deleted, kept, .. } = self.delete_with_forks(roots).await?;
                 page.deleted += deleted;
                 page.kept.extend(kept);

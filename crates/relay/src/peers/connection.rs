@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::{NodeEpoch, codec};
 use freshet_host::Event;
 use freshet_membership::context::NodeContext;
@@ -199,6 +200,7 @@ impl PeerConnection {
         on_up: impl Fn(Arc<PeerLink>),
     ) -> io::Error {
         let host = &self.context.host;
+        remote.takes_arrivals.store(version >= ClusterVersion::V4, Relaxed);
         let link = PeerLink::remote(self.node, remote.clone());
         let (reader, writer) = tokio::io::split(connection);
         let is_cross_zone = self.is_in_another_zone();

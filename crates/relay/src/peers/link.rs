@@ -1,12 +1,14 @@
 //! The relay's end of a link to an owner. The node's own owner is reached over a link too, but with
 //! function calls in place of a connection.
 
+use std::borrow::Cow;
 use std::iter::from_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::feed::FeedKind;
+use freshet_core::stream::LateRule;
 use freshet_core::view::View;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch, StreamName};
 use freshet_host::Instant;
@@ -16,7 +18,8 @@ use freshet_peer::deadline::{OwnerClock, OwnerTime};
 use freshet_peer::send_buffer::SendBuffer;
 use freshet_peer::watched_stems::{StemUpdate, WatchedStems};
 use freshet_peer::wire::{
-    Call, CallAnswer, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse, Update,
+    Call, CallAnswer, CallArrival, CallKind, FeedPoll, ListRequest, PeerRequest, PeerResponse,
+    SentArrival, Update,
 };
 use freshet_peer::{Caller, LocalOwner, OwnRelay};
 use parking_lot::Mutex;
@@ -101,6 +104,8 @@ enum LinkTransport {
 pub(super) struct RemoteLink {
     pub send_buffer: SendBuffer,
     pub is_tail_link: bool,
+    /// Whether the owner's release knows [`PeerRequest::Dated`]. It is set before the link is used.
+    pub takes_arrivals: AtomicBool,
     pub gathering: Mutex<GatheringTimer>,
     pub owner_clock: Mutex<OwnerClock>,
     leases: Mutex<LargeCallLeases>,
@@ -170,16 +175,41 @@ impl RemoteLink {
         self.pings.load(Relaxed) >= self.pongs.load(Relaxed) + BACKLOGGED_PINGS
     }
 
-    fn send_calls<'a>(&self, calls: impl Iterator<Item = (&'a Call, Option<Instant>)>) {
+    fn send_calls<'a>(
+        &self,
+        calls: impl Iterator<Item = (&'a Call, Option<Instant>)>,
+        now: Instant,
+    ) {
         self.was_used.store(true, Relaxed);
         let owner_clock = *self.owner_clock.lock();
         let gathering = *self.gathering.lock();
         let mut translate = remembering_last(|deadline| owner_clock.translate(deadline));
+        let takes_arrivals = self.takes_arrivals.load(Relaxed);
         let mut request = |call: &'a Call, deadline: Option<Instant>| {
             if matches!(call.kind, CallKind::Subscribe(..)) {
                 self.carries_tails.store(true, Relaxed);
             }
-            deadline.map_or(PeerRequest::Call(call), |it| PeerRequest::Change(call, translate(it)))
+            let (mut call, deadline) = (Cow::Borrowed(call), deadline.map(&mut translate));
+            match call.arrival {
+                Some(CallArrival { request, reached }) if takes_arrivals => {
+                    let earliest = owner_clock.reached_by(request.earliest);
+                    let arrival = SentArrival { earliest, order: request.order, reached };
+                    return PeerRequest::Dated(call, deadline, arrival);
+                }
+                // An owner of version 3 has this check of deletions only for a call that was sent before.
+                Some(CallArrival { request, reached })
+                    if request.is_late(now)
+                        && call.terms.last_deletion.is_none()
+                        && call.late_rule() != LateRule::Exempt =>
+                {
+                    call.to_mut().first_sent = Some(reached)
+                }
+                Some(_) | None => {}
+            }
+            match deadline {
+                Some(deadline) => PeerRequest::Change(call, deadline),
+                None => PeerRequest::Call(call),
+            }
         };
         let window_bytes = self.send_buffer.peer_window_bytes();
         let is_sliced =
@@ -239,7 +269,11 @@ impl PeerLink {
     }
 
     /// Sends calls in their order. If one has a deadline, the owner does not decide it from then on.
-    pub fn send_calls<'a>(&self, calls: impl IntoIterator<Item = (&'a Call, Option<Instant>)>) {
+    pub fn send_calls<'a>(
+        &self,
+        calls: impl IntoIterator<Item = (&'a Call, Option<Instant>)>,
+        now: Instant,
+    ) {
         let calls = calls.into_iter();
         match &self.transport {
             LinkTransport::Local(owner, caller, _) => {
@@ -248,7 +282,7 @@ impl PeerLink {
                     calls.map(|(call, deadline)| (call.clone(), deadline.map(&mut translate)));
                 owner.submit_calls(&mut calls, caller)
             }
-            LinkTransport::Remote(remote) => remote.send_calls(calls),
+            LinkTransport::Remote(remote) => remote.send_calls(calls, now),
         }
     }
 

@@ -147,6 +147,7 @@ impl PeerTable {
 
     fn close(&self, link: &PeerLink) {
         link.close();
+        self.dialer.context.owner_progress.note_closed_link(link.peer, link.durable_prefix());
         self.notify(|observer| observer.on_link_lost(link.peer));
     }
 

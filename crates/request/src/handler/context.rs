@@ -53,7 +53,7 @@ struct RequestMemory {
     _tails: Option<(Arc<EvictableMemory>, MemoryPermit)>,
     /// The size of the response for which [`RequestContext::room_for`] last found no memory.
     wanted_bytes: Option<usize>,
-    /// The memory that [`RequestContext::wait_for_room`] then obtained for that response.
+    /// The memory that [`RequestContext::wait_for_room`] then obtained for that response, or that a change has reserved.
     room: Option<MemoryPermit>,
 }
 
@@ -64,8 +64,12 @@ impl RequestContext {
         tenant: Tenant,
         patience: Patience,
     ) -> Arc<Self> {
-        let requester =
-            Requester { patience, arrived: Some(handle.admission().host.now()), ..tenant.into() };
+        let requester = Requester {
+            patience,
+            arrived: Some(handle.admission().host.now()),
+            arrival: Some(arrival.request),
+            ..tenant.into()
+        };
         let (memory, meter, live) = Default::default();
         Arc::new(Self { handle, arrival, requester, memory, meter, live })
     }
@@ -169,16 +173,6 @@ impl RequestContext {
             // Boxed, so that a request that does not wait carries no room for it.
             Box::pin(scheduler.acquire_cpu(tenant, patience, cost)).await;
         }
-    }
-
-    /// The time by which to judge whether the request [has lain through a pause](crate::held).
-    pub fn behind_since(&self) -> freshet_host::Instant {
-        self.arrival.behind_since
-    }
-
-    /// For how long the request may have lain in the node before it was decoded.
-    pub fn undecoded_for(&self) -> std::time::Duration {
-        self.requester.arrived.map(|at| at - self.arrival.behind_since).unwrap_or_default()
     }
 
     /// The requester for the calls of a request that has waited so long for CPU. Most of a long wait does not count
@@ -344,6 +338,14 @@ impl RequestContext {
     /// Waits for the memory for a response that cannot be refused once its work has begun.
     pub async fn reserve_response(&self, bytes: usize) -> Result<MemoryPermit, Refusal> {
         self.take(&self.admission().responses, bytes, priority::of_body(bytes)).await
+    }
+
+    /// Waits for the memory for the answer to a change, which must not have begun. From then on [`Self::room_for`] refuses
+    /// nothing, since a change that has been made must not be called refused. The door charges what exceeds these `bytes`.
+    pub async fn reserve_answer(&self, bytes: usize) -> Result<(), Refusal> {
+        let room = self.reserve_response(bytes).await?;
+        self.memory.lock().room = Some(room);
+        Ok(())
     }
 
     /// Takes memory for records that are read before the client is ready for them, if that needs no

@@ -407,6 +407,10 @@ mod tests {
             producers,
             cohorts,
             undo: number.is_multiple_of(5).then(Box::default),
+            began: freshet_core::LogicalTime {
+                epoch: freshet_core::StreamEpoch(number % 2),
+                batch: freshet_core::BatchNo(number % 3),
+            },
             annotations: number.is_multiple_of(3).then(|| {
                 let meta = has(1).then(|| format!(r#"{{"n":{number}}}"#).parse().unwrap());
                 Box::new(Annotations { meta, snapshot: has(2).then_some(Seq(number)) })
@@ -456,7 +460,7 @@ mod tests {
         let (mut rows, mut block) = (Vec::from_iter((0..1024).map(row)), Vec::new());
         for (key, head, extents) in &mut rows {
             // No release that wrote such blocks had salts, annotations or kept streams.
-            (head.salts, head.annotations, head.undo) = Default::default();
+            (head.salts, head.annotations, head.undo, head.began) = Default::default();
             let [mut state, mut listed] = [Vec::new(), Vec::new()];
             codec::encode(head, &mut state);
             codec::encode(extents, &mut listed);

@@ -22,6 +22,8 @@ mod writer;
 
 use std::ops::Range;
 
+use bytes::Bytes;
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::codec::{self, DecodeError, Versioned};
 use freshet_core::stream::{StreamHead, TailState};
 use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, Timestamp};
@@ -88,12 +90,17 @@ pub enum TableSource {
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 11;
+    const VERSION: u8 = 12;
 
-    /// Version 10 has fewer kinds of head. Version 9 has other directory blocks, and no head with originals. Version 6 also has no head that is `Continued`,
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        let version = if cluster >= ClusterVersion::V4 { Self::VERSION } else { 11 };
+        codec::with_version(version, self, cluster)
+    }
+
+    /// Version 11 has no head that says when its stream began. Version 10 has fewer kinds of head. Version 9 has other directory blocks, and no head with originals. Version 6 also has no head that is `Continued`,
     /// none of the later fields of forks' links, and no [`Part::LaterExtents`].
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
-        if matches!(version, 6 | 9 | 10) {
+        if matches!(version, 6 | 9 | 10 | 11) {
             codec::decode(bytes)
         } else {
             Err(DecodeError::Version(version))

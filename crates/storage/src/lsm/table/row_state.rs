@@ -7,7 +7,7 @@ use freshet_core::codec::{self, DecodeError};
 use freshet_core::stream::{
     Cohorts, Origin, ProducerId, ProducerState, Producers, StreamHead, TailState,
 };
-use freshet_core::{Salt, SaltRange, Salts, Seq, StreamId, Timestamp};
+use freshet_core::{BatchNo, LogicalTime, Salt, SaltRange, Salts, Seq, StreamId, Timestamp};
 
 use super::fields::{Fields, put_bytes, put_near, put_number, put_with};
 
@@ -16,6 +16,7 @@ const IS_JSON: u64 = 2;
 const OVERFLOWED: u64 = 4;
 const HAS_ORIGIN: u64 = 8;
 const HAS_RARE_FIELDS: u64 = 16;
+const HAS_BEGINNING: u64 = 32;
 const HAS_SALTS: u64 = 64;
 const HAS_ANNOTATIONS: u64 = 128;
 const HAS_UNDO: u64 = 256;
@@ -52,9 +53,11 @@ impl<'a> RowState<'a> {
             salts,
             annotations,
             undo,
+            began,
         } = head;
         let (first_producer, other_producers) = producers.parts();
         let has_origin = !matches!(origin, Origin::Earlier);
+        let has_beginning = *began != LogicalTime::default();
         let has_rare_fields = writer_seq.is_some()
             || !other_producers.is_empty()
             || *cohorts != Cohorts::default()
@@ -66,6 +69,7 @@ impl<'a> RowState<'a> {
             (*overflowed, OVERFLOWED),
             (has_origin, HAS_ORIGIN),
             (has_rare_fields, HAS_RARE_FIELDS),
+            (has_beginning, HAS_BEGINNING),
             (!salts.is_empty(), HAS_SALTS),
             (annotations.is_some(), HAS_ANNOTATIONS),
             (undo.is_some(), HAS_UNDO),
@@ -77,6 +81,9 @@ impl<'a> RowState<'a> {
             put_number(*appended_bytes, out);
             put_near(touched.0, base.0, out);
             put_near(changed.0, touched.0, out);
+            if has_beginning {
+                put_number(began.batch.0, out);
+            }
             if !salts.is_empty() {
                 put_number(salts.ranges().count() as u64, out);
                 let mut end = Seq(0);
@@ -92,7 +99,10 @@ impl<'a> RowState<'a> {
         });
         put_bytes(first_producer.map_or("", |(id, _)| id.as_str()).as_bytes(), out);
         put_with(out, |out| {
-            // Streams that have had the same owners have the same salts.
+            // Streams that have had the same owners have the same epochs and salts.
+            if has_beginning {
+                codec::encode(&began.epoch, out);
+            }
             salts.ranges().for_each(|range| codec::encode(&range.salt, out));
             if has_origin {
                 codec::encode(origin, out);
@@ -146,6 +156,10 @@ impl<'a> RowState<'a> {
         let appended_bytes = numbers.number()?;
         let touched = Timestamp(numbers.near(base.0)?);
         let changed = Timestamp(numbers.near(touched.0)?);
+        let mut began = LogicalTime::default();
+        if flags & HAS_BEGINNING != 0 {
+            began = LogicalTime { epoch: rest.value()?, batch: BatchNo(numbers.number()?) };
+        }
         let (mut salts, mut end) = (Salts::default(), Seq(0));
         for _ in 0..if flags & HAS_SALTS == 0 { 0 } else { numbers.number()? } {
             let first = end + numbers.number()?;
@@ -181,6 +195,7 @@ impl<'a> RowState<'a> {
             salts,
             annotations,
             undo,
+            began,
         })
     }
 

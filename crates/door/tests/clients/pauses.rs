@@ -1,0 +1,59 @@
+//! What a port does with the requests that have come while its process was paused.
+//!
+//! These tests have real sockets, since only those report a hang-up. Blocking the runtime's one thread is the pause.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use freshet_admission::LATE_AFTER;
+use tokio::net::TcpListener;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::rig::*;
+
+fn upload(client: &mut TcpStream, number: u8) {
+    let request = format!("POST /upload HTTP/1.1\r\ncontent-length: 1\r\n\r\n{number}");
+    client.write_all(request.as_bytes()).unwrap();
+}
+
+async fn answered(mut client: TcpStream) -> TcpStream {
+    let read = spawn_blocking(move || client.read(&mut [0; 1000]).map(|_| client));
+    timeout(60 * SECOND, read).await.unwrap().unwrap().unwrap()
+}
+
+#[tokio::test]
+async fn after_a_pause_a_request_is_dated_before_it_or_dropped_if_its_client_has_hung_up() {
+    let Rig { port, admission, seen } = Rig::with(PLENTY, None, 1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(port.serve(listener, CancellationToken::new()));
+    let connect = || TcpStream::connect(address).unwrap();
+    let mut open = Vec::new();
+    for mut client in [connect(), connect()] {
+        upload(&mut client, 0);
+        open.push(answered(client).await);
+    }
+    sleep(MOMENT).await;
+
+    // Of the open connections and of the new ones, the first hangs up.
+    let mut waiting = Vec::new();
+    for (mut client, number) in open.into_iter().chain([connect(), connect()]).zip(1..) {
+        upload(&mut client, number);
+        waiting.extend((number % 2 == 0).then_some(client));
+    }
+    let sent_by = admission.host.now();
+    std::thread::sleep(2 * LATE_AFTER);
+    let woken_at = admission.host.now();
+    for client in waiting {
+        let mut client = answered(client).await;
+        upload(&mut client, 5);
+        answered(client).await;
+    }
+    let mut dated = seen.lock().dated_numbers.split_off(2);
+    dated.sort();
+    assert_eq!(Vec::from_iter(dated.iter().map(|it| it.0)), [2, 4, 5, 5]);
+    assert!(dated[..2].iter().all(|&(_, date)| date <= sent_by), "{dated:?}");
+    assert!(dated[2..].iter().all(|&(_, date)| date >= woken_at), "the doubt ends");
+}

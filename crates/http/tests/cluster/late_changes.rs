@@ -1,0 +1,272 @@
+//! What a late change may do, beyond the cases of [the model](crate::late_model).
+
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::stream::{Answer, Op};
+use freshet_http::MemoryPort;
+use freshet_node::Node;
+use freshet_rig::pauses::Pausable;
+use freshet_rig::ttl_in_outages::join_as_earlier_release;
+use freshet_rig::{Rig, create, name, read_all};
+use futures::future::{join, join_all};
+use hyper::Request;
+use hyper::client::conn::http2::handshake;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+
+use crate::http::{ask, batch, post};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// An owner, and a node that only relays.
+async fn owner_and_relay() -> (Rig, Node, Node, Pausable) {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    rig.config.weight = 0;
+    let (relay, machine) = Pausable::start(&mut rig).await;
+    (rig, owner, relay, machine)
+}
+
+async fn connect(port: &MemoryPort) -> DuplexStream {
+    let (client, server) = tokio::io::duplex(4096);
+    drop(port.connect(server).await);
+    client
+}
+
+async fn status(client: &mut DuplexStream) -> String {
+    let mut line = [0; 12];
+    client.read_exact(&mut line).await.unwrap();
+    String::from_utf8_lossy(&line[9..]).into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_late_call_or_connection_has_done_itself_does_not_count_against_it() {
+    let (rig, owner, relay, machine) = owner_and_relay().await;
+    join_all((0..2).map(async |stream| create(&owner, &name(stream)).await)).await;
+    let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
+    let (mut sender, driver) =
+        handshake(TokioExecutor::new(), TokioIo::new(connect(&port).await)).await.unwrap();
+    tokio::spawn(driver);
+    rig.host.sleep(SECOND).await;
+
+    let paused = machine.pause();
+    let items = ["delete", "create", "close"].map(|kind| json!({kind: {"stream": name(0)}}));
+    let call = Request::post("http://node/v1/batch").header("content-type", "application/json");
+    let single = |method, header: (&str, &str)| {
+        let uri = format!("http://node/v1/stream/{}", name(2));
+        Request::builder().method(method).uri(uri).header(header.0, header.1).body(String::new())
+    };
+    let requests = [
+        call.body(json!(items).to_string()),
+        single("PUT", ("content-type", "text/plain")),
+        single("POST", ("stream-closed", "true")),
+    ];
+    let sent = join_all(requests.map(|it| sender.send_request(it.unwrap())));
+    let (responses, ()) = join(sent, async {
+        rig.host.sleep(SECOND).await;
+        drop(paused);
+    })
+    .await;
+    let statuses = Vec::from_iter(responses.into_iter().map(|it| it.unwrap().status()));
+    assert_eq!(statuses, [200, 201, 204]);
+    for stream in [0, 2] {
+        let found = owner.call(name(stream), Op::Inspect).await.unwrap();
+        assert!(matches!(found, Answer::Found(info) if info.closed), "{stream}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_request_of_its_connection_counts_against_a_late_change() {
+    let (rig, owner, relay, _) = owner_and_relay().await;
+    create(&owner, &name(0)).await;
+    let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
+    let (mut sender, driver) = h2::client::handshake(connect(&port).await).await.unwrap();
+    tokio::spawn(driver);
+    let request = |method| {
+        let request =
+            Request::builder().method(method).uri(format!("http://node/v1/stream/{}", name(0)));
+        request.header("content-type", "application/octet-stream").body(()).unwrap()
+    };
+    let (append, mut body) = sender.send_request(request("POST"), false).unwrap();
+    rig.host.sleep(SECOND).await;
+    for method in ["DELETE", "PUT"] {
+        let (response, _) = sender.send_request(request(method), true).unwrap();
+        assert!(response.await.unwrap().status().is_success());
+    }
+    body.send_data("old".into(), true).unwrap();
+    assert_eq!(append.await.unwrap().status(), 503);
+    assert_eq!(read_all(&owner, &name(0)).await.unwrap(), [""; 0]);
+}
+
+/// The relay has not heard of the creation when the deletion arrives.
+#[tokio::test(start_paused = true)]
+async fn a_fresh_change_may_follow_a_creation_through_another_node_at_once() {
+    let (rig, owner, relay, machine) = owner_and_relay().await;
+    for stream in 0..20 {
+        // Nor does a pause that is over count against it.
+        let paused = machine.pause();
+        rig.host.sleep(SECOND).await;
+        drop(paused);
+        rig.host.sleep(Duration::from_millis(1 + 37 * stream as u64)).await;
+        create(&owner, &name(stream)).await;
+        assert_eq!(ask(&relay, "DELETE", name(stream).as_str(), &[], "").await.status(), 204);
+    }
+}
+
+/// The deletions fall at all distances from the relay's notes of the owner's progress.
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_not_refused_for_its_age_or_for_a_deletion_just_before_it() {
+    let (rig, owner, relay, _) = owner_and_relay().await;
+    create(&relay, &name(0)).await;
+    for (node, seconds) in [(&owner, 10), (&relay, 1)] {
+        let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+        for _ in 0..10 {
+            owner.call(name(0), Op::Delete).await.unwrap();
+            // A remote owner's clock is known only to within a tenth of the wait.
+            rig.host.sleep(Duration::from_millis(if seconds == 1 { 120 } else { 1 })).await;
+            let mut client = connect(&port).await;
+            let fields = "host: node\r\ncontent-type: text/plain\r\ncontent-length: 1";
+            let head = format!("PUT /v1/stream/{} HTTP/1.1\r\n{fields}\r\n\r\n", name(0));
+            client.write_all(head.as_bytes()).await.unwrap();
+            rig.host.sleep(SECOND * seconds).await;
+            client.write_all(b"x").await.unwrap();
+            assert_eq!(status(&mut client).await, "201");
+        }
+    }
+}
+
+/// The owner finds out only now that the stream has expired.
+#[tokio::test(start_paused = true)]
+async fn an_expiry_before_its_arrival_does_not_count_against_a_late_change() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = 3600 * SECOND;
+    let node = &rig.start(1).await[0];
+    assert_eq!(ask(node, "PUT", "brief", &[("stream-ttl", "1")], "").await.status(), 201);
+    rig.host.sleep(3 * SECOND).await;
+    let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+    let mut client = connect(&port).await;
+    let fields = "host: node\r\ncontent-type: text/plain\r\ncontent-length: 1";
+    client
+        .write_all(format!("PUT /v1/stream/brief HTTP/1.1\r\n{fields}\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    rig.host.sleep(SECOND).await;
+    client.write_all(b"x").await.unwrap();
+    assert_eq!(status(&mut client).await, "201");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_waits_after_it_has_been_decoded_deletes_no_later_stream() {
+    let (rig, owner, relay, _) = owner_and_relay().await;
+    join_all((0..2).map(async |stream| create(&owner, &name(stream)).await)).await;
+    rig.host.sleep(SECOND).await;
+    let responses = &relay.admission().responses;
+    let hoard = responses.charge(Tenant::DEFAULT, responses.memory().limit());
+    let meanwhile = async {
+        rig.host.sleep(SECOND).await;
+        owner.call(name(0), Op::Delete).await.unwrap();
+        create(&owner, &name(0)).await;
+        drop(hoard);
+    };
+    let items = json!([0, 1].map(|it| json!({"delete": {"stream": name(it)}})));
+    let (results, ()) = join(batch(&relay, items), meanwhile).await;
+    assert_eq!(results[0]["error"]["code"], "unavailable");
+    assert!(results[1].get("deleted").is_some(), "{results}");
+    assert!(read_all(&owner, &name(0)).await.is_ok());
+}
+
+/// The erasure is on time when it begins, and then waits for the database.
+#[tokio::test(start_paused = true)]
+async fn an_erasure_that_turns_late_spares_a_later_stream_and_reports_no_success() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    rig.config.weight = 0;
+    let (relay, faults) = rig.start_faulty().await;
+    create(&relay, &name(0)).await;
+    faults.delay_database(SECOND * 3 / 2);
+    let meanwhile = async {
+        rig.host.sleep(SECOND).await;
+        create(&owner, &name(1)).await;
+    };
+    let erasure = Request::post("/v1/erase?prefix=streams/").body(String::new()).unwrap();
+    let (response, ()) = join(crate::http::send(&relay, erasure), meanwhile).await;
+    assert_eq!(response.status(), 503);
+    assert_eq!(response.headers()["freshet-outcome"], "unknown");
+    assert!(read_all(&owner, &name(1)).await.is_ok());
+}
+
+/// Such a cluster does not store when a stream began, so it refuses the deletion for its age.
+#[tokio::test(start_paused = true)]
+async fn a_late_change_reaches_no_later_stream_before_an_upgrade_is_finalised() {
+    let mut rig = Rig::new();
+    rig.seal(join_as_earlier_release(&rig).await).await;
+    let owner = rig.start(1).await.remove(0);
+    rig.config.weight = 0;
+    let (relay, machine) = Pausable::start(&mut rig).await;
+    join_all((0..2).map(async |stream| create(&owner, &name(stream)).await)).await;
+    let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
+    let mut clients = join_all((0..3).map(|_| connect(&port))).await;
+    rig.host.sleep(SECOND).await;
+
+    let paused = machine.pause();
+    let append = "content-type: application/octet-stream\r\ncontent-length: 1\r\n\r\nx";
+    let requests = [("POST", append), ("POST", append), ("DELETE", "\r\n")];
+    for (stream, (client, (method, rest))) in clients.iter_mut().zip(requests).enumerate() {
+        let request =
+            format!("{method} /v1/stream/{} HTTP/1.1\r\nhost: node\r\n{rest}", name(stream));
+        client.write_all(request.as_bytes()).await.unwrap();
+    }
+    rig.host.sleep(SECOND).await;
+    owner.call(name(1), Op::Delete).await.unwrap();
+    join_all((1..3).map(async |stream| create(&owner, &name(stream)).await)).await;
+    rig.host.sleep(SECOND).await;
+    drop(paused);
+    assert_eq!(join_all(clients.iter_mut().map(status)).await, ["204", "503", "503"]);
+    for stream in 1..3 {
+        assert_eq!(read_all(&owner, &name(stream)).await.unwrap(), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_and_a_trim_take_the_last_deletion() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    assert_eq!(ask(node, "PUT", "chat", &[], "[1, 2]").await.status(), 201);
+    let looked_up = batch(node, json!([{"look_up": {"stream": "chat"}}])).await;
+    let known =
+        [("freshet-last-deletion", looked_up[0]["looked_up"]["last_deletion"].as_str().unwrap())];
+    for expected in [204, 412] {
+        for target in ["chat?before=0000000000000001_0000000000000000", "chat"] {
+            assert_eq!(
+                ask(node, "DELETE", target, &known, "").await.status(),
+                expected,
+                "{target}"
+            );
+        }
+        post(
+            node,
+            "/v1/batch",
+            json!([{"append": {"stream": "chat", "create": true, "records": [3, 4]}}]),
+        )
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_would_ignore_its_key_is_refused() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    let key = ("idempotency-key", "once");
+    for (method, headers) in
+        [("PUT", &[key][..]), ("DELETE", &[key]), ("PATCH", &[key, ("freshet-meta", "{}")])]
+    {
+        assert_eq!(
+            ask(node, method, name(0).as_str(), headers, "").await.status(),
+            400,
+            "{method}"
+        );
+    }
+}
