@@ -16,7 +16,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
-use crate::http::{ask, batch, post};
+use crate::http::{ask, batch, get, json_of, post};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -175,6 +175,27 @@ async fn a_batch_that_waits_after_it_has_been_decoded_deletes_no_later_stream() 
     assert_eq!(results[0]["error"]["code"], "unavailable");
     assert!(results[1].get("deleted").is_some(), "{results}");
     assert!(read_all(&owner, &name(0)).await.is_ok());
+}
+
+/// The first append overtakes its predecessors, and waits for them at the owner. They come from the next stream's producer.
+#[tokio::test(start_paused = true)]
+async fn an_append_that_waits_for_its_predecessor_reaches_no_later_stream() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let append = async |counter, body| {
+        let producer = [("producer-id", "p"), ("producer-epoch", "0"), ("producer-seq", counter)];
+        let headers = [&producer[..], &[("freshet-create", "true")]].concat();
+        ask(node, "POST", "chat", &headers, body).await.status()
+    };
+    assert_eq!(append("0", "0").await, 200);
+    let next_stream = async {
+        rig.host.sleep(SECOND).await;
+        assert_eq!(ask(node, "DELETE", "chat", &[], "").await.status(), 204);
+        [append("0", "10").await, append("1", "11").await, append("2", "12").await]
+    };
+    let (late, statuses) = join(append("2", "2"), next_stream).await;
+    assert_eq!((late.as_u16(), statuses.map(|it| it.as_u16())), (503, [200; 3]));
+    assert_eq!(json_of(get(node, "/v1/stream/chat").await).await, json!([10, 11, 12]));
 }
 
 /// The erasure is on time when it begins, and then waits for the database.
