@@ -1,7 +1,6 @@
 //! The relay's end of a link to an owner. The node's own owner is reached over a link too, but with
 //! function calls in place of a connection.
 
-use std::borrow::Cow;
 use std::iter::from_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -180,35 +179,31 @@ impl RemoteLink {
         calls: impl Iterator<Item = (&'a Call, Option<Instant>)>,
         now: Instant,
     ) {
+        if self.takes_arrivals.load(Relaxed) {
+            return self.write_calls(calls);
+        }
+        let calls =
+            Vec::from_iter(calls.map(|(call, deadline)| (without_arrival(call, now), deadline)));
+        self.write_calls(calls.iter().map(|(call, deadline)| (call, *deadline)))
+    }
+
+    fn write_calls<'a>(&self, calls: impl Iterator<Item = (&'a Call, Option<Instant>)>) {
         self.was_used.store(true, Relaxed);
         let owner_clock = *self.owner_clock.lock();
         let gathering = *self.gathering.lock();
         let mut translate = remembering_last(|deadline| owner_clock.translate(deadline));
-        let takes_arrivals = self.takes_arrivals.load(Relaxed);
         let mut request = |call: &'a Call, deadline: Option<Instant>| {
             if matches!(call.kind, CallKind::Subscribe(..)) {
                 self.carries_tails.store(true, Relaxed);
             }
-            let (mut call, deadline) = (Cow::Borrowed(call), deadline.map(&mut translate));
-            match call.arrival {
-                Some(CallArrival { request, reached }) if takes_arrivals => {
+            match (call.arrival, deadline.map(&mut translate)) {
+                (Some(CallArrival { request, reached }), deadline) => {
                     let earliest = owner_clock.reached_by(request.earliest);
                     let arrival = SentArrival { earliest, order: request.order, reached };
-                    return PeerRequest::Dated(call, deadline, arrival);
+                    PeerRequest::Dated(call, deadline, arrival)
                 }
-                // An owner of version 3 has this check of deletions only for a call that was sent before.
-                Some(CallArrival { request, reached })
-                    if request.is_late(now)
-                        && call.terms.last_deletion.is_none()
-                        && call.late_rule() != LateRule::Exempt =>
-                {
-                    call.to_mut().first_sent = Some(reached)
-                }
-                Some(_) | None => {}
-            }
-            match deadline {
-                Some(deadline) => PeerRequest::Change(call, deadline),
-                None => PeerRequest::Call(call),
+                (None, Some(deadline)) => PeerRequest::Change(call, deadline),
+                (None, None) => PeerRequest::Call(call),
             }
         };
         let window_bytes = self.send_buffer.peer_window_bytes();
@@ -235,6 +230,15 @@ impl RemoteLink {
         self.was_used.store(true, Relaxed);
         self.send_buffer.send(request);
     }
+}
+
+/// The call for an owner of version 3. That owner checks a change against its name's deletions only if the change has been
+/// sent before, so a late one claims to have been.
+fn without_arrival(call: &Call, now: Instant) -> Call {
+    let needs_check = call.terms.last_deletion.is_none() && call.late_rule() != LateRule::Exempt;
+    let late = call.arrival.filter(|arrival| needs_check && arrival.request.is_late(now));
+    let first_sent = late.map(|arrival| arrival.reached).or(call.first_sent);
+    Call { first_sent, arrival: None, ..call.clone() }
 }
 
 /// Nearly all calls that are sent together have the same deadline, so each is translated only once.
