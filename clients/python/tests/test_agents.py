@@ -354,12 +354,12 @@ class RunsOfGraphs(IsolatedAsyncioTestCase):
 class TheExample(IsolatedAsyncioTestCase):
     """It kills a node, so its name makes it run last."""
 
-    def start_worker(self):
+    def start_worker(self, module):
         with socket.create_server(("127.0.0.1", 0)) as port:
             token = mint(read=["agent/"], write=["agent/"])
-            command = [sys.executable, "-m", "uvicorn", "app:app", "--fd", str(port.fileno())]
+            command = [sys.executable, "-m", "uvicorn", f"{module}:app", "--fd", str(port.fileno())]
             env = os.environ | {"FRESHET_SERVER": URL, "FRESHET_TOKEN": token}
-            command += ["--log-level", "warning"]
+            command += ["--log-level", "warning", "--app-dir", str(Path(__file__).parent)]
             worker = self.enterContext(
                 subprocess.Popen(command, cwd=EXAMPLE, env=env, pass_fds=[port.fileno()])
             )
@@ -367,7 +367,7 @@ class TheExample(IsolatedAsyncioTestCase):
             return worker, f"http://127.0.0.1:{port.getsockname()[1]}/threads/1/runs/1"
 
     async def test_a_run_outlasts_its_worker_and_its_streams_owner(self):
-        (worker, first_url), (_, url) = self.start_worker(), self.start_worker()
+        (worker, first_url), (_, url) = map(self.start_worker, ["held_example", "app"])
         page = await self.enterAsyncContext(httpx.AsyncClient(timeout=60))
         events, last_id, killed_at = [], None, None
 
