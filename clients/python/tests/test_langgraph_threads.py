@@ -19,7 +19,7 @@ from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, StateGraph
 from langgraph.types import Send
-from rig import URL, mint
+from rig import URL, FaultyTransport, lose_response, mint
 from test_langgraph import State, chain, new_thread, step
 
 from freshet import AsyncFreshet, Freshet, FreshetError
@@ -104,6 +104,21 @@ class Fence(WithSavers):
             await first
         newer.may_end.set()
         self.assertEqual((await second)["steps"], ["a", "newer"])
+
+    async def test_a_run_that_is_overtaken_while_a_write_is_in_doubt_is_stale(self):
+        network, rival = FaultyTransport(), chain(step("a")).compile(await self.saver())
+
+        async def overtake(forward):
+            await rival.ainvoke({"steps": []}, self.thread)
+            return await lose_response(forward)
+
+        async def work(_):
+            network.plan = [overtake]
+            return {"steps": ["stale"]}
+
+        graph = chain(("a", work)).compile(await self.saver(transport=network))
+        with self.assertRaises(StaleWorkerError):
+            await graph.ainvoke({"steps": []}, self.thread, durability="exit")
 
     async def test_a_subgraph_that_begins_late_does_not_join_the_newer_run(self):
         saver, older, newer = await self.saver(), Pause("older"), Pause("newer")

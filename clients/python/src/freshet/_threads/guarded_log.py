@@ -13,6 +13,8 @@ from .._records import StreamInfo, StreamSettings, encode_settings
 from .._stream_queue import ClaimedOpening
 
 CONTENT_TYPE = "application/octet-stream"
+# The refusals that show that the holder has lost the stream.
+OVERTAKEN = ("stale_producer", "not_next", "not_found", "gone", "deleted_since")
 _NAME_IS_CONTESTED = ("deleted_since", "exists")
 
 
@@ -29,6 +31,10 @@ class _StampedAppend(AtomicAppend):
 
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         return super().item(self._last_deletion, lambda _: self._stamp)
+
+    def ends_doubt(self, refusal: FreshetError) -> bool:
+        """A holder that has lost the stream must be told that, even if an earlier attempt was stored."""
+        return refusal.code in OVERTAKEN
 
 
 class GuardedLog:
@@ -113,5 +119,6 @@ class GuardedLog:
             try:
                 await executor.one(operation)
             except FreshetError as again:
-                raise (error if error.code == "unknown" else again) from None
+                is_in_doubt = error.code == "unknown" and again.code not in OVERTAKEN
+                raise (error if is_in_doubt else again) from None
         self._stored_end = max(self._stored_end, seq + 1)

@@ -19,7 +19,7 @@ from .._client import AsyncFreshet
 from .._error import FreshetError
 from .._event_gate import EventGate, on_loop
 from .._records import StreamSettings
-from .guarded_log import GuardedLog
+from .guarded_log import OVERTAKEN, GuardedLog
 from .records import Content
 from .thread import Thread, ThreadDeleted
 
@@ -28,11 +28,9 @@ T = TypeVar("T")
 # The ID of each namespace's latest checkpoint, as a writer has loaded it.
 Seen = Mapping[str, str | None]
 
-_OVERTAKEN = ("stale_producer", "not_next", "not_found", "gone")
-
 
 class StaleWorkerError(Exception):
-    """Another has begun a run in the thread, written to it or deleted it. This write was not stored."""
+    """Another has begun a run in the thread, written to it or deleted it. The caller stores nothing more."""
 
     __module__ = "freshet.langgraph"
 
@@ -177,7 +175,7 @@ class Run:
         except ThreadDeleted:
             raise StaleWorkerError(self.stream) from None
         except FreshetError as error:
-            if error.code in _OVERTAKEN:
+            if error.code in OVERTAKEN:
                 raise StaleWorkerError(self.stream) from error
             raise
 
