@@ -53,7 +53,7 @@ That p99 is mostly noise. Run side by side three times, release 0.3.0 had 1,375,
 
 Recoveries can end a WAL differently, so the object is a list of copies, to which a later recovery adds its own with `If-Match`. The sweep empties only a key that it finds. So a recovery writes it even without a batch to copy,
 and a rebuild writes the fence for the WALs that it recovers. Release 0.3.0 looks for other keys, so this begins with the cluster's version 3.
-Until then, a node that joins again still [requests a purge](../../crates/control/src/missed_purge.rs) if one has passed while it was sealed.
+Until then, a node that joins again still requests a purge if one has passed while it was sealed.
 
 **What is left.** A whole restore copies objects under their own keys, with no blank. One that is left running or frozen beside a second restore into the same place can go on copying after a purge. [The manual](../../docs/erasure.md) says so.
 

@@ -14,7 +14,7 @@ The two other orders that may be repeated are `resume`, which names one node epo
 
 **That was not what those runs had shown.** At `60f29fdb` the same script still lost 54 of 180 kept streams, and 60 when the frozen node was one that the command never asked. The checker had read the cause from the code, and had not left it out to see.
 
-A node that rejoins after a seal [orders a purge by itself](../../crates/control/src/missed_purge.rs) if one is running or has passed meanwhile, in case its late uploads hold purged records. That purge releases every kept stream.
+A node that rejoins after a seal orders a purge by itself if one is running or has passed meanwhile, in case its late uploads hold purged records. That purge releases every kept stream.
 With a node frozen through a purge, 60 streams were deleted 15 s after the purge had completed. All were released once the node woke, and its log said `requesting another`. Without the purge, all 60 stayed.
 
 **The second fix.** Only before version 3 can [an upload land so late](bug-314-late-upload-outlives-a-purge.md), and nothing is kept in those versions. So a node that has been live in version 3 orders no purge.

@@ -162,6 +162,7 @@ Each entry has its status, the problem, the options with their numbers, and what
 
 ## The code
 
+- [Running beside 0.4.0](running-beside-0-4-0.md): what was deleted with the upgrade from 0.3.0, and what stays.
 - [Packages](packages.md): one script packages one binary, only that binary's crate knows the commit, and the chart always has an autoscaler.
 - [Names and parts](names-and-parts.md): the code has the field's names and small types, and tests keep it so. It became longer, not shorter.
 

@@ -95,14 +95,6 @@ impl Expected {
         }
     }
 
-    /// Checks that the streams which the release has kept are listed.
-    pub async fn check_kept(&self, node: &Node) {
-        for (name, layer) in fields(&self.0["layers"]) {
-            let deleted = node.get(&format!("/v1/deleted?prefix={name}/")).await;
-            assert_has(&deleted.json::<Value>().await.unwrap()["streams"], &layer["kept"], name);
-        }
-    }
-
     /// Appends to each open JSON stream, and reads on from the offset that the release gave for its end.
     pub async fn check_appends(&self, node: &Node) {
         let streams = self.of_each_layer("listing").flat_map(items);

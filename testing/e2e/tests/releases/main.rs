@@ -8,7 +8,7 @@ mod node;
 use freshet_harness::programs;
 use frozen::Frozen;
 use reqwest::Method;
-use serde_json::{Value, json};
+use serde_json::json;
 
 /// Declares the tests of one release's archives.
 macro_rules! release {
@@ -66,19 +66,26 @@ async fn the_next_release_backs_up_and_restores_a_cluster_without_upgrading_it()
     frozen.expected.check(&frozen.start().await).await;
 }
 
+/// An unpacked archive is a copy, in which no undo lasts. So the last release itself deletes the streams.
 #[tokio::test]
-async fn the_streams_that_0_4_0_has_kept_come_back_before_and_after_finalising() {
-    let frozen = Frozen::on_sqlite("d26fb34c").await;
+async fn kept_streams_from_the_last_release_come_back_before_and_after_finalising() {
+    let mut frozen = Frozen::on_sqlite(LAST_RELEASE).await;
+    let streams = ["compacted/annotated", "logged/annotated"];
+    frozen.program = programs::last_release().unwrap();
     let node = frozen.start().await;
-    frozen.expected.check_kept(&node).await;
-    for stream in ["checkpointed/deleted", "logged/deleted", "logged/undeleted"] {
-        frozen.run(&format!("undelete {stream} --since=100years")).await;
-        let read = node.get(&format!("/v1/stream/{stream}")).await;
-        let records = Value::from_iter((0..5).map(|n| json!({"in": stream, "n": n})));
-        assert_eq!(read.json::<Value>().await.unwrap(), records);
-        if stream == "logged/deleted" {
-            frozen.run("cluster finalise-upgrade").await;
-        }
+    let mut before = Vec::new();
+    for stream in streams {
+        before.push(node.records(stream).await);
+        frozen.run(&format!("rm {stream}")).await;
+    }
+    node.kill().await;
+
+    frozen.program = programs::freshet().unwrap();
+    let node = frozen.start().await;
+    for (stream, records) in streams.into_iter().zip(before) {
+        frozen.run(&format!("undelete {stream} --since=1h")).await;
+        assert_eq!(node.records(stream).await, records);
+        frozen.run("cluster finalise-upgrade").await;
     }
 }
 
