@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use freshet_core::stream::{Change, Creation, Entry, StreamHead, Write};
-use freshet_core::{Bodies, Seq, Span, StreamId, StreamName};
+use freshet_core::{Bodies, Seq, Span, StreamId, StreamName, StreamTag};
 
 use super::error::BackupError;
 use super::reader::{BackupReader, SavedStream};
@@ -83,6 +83,9 @@ impl CarriedLog {
 
     /// This, followed by the records that only a restored cluster's copy has. Both clusters may have appended since that
     /// restore. The `restored` cluster's records then get later numbers, and no earlier timestamps than the others'.
+    ///
+    /// The settings that it has inherited and then trimmed are trimmed here too. A compaction writes no record for a
+    /// subject whose settings have been lifted, so those would be in force again.
     pub async fn merged(
         &self,
         backup: &BackupReader,
@@ -111,6 +114,14 @@ impl CarriedLog {
         let known = BTreeMap::from_iter(known.into_iter().map(|record| (record.first, record)));
 
         let mut entries = self.entries.clone();
+        let at_restore = StreamTag::in_era(head.id, backup.era_of(name));
+        let is_inherited = |&end: &Seq| head.accepts(at_restore.at(end), restored.era_of(name));
+        let trimmed = known.range(..head.first).map(|(_, record)| record.end());
+        if name.as_str() == StreamName::TENANTS
+            && let Some(before) = trimmed.take_while(is_inherited).last()
+        {
+            entries.push(Entry::new(name.clone(), stream, Change::Trim { before, at: timestamp }));
+        }
         for record in self.all_records(restored).await? {
             if known.get(&record.first) != Some(&record) {
                 timestamp = timestamp.max(record.timestamp);

@@ -206,3 +206,31 @@ async fn no_chain_of_restores_and_moves_undoes_an_erasure_or_a_revocation() {
         chain.take_over().await;
     }
 }
+
+/// A compaction of the settings writes no record for a subject that has none left.
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_brings_back_no_setting_that_the_first_ones_cluster_has_compacted_away() {
+    let (first, settings) = (Rig::new(), named(StreamName::TENANTS));
+    let old = first.start(1).await.remove(0);
+    revoke(&old, "lifted").await;
+    let vault = Vault::of(&first);
+    let backup = vault.take().await;
+    revoke(&old, "lifted too").await;
+    let restore = async |original: &Rig, bucket_name: &str| {
+        let (mut rig, original) = (original.empty_beside(), Vault::of(original).source());
+        rig.config.bucket_name = bucket_name.to_owned();
+        vault.restore_for(RestorePurpose::Takeover, Some(&original), &backup, &rig).await.unwrap();
+        (rig.start(1).await.remove(0), rig)
+    };
+
+    let (node, second) = restore(&first, "second").await;
+    revoke(&old, "in the old cluster").await;
+    vault.take().await;
+    for change in ["the lifting", "another", "the compaction"] {
+        revoke(&node, change).await;
+    }
+    node.call(settings.clone(), Op::Trim { before: freshet_core::Seq(4) }).await.unwrap();
+
+    let (node, _third) = restore(&second, "third").await;
+    assert_eq!(read_all(&node, &settings).await.unwrap(), ["in the old cluster", "the compaction"]);
+}
