@@ -15,7 +15,7 @@ const cwd = resolve(ROOT, "clients/python/tests");
 
 describe("Python", { concurrency: true }, () => {
   test("what needs no cluster", async () => {
-    const args = ["-m", "unittest", "test_connections.py", "test_routing.py"];
+    const args = ["-m", "unittest", "test_connections.py", "test_names.py", "test_routing.py"];
     await promisify(execFile)("python3", args, { cwd, env: pythonEnvironment() });
   });
 

@@ -1,4 +1,5 @@
-//! Each name's last answer, which stands in while the name servers are slow or fail (RFC 8767).
+//! Each name's last answer, which stands in while the name servers are slow or fail (RFC 8767). An answer that the
+//! name has no address is an answer too, since its last address may be another's by now.
 //!
 //! A name has one look-up at a time. That runs on a thread of its own, so no caller's timeout ends it, and no runtime
 //! waits for it at exit.
@@ -16,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::timing::{ANSWER_FRESH_FOR, LAST_ANSWER_AFTER, UNUSED_NAME_KEPT_FOR};
 
+/// Gives no address if the name servers have answered that the name has none.
 type Resolve = dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync;
 type LookUp = Shared<oneshot::Receiver<Result<Vec<IpAddr>, String>>>;
 
@@ -40,14 +42,19 @@ impl NameCache {
 
     pub async fn get(&self, name: &str) -> io::Result<Vec<IpAddr>> {
         let KnownName { look_up, began, earlier } = self.renewed(name)?;
-        let Some(earlier) = earlier else {
-            let answer = look_up.await.map_err(io::Error::other)?;
-            return answer.map_err(|why| io::Error::other(format!("{name}: {why}")));
+        let addresses = match earlier.filter(|it| !it.is_empty()) {
+            None => look_up.await.map_err(io::Error::other)?,
+            Some(earlier) => match timeout_at(began + LAST_ANSWER_AFTER, look_up).await {
+                Ok(Ok(Ok(answer))) => Ok(answer),
+                _ => Ok(earlier),
+            },
         };
-        match timeout_at(began + LAST_ANSWER_AFTER, look_up).await {
-            Ok(Ok(Ok(answer))) => Ok(answer),
-            _ => Ok(earlier),
-        }
+        let why = match addresses {
+            Ok(addresses) if !addresses.is_empty() => return Ok(addresses),
+            Ok(_) => "it has no address".to_owned(),
+            Err(why) => why,
+        };
+        Err(io::Error::other(format!("{name}: {why}")))
     }
 
     /// What is known of the name, with a new look-up unless the last is under way or has a fresh answer.
@@ -60,7 +67,9 @@ impl NameCache {
             }
             Some(known) => match known.look_up.clone().now_or_never() {
                 None => return Ok(known.clone()),
-                Some(Ok(Ok(_))) if known.began.elapsed() < ANSWER_FRESH_FOR => {
+                Some(Ok(Ok(found)))
+                    if !found.is_empty() && known.began.elapsed() < ANSWER_FRESH_FOR =>
+                {
                     return Ok(known.clone());
                 }
                 Some(Ok(Ok(answer))) => Some(answer),
@@ -76,10 +85,7 @@ impl NameCache {
         let (answer, look_up) = oneshot::channel();
         let (resolve, name) = (self.resolve.clone(), name.to_owned());
         std::thread::Builder::new().name("look-up".into()).spawn(move || {
-            _ = answer.send(match resolve(&name) {
-                Ok(addresses) if addresses.is_empty() => Err("it has no address".to_owned()),
-                found => found.map_err(|error| error.to_string()),
-            });
+            _ = answer.send(resolve(&name).map_err(|error| error.to_string()));
         })?;
         Ok(look_up.shared())
     }
@@ -118,5 +124,23 @@ mod tests {
         while cache.get("db").await.unwrap() != third {
             sleep(LAST_ANSWER_AFTER).await;
         }
+    }
+
+    #[tokio::test]
+    async fn no_address_stands_in_for_a_name_that_is_gone() {
+        let (name_server, answers) = mpsc::channel();
+        let answers = Mutex::new(answers);
+        let cache = NameCache::new(move |_| answers.lock().recv().map_err(io::Error::other)?);
+        name_server.send(Ok(vec![IpAddr::from([127, 0, 0, 1])])).unwrap();
+        cache.get("db").await.unwrap();
+
+        sleep(ANSWER_FRESH_FOR).await;
+        name_server.send(Ok(Vec::new())).unwrap();
+        // From here on the name servers fail. An earlier answer may stand in only until the last has been read.
+        drop(name_server);
+        _ = cache.get("db").await;
+        let look_up = cache.names.lock()["db"].look_up.clone();
+        _ = look_up.await;
+        assert!(cache.get("db").await.is_err());
     }
 }

@@ -6,9 +6,10 @@ mod cache;
 mod timing;
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 
+use dns_lookup::{AddrInfoHints, LookupErrorKind, SockType, getaddrinfo};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
@@ -22,12 +23,22 @@ use crate::timing::NEXT_ADDRESS_AFTER;
 ///
 /// Only a name's first look-up can take long. It goes on if its caller gives up, so that the next attempt has the answer.
 pub async fn look_up(host: &str) -> io::Result<Vec<IpAddr>> {
-    static CACHE: LazyLock<NameCache> = LazyLock::new(|| {
-        NameCache::new(|name| Ok((name, 0).to_socket_addrs()?.map(|it| it.ip()).collect()))
-    });
+    static CACHE: LazyLock<NameCache> = LazyLock::new(|| NameCache::new(resolve));
     match host.trim_matches(['[', ']']).parse() {
         Ok(address) => Ok(vec![address]),
         Err(_) => CACHE.get(host).await,
+    }
+}
+
+/// The standard library's look-up does not tell a name that is gone from name servers that have failed.
+fn resolve(name: &str) -> io::Result<Vec<IpAddr>> {
+    let hints = AddrInfoHints { socktype: SockType::Stream.into(), ..AddrInfoHints::default() };
+    match getaddrinfo(Some(name), None, Some(hints)) {
+        Ok(found) => found.map(|it| Ok(it?.sockaddr.ip())).collect(),
+        Err(error) => match error.kind() {
+            LookupErrorKind::NoName | LookupErrorKind::NoData => Ok(Vec::new()),
+            _ => Err(error.into()),
+        },
     }
 }
 

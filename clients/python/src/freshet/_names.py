@@ -1,7 +1,7 @@
 """Connecting by name, so that a slow name server or one dead address costs only a short delay.
 
 A name has one look-up at a time, which no caller's timeout ends. Its last answer stands in while that
-is slow, or if it fails. An address that has failed is tried last from then on.
+is slow, or if it fails, but not once the name is known to be gone. An address that has failed is tried last from then on.
 """
 
 import asyncio
@@ -22,6 +22,8 @@ from . import _timing
 from ._process import ProcessLocal
 
 T = TypeVar("T")
+# The name servers have answered. Not every system has the second code.
+_NO_ADDRESS = (socket.EAI_NONAME, getattr(socket, "EAI_NODATA", socket.EAI_NONAME))
 
 
 @dataclass
@@ -83,6 +85,8 @@ def _look_up(host: str, name: _Name, look_up: Future[OSError | None]) -> None:
     try:
         found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
     except (OSError, UnicodeError) as error:
+        if isinstance(error, socket.gaierror) and error.errno in _NO_ADDRESS:
+            name.addresses = []
         return look_up.set_result(OSError(error))
     name.addresses = list(dict.fromkeys(str(it[4][0]) for it in found))
     name.failed.intersection_update(name.addresses)
