@@ -259,6 +259,31 @@ async fn neither_a_read_nor_a_retentions_trim_moves_the_time_of_the_last_change(
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_append_that_is_on_its_way_does_not_take_the_time_of_change_back_before_a_trim() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let changed = async || {
+        let Ok(Answer::Found(info)) = node.call(name(0), Op::Inspect).await else { panic!() };
+        info.activity.unwrap().changed
+    };
+    create(&node, &name(0)).await;
+    append(&node, &name(0), 0, "old").await;
+    let appended = changed().await;
+    rig.host.sleep(Duration::from_millis(5)).await;
+    node.call(name(0), Op::Trim { before: Seq(1) }).await.unwrap();
+    let trimmed = changed().await;
+    assert!(trimmed > appended);
+
+    let upload = faults.hold("put log/");
+    let inspect = async {
+        upload.caught(1).await;
+        assert_eq!(changed().await, trimmed);
+        drop(upload);
+    };
+    futures::future::join(append(&node, &name(0), 1, "new"), inspect).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listings_wait_for_a_failover_is_explained_as_a_hold() {
     let rig = Rig::new();
     let mut nodes = rig.start(2).await;

@@ -32,8 +32,8 @@ pub(super) struct ResidentStream {
     /// The records that no checkpoint holds, each with its batch: the stream's part of the
     /// memtable. An empty span stands for [skipped](Change::Skip) numbers, up to the next span or the tail.
     pub recent: VecDeque<(BatchNo, Span)>,
-    /// The time of the last change before those records, while there are any.
-    changed_before_recent: Timestamp,
+    /// The time of the last change that every inspection shows: one before those records, or one that cannot be hidden.
+    changed_at_least: Timestamp,
     recent_meta: RecentMeta,
     /// Whether a read may have left a [history](freshet_storage::lsm::HistoryKey) in the cache, which those
     /// records are to join once they are in the runs.
@@ -105,7 +105,7 @@ impl ResidentStream {
             key,
             head: StreamHead::default(),
             recent: VecDeque::new(),
-            changed_before_recent: Timestamp(0),
+            changed_at_least: Timestamp(0),
             recent_meta: RecentMeta::default(),
             may_have_history: Cell::new(false),
             entries_end: BatchNo(0),
@@ -200,8 +200,8 @@ impl ResidentStream {
             let hidden = self.recent.range(visible..).map(|(_, span)| span.bodies.bytes());
             activity.bytes = activity.bytes.saturating_sub(hidden.sum());
             let last_visible = self.recent.range(..visible).next_back();
-            activity.changed =
-                last_visible.map_or(self.changed_before_recent, |(_, span)| span.timestamp);
+            let appended = last_visible.map_or(Timestamp(0), |(_, span)| span.timestamp);
+            activity.changed = appended.max(self.changed_at_least);
         }
         self.recent_meta.take_back(&mut activity, end);
         activity
@@ -220,7 +220,7 @@ impl ResidentStream {
             debug_assert!(!self.head.closed || span.bodies.is_empty(), "the stream is closed");
         }
         if self.recent.is_empty() {
-            self.changed_before_recent = self.head.changed;
+            self.changed_at_least = self.head.changed;
         }
         if let Change::Annotate { annotations, at } = &entry.change
             && annotations.meta.is_some()
@@ -245,6 +245,7 @@ impl ResidentStream {
         };
         if !can_be_hidden {
             self.state_changes_end = batch + 1;
+            self.changed_at_least = self.head.changed;
         }
         if entry.change.is_fresh_start() {
             self.recent.clear();
@@ -285,10 +286,10 @@ impl ResidentStream {
     /// Frees the records of the batches before `end`.
     pub fn free_records_before(&mut self, end: BatchNo) {
         while let Some((_, span)) = self.recent.pop_front_if(|(batch, _)| *batch < end) {
-            self.changed_before_recent = span.timestamp;
+            self.changed_at_least = self.changed_at_least.max(span.timestamp);
         }
         if let Some(at) = self.recent_meta.free_before(end) {
-            self.changed_before_recent = self.changed_before_recent.max(at);
+            self.changed_at_least = self.changed_at_least.max(at);
         }
         if self.recent.is_empty() {
             self.recent.shrink_to_fit();
