@@ -15,9 +15,8 @@
 **Wrong guesses.** The watch first looked at the latest heartbeats four times a second, and missed a read that the next had replaced. It now learns from every read.
 The leaving node's outage first began at that moment. A release in the same millisecond then hid its end, so it now begins earlier.
 
-**The cost.** While a zone of 27 nodes is silent, each heartbeat is about 800 bytes longer, by arithmetic. After a rolling restart beside a silent node, TTLs wait out the five minutes even if that node comes back.
+**The cost.** While a zone of 27 nodes is silent, each heartbeat is about 800 bytes longer, by arithmetic. Since [bug 616](../bugs/bug-616-two-stops-put-off-every-ttl.md) only the last node to leave commits the outage. TTLs then wait out the five minutes even if the silent node comes back.
 
-**What is left.** Heartbeats name nobody until an upgrade from 0.3.0 is finalised, so until then only a node that stops gently passes its wait on.
-If every node that knew has crashed, and has been recovered by a tool and not by a node, the wait ends too.
+**What is left.** If every node that knew has crashed, and has been recovered by a tool and not by a node, the wait ends.
 
 **The test** is `nodes_that_start_later_wait_for_a_cut_off_nodes_clients_too_and_for_no_longer`.

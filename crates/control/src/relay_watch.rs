@@ -22,7 +22,7 @@ use freshet_core::timing::late_after;
 use freshet_host::{Instant, Task, ThreadPool};
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::control::{
-    CLIENTS_TROUBLE_SHOWS_WITHIN, RELAY_WATCH_INTERVAL, REPORT_REACH_AFTER,
+    CLIENTS_TROUBLE_SHOWS_WITHIN, EXIT_SHOWS_WITHIN, RELAY_WATCH_INTERVAL, REPORT_REACH_AFTER,
     SEALED_RELAY_AWAITED_FOR, UNHEARD_RELAY_IS_CUT_OFF_AFTER,
 };
 use freshet_owner::Owner;
@@ -149,11 +149,22 @@ impl RelayWatch {
         }))
     }
 
-    /// A node that leaves takes its heartbeat along, perhaps before any other has read it. So its shards get an outage
-    /// for all of the time that is left.
-    pub fn before_leaving(&self, owner: &Owner, context: &NodeContext) {
-        let awaited = self.awaited(&context.map(), context.host.now());
-        if let Some(left) = awaited.iter().map(|it| it.left).max() {
+    /// Passes the awaited nodes on, just before the `owner` gives up its last shards.
+    ///
+    /// A node that stays has seen them in the map, or in the owner's heartbeat. If none stays, the shards get an outage for
+    /// all of the time that is left, since a node that leaves takes its heartbeat along. Nothing shortens an outage, so a
+    /// node that has only just been sealed first gets the time to exit.
+    pub async fn before_leaving(&self, owner: &Owner, context: &NodeContext) {
+        let left_without_successor = || {
+            let map = context.map();
+            let has_successor = map.live().any(|(node, it)| node != owner.epoch && it.weight > 0);
+            let awaited = self.awaited(&map, context.host.now());
+            awaited.iter().map(|it| it.left).max().filter(|_| !has_successor)
+        };
+        if left_without_successor().is_some() {
+            context.host.sleep(EXIT_SHOWS_WITHIN).await;
+        }
+        if let Some(left) = left_without_successor() {
             owner.server.note_clients_away(CLIENTS_TROUBLE_SHOWS_WITHIN, left);
         }
     }

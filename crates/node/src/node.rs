@@ -367,7 +367,6 @@ impl Node {
         let context = &self.supervisor.context;
         self.supervisor.status.send_modify(|status| status.is_draining = true);
         let Some(owner) = self.supervisor.owner() else { return };
-        self.supervisor.relay_watch.before_leaving(&owner, context);
         let drained = async {
             let node = owner.epoch;
             let no_weight = Command::SetWeight { node, weight: 0 };
@@ -380,8 +379,10 @@ impl Node {
                 let queue = DRAIN_SPREAD.mul_f64(placement::draining_ahead_of(&map, node));
                 context.host.timeout(queue, context.map_watcher.wait_for(is_empty)).await;
             }
-            owner.handoff.drain();
+            // Of two nodes that leave together, the later then knows that the other takes no shards.
             context.map_watcher.reach(position).await;
+            self.supervisor.relay_watch.before_leaving(&owner, context).await;
+            owner.handoff.drain();
             context.map_watcher.wait_for(is_empty).await;
         };
         context.host.timeout(DRAIN_TIMEOUT, context.fatal.run_until_stopped(drained)).await;

@@ -251,6 +251,8 @@ pub const GATHER_SHARDS_AFTER_FAILOVER: Duration = Duration::from_secs(15);
 pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
 /// How often an owner looks for nodes that cannot reach it.
 pub const RELAY_WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// How soon after its seal a node that leaves is seen to have no process: it exits, and the next knock and look show that.
+pub const EXIT_SHOWS_WITHIN: Duration = Duration::from_secs(1);
 /// How often a node tells the owners what they cannot see of its clients.
 pub const CUT_OFF_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a relay's clients may have been trying in vain, when its heartbeat or its report first shows the owner that.

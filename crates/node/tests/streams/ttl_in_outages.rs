@@ -243,6 +243,40 @@ async fn a_ttl_outlasts_a_stop_before_an_upgrade_is_finalised() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writer_that_stops_just_after_another_node_puts_off_no_later_ttl() {
+    for (stays_sealed, has_successor) in [(false, true), (false, false), (true, true)] {
+        let rig = Rig::new();
+        let writer = rig.start(1).await.remove(0);
+        let (standby, faults) = rig.start_faulty().await;
+        let successor = if has_successor { Some(rig.try_start().await.unwrap()) } else { None };
+        let epoch = standby.epoch().unwrap();
+        standby.drain().await;
+        let silence = stays_sealed.then(|| faults.hold("sql"));
+        if stays_sealed {
+            rig.seal(epoch).await;
+        } else {
+            standby.leave().await;
+        }
+        rig.until("the seal", async || !writer.map().is_live(epoch)).await;
+        rig.host.sleep(Duration::from_millis(10)).await;
+        // A process exits a moment after its seal.
+        let standby = stays_sealed.then_some(standby);
+        writer.drain().await;
+        writer.leave().await;
+        drop((writer, standby, silence));
+
+        let node = match successor {
+            Some(successor) => successor,
+            None => rig.try_start().await.unwrap(),
+        };
+        rig.host.sleep(Duration::from_secs(10)).await;
+        create_with_ttl(&node, &abandoned()).await;
+        rig.host.sleep(TTL + TTL / 4).await;
+        assert!(!exists(&node, &abandoned()).await, "{stays_sealed}, {has_successor}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_ttl_outlasts_a_pause_whose_owner_sends_heartbeats_and_dies_before_its_commit() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
