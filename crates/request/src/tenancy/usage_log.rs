@@ -73,8 +73,12 @@ async fn append_once(node: &Node, stamp: &mut Stamp, append: Append) {
         let append = Append { stamp: Some(stamp.clone()), ..append.clone() };
         match USAGE_LOG.call(node, Op::Append(append)).await {
             Ok(_) => break,
-            // An operator has deleted the stream, and with it all that it knew of this producer.
-            Err(Refusal::ProducerGap { .. } | Refusal::EpochStartsLate) => {
+            // An operator has deleted the stream, and with it all that it knew of this producer. Or a restore has fenced that.
+            Err(
+                Refusal::ProducerGap { .. }
+                | Refusal::EpochStartsLate
+                | Refusal::StaleProducer { .. },
+            ) => {
                 *stamp = new_producer(node);
             }
             Err(refusal) => tracing::warn!(%refusal, "cannot yet record usage in {USAGE_STREAM}"),

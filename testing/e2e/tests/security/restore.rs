@@ -1,9 +1,9 @@
 //! Only an admin's token restores streams, or touches the note of an unfinished restore.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::expect::Expect;
-use crate::node::{AUTH, CLIENTS, Node};
+use crate::node::{AUTH, CLIENTS, Node, eventually};
 use crate::vault::ALL_RIGHTS;
 
 const NOTE: &str = "_freshet/restores/orders/.unfinished-restore";
@@ -69,6 +69,25 @@ async fn a_token_that_cannot_keep_a_note_restores_nothing_and_leaves_nothing() {
     }
     assert_eq!(scene.run("ls", &scene.operator).unwrap(), "_freshet/tenants\norders/2\n");
     assert_eq!(scene.run("read orders/2", &scene.operator).unwrap(), "1\n2\n");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_node_records_usage_again_once_that_stream_is_restored() {
+    let node = Node::start(&format!("{AUTH} --tenants")).await;
+    let scene = Scene { operator: node.vault.token(ALL_RIGHTS), node };
+    let alice = scene.node.vault.token("--read s --subject alice");
+    let is_counted = |operations: u64| {
+        let usage = scene.run("usage alice --json", &scene.operator).unwrap_or_default();
+        usage.parse::<Value>().is_ok_and(|it| it["operations"] == operations)
+    };
+    scene.node.ask("GET /v1/stream/s").bearer_auth(&alice).expect(404).await;
+    eventually(async || is_counted(1)).await;
+    scene.back_up();
+    let restore = "restore --backups backups --prefix _freshet/usage --overwrite";
+    scene.run(restore, &scene.operator).unwrap();
+
+    scene.node.ask("GET /v1/stream/s").bearer_auth(&alice).expect(404).await;
+    eventually(async || is_counted(2)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
