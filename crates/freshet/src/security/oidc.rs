@@ -53,6 +53,7 @@ struct KeyFetcher {
     issuer: String,
     /// The URL of the keys, if it was given or has been discovered.
     keys_url: Option<Url>,
+    is_url_given: bool,
     provider: Arc<IdentityProvider>,
 }
 
@@ -64,6 +65,13 @@ impl OidcFlags {
     /// Begins to fetch the provider's keys. The node does not wait for them, so that it can start and
     /// serve its own tokens while the provider is down.
     pub fn start(&self) -> anyhow::Result<Option<Arc<IdentityProvider>>> {
+        let Some(fetcher) = self.fetcher()? else { return Ok(None) };
+        let provider = fetcher.provider.clone();
+        tokio::spawn(fetcher.run_forever());
+        Ok(Some(provider))
+    }
+
+    fn fetcher(&self) -> anyhow::Result<Option<KeyFetcher>> {
         let Some((issuer, audience)) = self.oidc_issuer.clone().zip(self.oidc_audience.as_ref())
         else {
             return Ok(None);
@@ -78,11 +86,9 @@ impl OidcFlags {
         let rules = self.oidc_grant.clone();
         let provider =
             Arc::new(IdentityProvider::new(&issuer, audience, &self.oidc_subject, rules));
-        let keys_url = self.oidc_jwks.is_some().then_some(first_url);
-        let fetcher =
-            KeyFetcher { http: http.build()?, issuer, keys_url, provider: provider.clone() };
-        tokio::spawn(fetcher.run_forever());
-        Ok(Some(provider))
+        let is_url_given = self.oidc_jwks.is_some();
+        let keys_url = is_url_given.then_some(first_url);
+        Ok(Some(KeyFetcher { http: http.build()?, issuer, keys_url, is_url_given, provider }))
     }
 }
 
@@ -104,12 +110,12 @@ impl KeyFetcher {
 
     async fn fetch_keys(&mut self) -> anyhow::Result<()> {
         let url = match self.keys_url.clone() {
-            Some(url) => url,
-            None => self.discover().await?,
+            Some(given) if self.is_url_given => given,
+            // A provider may move its keys, and leave withdrawn ones at the old place.
+            last => self.discover().await.or_else(|error| last.ok_or(error))?,
         };
-        self.provider.trust(&self.get(&url).await?).with_context(|| format!("cannot use {url}"))?;
-        self.keys_url = Some(url);
-        Ok(())
+        self.keys_url = Some(url.clone());
+        self.provider.trust(&self.get(&url).await?).with_context(|| format!("cannot use {url}"))
     }
 
     /// Finds the URL of the keys, by OpenID Connect Discovery.
@@ -142,4 +148,50 @@ fn safe_url(text: &str) -> anyhow::Result<Url> {
     let is_safe = url.scheme() == "https" || url.scheme() == "http" && is_loopback;
     ensure!(is_safe, "reach the identity provider by https:// or on loopback, and not at {url}");
     Ok(url)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Answers one request with this body, and returns its path.
+    async fn answer(listener: &TcpListener, body: impl ToString) -> String {
+        let mut connection = BufReader::new(listener.accept().await.unwrap().0);
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            assert!(connection.read_line(&mut head).await.unwrap() > 0);
+        }
+        let response = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{}", body.to_string());
+        connection.write_all(response.as_bytes()).await.unwrap();
+        head.split(' ').nth(1).unwrap().to_owned()
+    }
+
+    #[tokio::test]
+    async fn the_keys_are_fetched_from_where_the_discovery_document_last_had_them() {
+        const DISCOVERY: &str = "/.well-known/openid-configuration";
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let issuer = format!("http://{}", listener.local_addr().unwrap());
+        let flags = OidcFlags {
+            oidc_issuer: Some(issuer.clone()),
+            oidc_audience: Some("freshet".into()),
+            oidc_grant: Vec::new(),
+            oidc_subject: "sub".into(),
+            oidc_jwks: None,
+        };
+        let key = json!({"kty": "OKP", "crv": "Ed25519", "kid": "key", "x": "A".repeat(43)});
+        let mut fetcher = flags.fetcher().unwrap().unwrap();
+        for (named, fetched) in [(Some("/old"), "/old"), (Some("/new"), "/new"), (None, "/new")] {
+            let document =
+                named.map(|it| json!({"issuer": issuer, "jwks_uri": issuer.clone() + it}));
+            let provider = async {
+                assert_eq!(answer(&listener, json!(document)).await, DISCOVERY);
+                assert_eq!(answer(&listener, json!({"keys": [key]})).await, fetched);
+            };
+            tokio::join!(fetcher.fetch_keys(), provider).0.unwrap();
+        }
+    }
 }

@@ -97,8 +97,8 @@ impl ScopeTemplate {
             let longer = |text| values.iter().map(move |value| format!("{text}{value}{after}"));
             texts = texts.into_iter().flat_map(longer).take(MAX_SCOPES_PER_RULE).collect();
         }
-        let is_fixed = self.claims.is_empty();
-        texts.retain(|text| is_fixed || !format!("{text}/").starts_with(StreamName::SYSTEM_PREFIX));
+        let is_meant = self.claims.is_empty() || self.start.starts_with(StreamName::SYSTEM_PREFIX);
+        texts.retain(|text| is_meant || !format!("{text}/").starts_with(StreamName::SYSTEM_PREFIX));
         texts.into_iter().filter_map(|text| text.try_into().ok()).collect()
     }
 }
@@ -163,6 +163,13 @@ mod tests {
             }
         }
         assert!(permissions("read=users/{absent}", json!({})).scopes.is_empty());
+    }
+
+    #[test]
+    fn a_rule_whose_own_text_names_the_reserved_prefix_grants_it() {
+        let rights = permissions("read=_freshet/subscriptions/{sub}/", json!({"sub": "ann"}));
+        let allow = |name| rights.allow(Right::Read, &StreamName::new(name).unwrap());
+        assert!(allow("_freshet/subscriptions/ann/mail") && !allow("_freshet/subscriptions/bob/x"));
     }
 
     #[test]
