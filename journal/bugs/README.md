@@ -563,3 +563,12 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [A purge that was ordered twice](purge-ordered-twice.md): from version 3 on, a node that has missed a purge orders no other, which ended the undo of later deletions.
 - [Bugs 538 and 539](bug-538-chat-records-of-any-size-and-shape.md): any message may go into pieces, and readers skip records of other shapes.
 - [Bug 540](bug-540-reload-ran-a-tool-again.md): a call is given out once, in the tab whose request it answers.
+
+## Fixed or found since 0.4.0
+
+- [Bug 611](bug-611-second-restore-suspended-a-tenant.md): a restore trims the settings that its original has compacted away.
+- [Bug 613](bug-613-removed-name-was-used-for-ever.md): no address stands in for a name that has left DNS.
+- [Bug 614](bug-614-time-of-change-fell-back.md): `changed_ms` fell back after a trim.
+- [Bug 616](bug-616-two-stops-put-off-every-ttl.md): only the last node to leave passes its wait on by an outage.
+- [Bugs 707, 709 and 763](bug-707-dropped-provider-key-stayed-trusted.md): an identity provider's dropped, moved and new keys, and its rules for subscriptions.
+- [Bug 708](bug-708-usage-stopped-after-its-restore.md): nodes recorded no usage after that stream was restored.
