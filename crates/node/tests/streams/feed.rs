@@ -383,6 +383,32 @@ async fn a_restored_cluster_refuses_the_originals_positions_and_keeps_its_groups
     assert_eq!(work(&restored, "first", &mut assignment).await, [(name(0), String::new())].into());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_restored_group_hears_of_the_streams_that_were_left_out_as_erased() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let node = &nodes[0];
+    let names = Vec::from_iter((0..40).map(name));
+    join_all(names.iter().map(|name| create(node, name))).await;
+    // One shard then has a far later epoch than the others.
+    for owner in [1, 0, 1] {
+        plan_shard(node, &name(0), Plan::Move(nodes[owner].epoch().unwrap())).await;
+        rig.host.sleep(Duration::from_secs(10)).await;
+    }
+    let mut assignment = commit(node, "first", None).await;
+    assert_eq!(work(node, "first", &mut assignment).await.len(), names.len());
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    node.streams(Tenant::DEFAULT).erase_prefix(PREFIX, None, &|_| true).await.unwrap();
+
+    let other = rig.empty_beside();
+    vault.restore_beside(Some(&vault.source()), &backup, &other).await.unwrap();
+    let restored = &other.start(1).await[0];
+    let mut assignment = commit(restored, "first", None).await;
+    let deleted = BTreeMap::from_iter(names.into_iter().map(|it| (it, "deleted".to_owned())));
+    assert_eq!(work(restored, "first", &mut assignment).await, deleted);
+}
+
 /// Whether the copy of a folder with a SQLite file and its bucket refuses a later position of the original.
 async fn copied_folder_refuses_later_position(keeps_lineage: bool) -> bool {
     let mut rig = Rig::new();

@@ -153,7 +153,8 @@ impl LeftOut {
                     stays_for_its_forks: has_forks,
                 }
             });
-        let BatchRange { mut batches, end } = log_in_new_epoch(shards, backup.seed, deletions);
+        let BatchRange { mut batches, end } =
+            log_in_new_epoch(shards, backup.seed, backup.position, deletions);
         batches[0].extend(self.logs.iter().flat_map(|log| log.entries.clone()));
         let free = |shard: &MarkedShard| Shard::new(shard.range, shard.epoch, Ownership::Free);
         let next = Vec::from_iter(shards.iter().map(free));

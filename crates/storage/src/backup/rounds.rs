@@ -363,7 +363,8 @@ impl BackupJob {
             deletions.push(UnloggedDeletion { name, id, at: backup.time, stays_for_its_forks });
             backup.streams -= u64::from(fork.is_visible);
         }
-        let mut logged = log_in_new_epoch(&mut backup.shards, self.seed, deletions);
+        let mut logged =
+            log_in_new_epoch(&mut backup.shards, self.seed, backup.position, deletions);
         let time_of = |name: &StreamName| end_of_new_epoch(&backup.shards, self.seed, name);
         logged.batches[0].extend(repairs.into_entries(backup.time, time_of));
         self.cutter.add_checkpoint(NodeEpoch(backup.position.0), &mut backup.shards, logged).await;
