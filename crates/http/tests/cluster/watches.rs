@@ -264,3 +264,16 @@ async fn a_node_that_is_cut_off_ends_its_watches_and_does_not_keep_them_alive() 
     let _database = faults.hold("sql");
     assert!(timeout(Duration::from_secs(6), body.frame()).await.unwrap().is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_live_view_makes_the_cluster_remember_no_deleted_name() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, "ann/a", "a").await;
+    let mut lines = watch(node, json!({"views": [{"prefix": "ann/", "meta": true}]})).await;
+    assert_eq!(next_titles(&mut lines).await.1, "a");
+    retitle(node, "ann/a", "b").await;
+    assert_eq!(next_titles(&mut lines).await.1, "b");
+    assert!(is_quiet(&mut lines).await);
+    assert!(node.map().keeps_tombstones_until < node.host().wall());
+}

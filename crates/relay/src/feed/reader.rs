@@ -60,6 +60,8 @@ pub struct Feed {
     checked: (LogPosition, Instant),
     /// Whether the feed is to begin now, and some owner has yet to say when that is.
     is_finding_start: bool,
+    /// Whether its reader may keep a position, for which the cluster must then remember the names of deleted streams.
+    is_resumable: bool,
     waits_out_outages: bool,
     /// Until then, such a feed leaves out the shards that the map shows as damaged.
     avoids_damage_until: Instant,
@@ -79,6 +81,25 @@ impl Feed {
         requester: Requester,
         query: FeedQuery,
         start: FeedStart,
+    ) -> Result<Self, FeedError> {
+        Self::open_with(client, requester, query, start, true).await
+    }
+
+    /// Opens a feed of [hints](FeedKind::Hints) from now on, so far under no stem. A node must have only one such feed,
+    /// since a link has one set of stems.
+    pub(crate) async fn of_hints(client: Arc<FeedClient>) -> Result<Self, FeedError> {
+        let (requester, query) = (Tenant::DEFAULT.into(), FeedQuery::default());
+        let mut feed = Self::open_with(client, requester, query, FeedStart::Now, false).await?;
+        (feed.kind, feed.stems) = (FeedKind::Hints, Some(SentStems::default()));
+        Ok(feed)
+    }
+
+    async fn open_with(
+        client: Arc<FeedClient>,
+        requester: Requester,
+        query: FeedQuery,
+        start: FeedStart,
+        is_resumable: bool,
     ) -> Result<Self, FeedError> {
         let host = client.context.host.clone();
         let signer = client.signer(&query.prefix);
@@ -129,6 +150,7 @@ impl Feed {
             history,
             checked: Default::default(),
             is_finding_start,
+            is_resumable,
             waits_out_outages: false,
             avoids_damage_until: Instant::default(),
         };
@@ -157,13 +179,6 @@ impl Feed {
     /// Makes a feed that has just been opened report changes of metadata too. The cluster must have version 3.
     pub fn with_meta(mut self) -> Self {
         self.kind = FeedKind::WritesAndMeta;
-        self
-    }
-
-    /// Makes a feed that has just been opened give [hints](FeedKind::Hints), so far under no stem. A node must have
-    /// only one such feed, since a link has one set of stems.
-    pub(crate) fn of_hints(mut self) -> Self {
-        (self.kind, self.stems) = (FeedKind::Hints, Some(SentStems::default()));
         self
     }
 
@@ -373,7 +388,9 @@ impl Feed {
             return;
         }
         self.checked = (map.position, now + FEED_CHECK_INTERVAL);
-        self.client.claim_tombstones();
+        if self.is_resumable {
+            self.client.claim_tombstones();
+        }
         let is_stale = |&(&owner, poll): &(&NodeEpoch, &OpenPoll)| {
             let has_moved = |it: &FeedCursor| map.shard_of(it.hashes.start).owner() != Some(owner);
             poll.link.is_closed()

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
 use freshet_core::NameHash;
-use freshet_core::feed::{FeedError, FeedQuery, FeedStart};
+use freshet_core::feed::FeedError;
 use freshet_core::listing::Stem;
 use freshet_core::stream::Refusal;
 use freshet_membership::context::NodeContext;
@@ -83,16 +82,14 @@ impl ViewHints {
             while self.count() == 0 {
                 self.has_news.notified().await;
             }
-            let (feeds, requester) = (self.feeds.clone(), Tenant::DEFAULT.into());
-            let followed =
-                match Feed::open(feeds, requester, FeedQuery::default(), FeedStart::Now).await {
-                    Ok(feed) => self.follow(feed.of_hints()).await,
-                    Err(FeedError::Refused(damage @ Refusal::Damaged(_))) => Err(damage),
-                    Err(_) => {
-                        self.context.host.sleep(FEED_CHECK_INTERVAL).await;
-                        continue;
-                    }
-                };
+            let followed = match Feed::of_hints(self.feeds.clone()).await {
+                Ok(feed) => self.follow(feed).await,
+                Err(FeedError::Refused(damage @ Refusal::Damaged(_))) => Err(damage),
+                Err(_) => {
+                    self.context.host.sleep(FEED_CHECK_INTERVAL).await;
+                    continue;
+                }
+            };
             // The next feed begins later than this one has ended, so no view may outlast it.
             if let Err(refusal) = followed {
                 let mut table = self.table.lock();
