@@ -24,12 +24,12 @@ def load(client: Freshet, changes: list[Change]) -> None:
     with warehouse:
         for change in changes:
             key = (change.stream, change.id)
-            if warehouse.execute("insert or ignore into streams values (?, ?, false)", key).rowcount:
-                # A name may be used again, and IDs have no order. Only the cluster knows which one is left.
-                others = "update streams set deleted = true where stream = ? and id is not ?"
-                warehouse.execute(others, (change.stream, present_id(client, change.stream)))
-            if change.deleted:
-                warehouse.execute("update streams set deleted = true where stream = ? and id = ?", key)
+            warehouse.execute("insert or ignore into streams values (?, ?, true)", key)
+            is_live = warehouse.execute("select not deleted from streams where stream = ? and id = ?", key).fetchone()[0]
+            if change.deleted or not is_live:
+                # A name may be used again, and a deletion undone. Only the cluster knows which stream is left.
+                marks = "update streams set deleted = id is not ? where stream = ?"
+                warehouse.execute(marks, (present_id(client, change.stream), change.stream))
             rows = [(*key, it.seq, json.dumps(it.value)) for it in change.records]
             warehouse.executemany("insert or ignore into events values (?, ?, ?, ?)", rows)
             deleted = "select stream, id from streams where stream = ? and deleted"
