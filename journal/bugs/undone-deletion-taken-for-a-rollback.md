@@ -18,3 +18,5 @@ A worker's round of retries is exempt. It reads the streams as they are now, and
 **The others.** The Rust client and `freshet feed` drop no repeats, and judge no rollback. An export goes only by timestamps, which an undeletion keeps.
 
 **The test** is "a repeat that outgrows a deletion which has been undone is no rollback", in both clients. The three tests of real rollbacks are unchanged.
+
+**Replaced** by the fix of [bug 630](bug-630-false-rollback-after-an-undo.md), which has removed the look-ahead and its tests.

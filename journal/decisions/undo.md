@@ -29,9 +29,7 @@ A checkpoint at once would be quicker, but would let any tenant multiply a node'
 | Reads, tails, listings, tenants' usage | See a tombstone, and later a stream. Live views get a hint. |
 | Producers, and relays' resent calls | The stream comes back with the name's last deletion, so nothing from before that is applied. |
 | Feeds and groups | Give the stream whole. Its records are in the runs, so a cursor stops at the entry in the WAL until a checkpoint lets it scan. |
-| The clients' filters of repeats | Forget the stream at a change with `undeleted_ms`. They [look ahead for one](../bugs/undone-deletion-taken-for-a-rollback.md) before they report a rollback. |
-| Parked changes | A retry leaves out a deletion that has been undone. |
-| Subscriptions | See a new link, as for a creation. |
+| The clients' filters of repeats, parked changes and subscriptions | Tell [the stream's lives](lives-of-a-stream.md) apart. |
 | Exports | Ask the cluster about a change of a stream in `_deletions`, and rewrite those files. |
 | Erasure | Lists kept streams as roots, in the same step as the live one. By their IDs it finds them whether they have gone or come back since. |
 | Purge | Releases all, in its walk for fork references. |

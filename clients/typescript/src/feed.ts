@@ -3,7 +3,7 @@
 import type { Cluster, NodeRequest } from "./cluster.js";
 import { type ErrorFields, FreshetError, hasCode } from "./error.js";
 import { Executor } from "./executor.js";
-import type { Meta } from "./info.js";
+import type { Description, Meta } from "./info.js";
 import { info } from "./operations.js";
 import { decodeRecords, type PageRecords, type StreamRecord } from "./records.js";
 import { resumingLines } from "./tail.js";
@@ -59,9 +59,16 @@ export interface FeedOptions extends ChangeOptions {
   onPosition?: (position: string) => unknown;
 }
 
+/** A change as a node sends it. */
+interface ChangeFields
+  extends Omit<Change, "records" | "nextOffset" | "undeletedMs">, Partial<PageRecords> {
+  keys?: string[];
+  undeleted_ms?: number;
+  deleted_ms?: number;
+}
+
 interface FeedLine {
-  change?: Omit<Change, "records" | "nextOffset"> &
-    Partial<PageRecords> & { keys?: string[]; undeleted_ms?: number };
+  change?: ChangeFields;
   metadata?: ChangedMeta;
   position?: string;
   up_to_date?: boolean;
@@ -69,94 +76,124 @@ interface FeedLine {
   error?: ErrorFields;
 }
 
-interface SeenChange extends Pick<Change, "id" | "next" | "closed" | "undeletedMs"> {
+/**
+ * What has been given of one life of a stream. A life lasts from the stream's creation, or from the undo of a
+ * deletion, until the next deletion. The times of those events tell the lives of one ID apart.
+ */
+interface GivenLife extends Pick<Change, "id" | "next" | "closed" | "deleted" | "undeletedMs"> {
+  deletedMs?: number;
   /** The timestamp of the record before `next`, or `Infinity` if the feed has not given that record. */
   lastMs: number;
-  /** Whether the stream's deletion is known to be undone, though the feed has yet to say so. */
-  isUndone?: boolean;
 }
 
 /** The most changes between two calls of `onPosition`, each of which may be a write. */
 const CHANGES_PER_SAVED_POSITION = 256;
 /** The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two. */
 const FILTER_ENTRIES = 200_000;
-/** Begins the position of a worker's retries. That feed has only parked changes, and tells of no undeletion. */
+/** Begins the position of a worker's retries, which are out of the feed's order. */
 const RETRY_MARK = "retry.";
 
 /** Drops what a feed repeats after a failure, for the streams that have changed most recently. */
 export class RepeatFilter {
-  // By name, the last change that was let through. By ID and name, what was last given of a deleted stream.
-  #recent = new Map<string, SeenChange>();
-  #older = new Map<string, SeenChange>();
+  // By name, the life of the last change that was let through. By ID and name, a life that has ended.
+  #recent = new Map<string, GivenLife>();
+  #older = new Map<string, GivenLife>();
 
   /**
    * What is new in the change, if anything is. A repeat can go back to a stream that had the name earlier,
    * and was never seen. The later stream is then given again, or the earlier would have the last word.
    */
-  news<T>(change: Change<T>): Change<T> | undefined {
+  news<T>(fields: ChangeFields, change: Change<T>): Change<T> | undefined {
     const { stream, id, next, closed, deleted } = change;
-    const deletion = `${id}\n${stream}`;
-    const seen = this.#get(deletion) ?? this.#get(stream);
-    const last = change.records.at(-1);
-    let lastMs = last?.seq === next - 1 ? last.timestampMs : Infinity;
-    if (seen?.id === id) {
-      // Timestamps never fall within a stream, so a newer record under an old number is no repeat.
-      if (change.records.some((it) => it.seq < seen.next && it.timestampMs > seen.lastMs)) {
-        throw rolledBack(stream);
-      }
-      if (next === seen.next) lastMs = seen.lastMs;
-      if (!this.hasNews(change)) return undefined;
-      change.records = change.records.filter((record) => record.seq >= seen.next);
+    const given = this.#lifeOf(fields);
+    // Timestamps never fall within a stream, so a newer record under an old number is no repeat.
+    if (
+      given &&
+      change.records.some((it) => it.seq < given.next && it.timestampMs > given.lastMs)
+    ) {
+      throw rolledBack(stream);
     }
+    if (!this.hasNews(fields)) return undefined;
     if (this.#recent.size >= FILTER_ENTRIES) {
       this.#older = this.#recent;
       this.#recent = new Map();
     }
-    const undeletedMs = change.undeletedMs ?? (seen?.id === id ? seen.undeletedMs : undefined);
-    this.#recent.set(stream, { id, next, closed, lastMs, ...(undeletedMs && { undeletedMs }) });
-    if (deleted) this.#recent.set(deletion, seen?.id === id ? seen : { id, next, closed, lastMs });
+    const last = change.records.at(-1);
+    let lastMs = last?.seq === next - 1 ? last.timestampMs : Infinity;
+    if (next === given?.next) lastMs = given.lastMs;
+    const { undeletedMs } = given ?? change;
+    let life: GivenLife = { id, next, closed, deleted, lastMs, undeletedMs };
+    if (deleted) {
+      life = { ...(given ?? life), deleted, deletedMs: fields.deleted_ms };
+      this.#recent.set(endedKey(change), life);
+    } else {
+      this.#recent.delete(endedKey(change));
+      this.#older.delete(endedKey(change));
+    }
+    this.#recent.set(stream, life);
+    if (given) {
+      change.records = change.records.filter((record) => record.seq >= given.next);
+      delete change.undeletedMs;
+    }
     return change;
   }
 
-  /** Forgets what was given of a stream that has come back, unless the change only repeats that. */
-  noteUndeletion({ stream, id, undeletedMs }: Change): void {
-    if (undeletedMs === undefined) return;
-    const deletion = `${id}\n${stream}`;
-    if (!this.#get(deletion) && this.#get(stream)?.undeletedMs === undeletedMs) return;
-    for (const generation of [this.#recent, this.#older]) {
-      generation.delete(deletion);
-      generation.delete(stream);
-    }
-  }
-
-  /** Notes an undeletion that the feed has yet to reach. */
-  expectUndeletion({ stream, id }: Pick<Change, "stream" | "id">): void {
-    const deletion = `${id}\n${stream}`;
-    const seen = this.#get(deletion);
-    if (seen) seen.isUndone = true;
-  }
-
-  hasNews({ stream, id, next, closed, deleted }: Omit<Change, "records" | "nextOffset">): boolean {
-    if (this.#get(`${id}\n${stream}`)) return false;
-    const seen = this.#get(stream);
-    return seen?.id !== id || deleted || next > seen.next || (closed && !seen.closed);
+  hasNews(fields: ChangeFields): boolean {
+    const given = this.#lifeOf(fields);
+    if (!given) return true;
+    if (!fields.deleted) return !given.deleted && outgrows(fields, given);
+    if (!given.deleted) return !isBefore(fields.deleted_ms, given.undeletedMs);
+    if (isBefore(given.deletedMs, fields.deleted_ms)) return true;
+    // This deletion has been given. But a repeat may since have left an earlier stream with the last word.
+    const last = this.#get(fields.stream);
+    return last !== undefined && !last.deleted && isBefore(last.lastMs, fields.deleted_ms);
   }
 
   /** Whether metadata is of a stream that has been given as deleted, or as replaced. */
-  isOutdated({ stream, id }: ChangedMeta): boolean {
-    return this.#get(`${id}\n${stream}`) !== undefined || (this.#get(stream)?.id ?? id) !== id;
+  isOutdated(change: ChangedMeta): boolean {
+    const last = this.#get(change.stream);
+    return this.#get(endedKey(change)) !== undefined || (last?.id ?? change.id) !== change.id;
   }
 
-  /** Whether the change goes beyond all that was given of a stream before a deletion that is not known to be undone. */
-  outgrowsDeletion({ stream, id, next, closed, deleted }: Change): boolean {
-    const seen = this.#get(`${id}\n${stream}`);
-    if (!seen || seen.isUndone || deleted) return false;
-    return next > seen.next || (closed && !seen.closed);
+  /** The life that has been given as ended, if the change goes beyond all that was given of it. */
+  outgrownLife(fields: ChangeFields): GivenLife | undefined {
+    const given = this.#lifeOf(fields);
+    return given?.deleted && !fields.deleted && outgrows(fields, given) ? given : undefined;
   }
 
-  #get(key: string): SeenChange | undefined {
+  clear(): void {
+    this.#recent.clear();
+    this.#older.clear();
+  }
+
+  /** What has been given of the change's stream, unless the change begins a later life. */
+  #lifeOf(fields: ChangeFields): GivenLife | undefined {
+    const given = this.#get(endedKey(fields)) ?? this.#get(fields.stream);
+    if (given?.id !== fields.id) return undefined;
+    const { undeleted_ms: undeletedMs } = fields;
+    if (undeletedMs === undefined) return given;
+    const isLater = given.deleted
+      ? !isBefore(undeletedMs, given.deletedMs)
+      : undeletedMs > (given.undeletedMs ?? 0);
+    return isLater ? undefined : given;
+  }
+
+  #get(key: string): GivenLife | undefined {
     return this.#recent.get(key) ?? this.#older.get(key);
   }
+}
+
+function endedKey({ stream, id }: Pick<Change, "stream" | "id">): string {
+  return `${id}\n${stream}`;
+}
+
+function outgrows({ next, closed }: ChangeFields, given: GivenLife): boolean {
+  return next > given.next || (closed && !given.closed);
+}
+
+/** Whether both times are known, and in this order. */
+function isBefore(earlier?: number, later?: number): boolean {
+  return earlier !== undefined && later !== undefined && earlier < later;
 }
 
 export async function* feed<T>(
@@ -193,15 +230,15 @@ export async function* feedEvents<T>(
     if (line.change) {
       const decoded = decodeChange<T>(line.change);
       if (keys) addKeys(decoded, line.change.keys);
-      filter.noteUndeletion(decoded);
-      if (await showsRollback(cluster, { prefix, from, signal }, filter, decoded)) {
-        throw rolledBack(decoded.stream);
-      }
-      const change = filter.news(decoded);
+      // A repeat can have records that were first joined into the deletion. But a life that has ended never goes on.
+      const ended = filter.outgrownLife(line.change);
+      if (ended && (await goesOn(cluster, decoded.stream, ended))) throw rolledBack(decoded.stream);
+      const change = filter.news(line.change, decoded);
       if (change) yield change;
     } else if (line.metadata) {
       if (!filter.isOutdated(line.metadata)) await onMeta?.(line.metadata);
     } else if (line.position !== undefined) {
+      if (from?.startsWith(RETRY_MARK) && !line.position.startsWith(RETRY_MARK)) filter.clear();
       from = line.position;
       yield from;
       if (line.up_to_date && !live) return;
@@ -214,40 +251,12 @@ export async function* feedEvents<T>(
   }
 }
 
-/**
- * Whether the change is of a stream that has outlived its deletion without an undeletion.
- *
- * A repeat can have records that were first joined into the deletion, and the deletion may have been undone
- * since. The rest of the feed then says so. This looks ahead for that, in a second feed from the same position.
- */
-async function showsRollback(
-  cluster: Cluster,
-  { prefix, from, signal }: { prefix: string; from?: string; signal?: AbortSignal },
-  filter: RepeatFilter,
-  suspect: Change,
-): Promise<boolean> {
-  if (!filter.outgrowsDeletion(suspect) || from?.startsWith(RETRY_MARK)) return false;
-  if (!(await exists(cluster, suspect))) return false;
-  const request = (): NodeRequest => {
-    const body = JSON.stringify({ prefix, from, records: false, live: false });
-    return { method: "POST", path: "/v1/feed", body, signal };
-  };
-  const isProgress = ({ position }: FeedLine) => position !== undefined && position !== from;
-  let isLive = true;
-  for await (const line of resumingLines(cluster, request, isProgress)) {
-    if (line.error) throw new FreshetError(line.error);
-    const { change } = line;
-    if (change?.undeleted_ms) filter.expectUndeletion(change);
-    if (change?.stream === suspect.stream) isLive = change.id === suspect.id && !change.deleted;
-    if (line.up_to_date) break;
-    from = line.position ?? from;
-  }
-  return isLive && filter.outgrowsDeletion(suspect);
-}
-
-async function exists(cluster: Cluster, { stream, id }: Change): Promise<boolean> {
+/** Whether the cluster has the stream, and not because the deletion that `ended` that life has been undone. */
+async function goesOn(cluster: Cluster, stream: string, ended: GivenLife): Promise<boolean> {
+  const inspection = { ...info(stream), decode: (reply: Description) => reply };
   try {
-    return (await new Executor(cluster).one(info(stream))).id === id;
+    const { id, undeleted_ms: undeletedMs } = await new Executor(cluster).one(inspection);
+    return id === ended.id && (undeletedMs === undefined || isBefore(undeletedMs, ended.deletedMs));
   } catch (error) {
     if (hasCode(error, "not_found", "gone", "forbidden")) return false;
     throw error;
@@ -267,7 +276,7 @@ function addKeys({ records }: Change, keys: string[] = []): void {
   records.forEach((record, index) => (record.key = keys[index]!));
 }
 
-function decodeChange<T>(fields: NonNullable<FeedLine["change"]>): Change<T> {
+function decodeChange<T>(fields: ChangeFields): Change<T> {
   const { stream, id, next, closed, deleted } = fields;
   const records = fields.first === undefined ? [] : decodeRecords<T>(stream, fields as PageRecords);
   const change = { stream, id, next, nextOffset: fields.next_offset!, closed, deleted, records };

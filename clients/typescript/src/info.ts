@@ -36,6 +36,7 @@ export interface Description extends Omit<ListedStream, "contentType" | "changed
   next_offset: string;
   content_type: string;
   changed_ms?: number;
+  undeleted_ms?: number;
   ttl?: number;
   expires_at?: string;
   retention?: number;

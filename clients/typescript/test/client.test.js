@@ -713,62 +713,21 @@ const cases = {
     assert.equal((await values(client.feed("", { live: false }))).length, 2);
   },
 
-  async "a repeat that outgrows a deletion which has been undone is no rollback"({
-    client,
-    cluster,
-    plan,
-    requests,
-  }) {
-    const stream = "undone/1";
-    await client.producer({ create: true }).appendAll(stream, [0, 1]);
-    const { id } = await client.info(stream);
-    await client.delete(stream);
-    const headers = {
-      authorization: `Bearer ${cluster.token()}`,
-      "content-type": "application/json",
-    };
-    const call = async (path, init) =>
-      (await fetch(`${cluster.urls[0]}${path}?prefix=undone/`, { headers, ...init })).json();
-    const [{ deleted_ms }] = (await call("/v1/deleted")).streams;
-    const body = JSON.stringify([{ name: stream, id, deleted_ms }]);
-    assert.equal((await call("/v1/undelete", { method: "POST", body })).undeleted, 1);
-
-    const deletion = { change: { stream, id, next: 0, deleted: true } };
-    const record = (first) => ({
-      change: { stream, id, first, ...endAt(first + 1), records: [first], timestamps_ms: [5] },
-    });
-    // Each of these responses breaks off. The cluster itself then gives the undeletion.
-    plan.push(faults.lines(deletion), faults.lines(record(0), record(1), deletion));
-    requests.length = 0;
-    const given = [];
-    for await (const it of client.feed("undone/", { live: false })) {
-      given.push(it.deleted ? "deleted" : it.records.map((record) => record.value));
-    }
-    assert.deepEqual(given, ["deleted", [0, 1]]);
-    assert.equal(requests.filter((it) => it.includes('"records":false')).length, 1);
-
-    // A worker's retries read the stream as it is now.
-    plan.push(faults.lines(deletion, record(0), { position: "retry.1", up_to_date: true }));
-    assert.equal(
-      (await values(client.feed("undone/", { from: "retry.0", live: false }))).length,
-      1,
-    );
-  },
-
   async "a feed gives metadata, but repeats none of a stream that has gone"({ client, plan }) {
     const stream = "titled/1";
-    await client.append(stream, [1], { create: true, meta: { title: "Trip" } });
-    const { id } = await client.info(stream);
-    const old = (id) => ({ metadata: { stream, id, meta: { title: "Old" } } });
-    const changes = [
-      { stream, id: "0.0", next: 0, deleted: true },
-      { stream, id, ...endAt(0) },
-    ].map((change) => ({ change }));
-    plan.push(faults.lines(changes[0], old("0.0"), changes[1], old("0.1")));
+    const titled = (id, title) => ({ metadata: { stream, id, meta: { title } } });
+    const deletion = { change: { stream, id: "0.0", next: 0, deleted: true } };
+    const creation = { change: { stream, id: "1.0", ...endAt(0) } };
+    const lines = [deletion, titled("0.0", "Old"), creation, titled("0.1", "Old")];
+    plan.push(faults.lines(...lines, titled("1.0", "Trip"), { position: "end", up_to_date: true }));
     const given = [];
     const onMeta = async (change) => given.push(await sleep(1, change));
+    await values(client.feed("titled/", { live: false, onMeta }));
+    assert.deepEqual(given, [titled("1.0", "Trip").metadata]);
+
+    const { id } = await client.create(stream, { meta: { title: "Real" } });
     await values(client.feed("titled/", { live: false, keys: true, onMeta }));
-    assert.deepEqual(given, [{ stream, id, meta: { title: "Trip" } }]);
+    assert.deepEqual(given.at(-1), { stream, id, meta: { title: "Real" } });
   },
 
   async "a proxy's answer is never taken for a node's"({ connect, plan }) {

@@ -324,7 +324,7 @@ pub enum PeerResponse {
     Unheard(u32),
     /// An [`Answer`](Self::Answer), and the salts that its outcome's bytes leave out.
     SaltedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts),
-    /// A [`Feed`](Self::Feed), the salts of each of its changes with the time of any undone deletion, and its
+    /// A [`Feed`](Self::Feed), the salts of each of its changes with its [turn of life](freshet_core::feed::StreamChange::turn_of_life), and its
     /// [durable prefix](FeedResponse::durable).
     SaltedFeed(u64, FeedResponse, Vec<(Salts, Option<Timestamp>)>, BatchNo),
     /// A [`List`](Self::List) for a view, and its [details](ListResponse::view).
@@ -333,14 +333,23 @@ pub enum PeerResponse {
     AnnotatedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts, Box<Annotations>),
     /// A [`SaltedFeed`](Self::SaltedFeed), and the metadata of each of its changes.
     FeedWithMeta(u64, FeedResponse, Vec<(Salts, Option<Timestamp>)>, BatchNo, Vec<Option<Meta>>),
+    /// An [`AnnotatedAnswer`](Self::AnnotatedAnswer), and when the stream's deletion was last undone. Only a cluster of
+    /// version 4 has any.
+    UndeletedAnswer(CallKey, Outcome, StreamTag, CallWaits, Salts, Box<Annotations>, Timestamp),
 }
 
 impl PeerResponse {
     pub fn answer((key, outcome, tag, waits): CallAnswer) -> Self {
         let annotations = outcome.as_ref().ok().and_then(Answer::annotations);
-        if let Some(annotations) = annotations.filter(|it| !it.is_empty()).cloned() {
+        let undeleted =
+            if let Ok(Answer::Found(info)) = &outcome { info.undeleted() } else { None };
+        if let Some(annotations) = annotations.filter(|it| !it.is_empty() || undeleted.is_some()) {
+            let annotations = Box::new(annotations.clone());
             let salts = outcome.salts().cloned().unwrap_or_default();
-            return Self::AnnotatedAnswer(key, outcome, tag, waits, salts, annotations.into());
+            return match undeleted {
+                Some(at) => Self::UndeletedAnswer(key, outcome, tag, waits, salts, annotations, at),
+                None => Self::AnnotatedAnswer(key, outcome, tag, waits, salts, annotations),
+            };
         }
         match outcome.salts().filter(|salts| !salts.is_empty()).cloned() {
             Some(salts) => Self::SaltedAnswer(key, outcome, tag, waits, salts),
@@ -351,12 +360,12 @@ impl PeerResponse {
     pub fn feed(serial: u64, result: Result<FeedResponse, Refusal>) -> Self {
         let Ok(response) = result else { return Self::Feed(serial, result) };
         let FeedResponse { ref changes, durable, .. } = response;
-        let salts = || changes.iter().map(|it| (it.salts.clone(), it.undeleted)).collect();
+        let salts = || changes.iter().map(|it| (it.salts.clone(), it.turn_of_life())).collect();
         if changes.iter().any(|change| change.meta.is_some()) {
             let (salts, metas) = (salts(), changes.iter().map(|it| it.meta.clone()).collect());
             Self::FeedWithMeta(serial, response, salts, durable, metas)
         } else if durable > BatchNo(0)
-            || changes.iter().any(|it| !it.salts.is_empty() || it.undeleted.is_some())
+            || changes.iter().any(|it| !it.salts.is_empty() || it.turn_of_life().is_some())
         {
             let salts = salts();
             Self::SaltedFeed(serial, response, salts, durable)
@@ -385,13 +394,18 @@ impl PeerResponse {
                 }
                 Self::SaltedAnswer(key, outcome, tag, waits, salts).unpacked()
             }
+            Self::UndeletedAnswer(key, mut outcome, tag, waits, salts, annotations, at) => {
+                if let Ok(Answer::Found(info)) = &mut outcome {
+                    info.activity.iter_mut().for_each(|activity| activity.undeleted = Some(at));
+                }
+                Self::AnnotatedAnswer(key, outcome, tag, waits, salts, annotations).unpacked()
+            }
             Self::SaltedFeed(serial, mut response, salts, durable) => {
                 response.durable = durable;
-                response
-                    .changes
-                    .iter_mut()
-                    .zip(salts)
-                    .for_each(|(it, own)| (it.salts, it.undeleted) = own);
+                for (change, (salts, turn_of_life)) in response.changes.iter_mut().zip(salts) {
+                    change.salts = salts;
+                    change.set_turn_of_life(turn_of_life);
+                }
                 Self::Feed(serial, Ok(response))
             }
             Self::FeedWithMeta(serial, mut response, salts, durable, metas) => {

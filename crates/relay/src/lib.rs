@@ -211,6 +211,7 @@ impl LinkObserver for Relay {
             PeerResponse::Answer(..)
             | PeerResponse::SaltedAnswer(..)
             | PeerResponse::AnnotatedAnswer(..)
+            | PeerResponse::UndeletedAnswer(..)
             | PeerResponse::View(..)
             | PeerResponse::SaltedFeed(..)
             | PeerResponse::FeedWithMeta(..)

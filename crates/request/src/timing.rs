@@ -157,6 +157,10 @@ pub const TAIL_FRAME_PAUSE: Duration = Duration::from_millis(1);
 /// A watch sends its keep-alives up to this much early, at the same times as all others.
 pub const KEEP_ALIVE_TICK: Duration = Duration::from_millis(100);
 
+/// For how long a round of retries waits for its worker's next generation, which takes two commits, before it lets the
+/// worker go on with its share.
+pub const RETRY_ROUND_LINGER: Duration = Duration::from_secs(3);
+
 /// How often a change feed sends its position, which is also its keep-alive.
 pub const FEED_POSITION_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -204,6 +208,12 @@ pub const EXPLICIT_STREAM_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause before a subscription reads its feed while a wake is open. Without it, the saves for busy
 /// streams could keep coming before the worker's.
 pub const FEED_PAUSE_DURING_WAKE: Duration = Duration::from_secs(1);
+
+/// How long after its last wake a subscription checks that the acknowledged streams could be read, and for how long it
+/// waits for that check.
+pub const LINK_SETTLING_TIME: Duration = Duration::from_secs(1);
+/// How much older than a subscription a record must be to count as older, since they have their times from two clocks.
+pub const SUBSCRIPTION_CLOCK_ERROR: Duration = Duration::from_secs(10);
 
 /// For how long wakes that follow each other may keep a subscription from its feed.
 pub const FEED_TURN_INTERVAL: Duration = Duration::from_secs(2);

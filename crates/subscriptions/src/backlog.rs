@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 
 use freshet_admission::{Holder, MemoryPermit, Registration, Tenant, cost};
 use freshet_core::feed::StreamChange;
+use freshet_core::{Seq, Span, Timestamp};
 use freshet_host::{Host, Instant};
 use freshet_node::Node;
 use parking_lot::Mutex;
@@ -42,11 +43,23 @@ pub struct ObservedChanges {
 }
 
 impl ChangeBacklog {
-    pub fn new(node: &Node, tenant: Tenant, changes: &[StreamChange]) -> Arc<Self> {
+    /// A record from before `recent_from` is older than the subscription.
+    pub fn new(
+        node: &Node,
+        tenant: Tenant,
+        changes: &[StreamChange],
+        recent_from: Timestamp,
+    ) -> Arc<Self> {
+        let first_recent = |change: &StreamChange| {
+            let old = change.spans.iter().take_while(|span| span.timestamp < recent_from);
+            old.last().map_or(Seq(0), Span::end)
+        };
         let unmatched = VecDeque::from_iter(changes.iter().map(|change| TailObservation {
             name: change.name.clone(),
             stream: (!change.deleted).then_some(change.id),
+            undeleted: change.undeleted,
             first: change.first(),
+            first_recent: first_recent(change),
             tail: if change.deleted { Default::default() } else { change.next },
             salts: change.salts.clone(),
         }));

@@ -9,26 +9,29 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, Patience, Priority, Tenant, cost};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::{FeedError, FeedQuery, FeedStart};
 use freshet_core::stream::{Append, ContentType, Op, Refusal, Start};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, Seq, StreamName, Timestamp};
 use freshet_node::{Feed, FeedPage, Streams};
 use futures::FutureExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::backlog::{ChangeBacklog, ObservedChanges};
 use super::config::{SubscriptionConfig, WakeDelivery};
 use super::service::{SubscriptionService, subscription_id};
 use super::state::SubscriptionState;
-use super::store::{LoadedState, StateStream, WORKING_BYTES, inspect_sound_tails, inspect_tails};
+use super::store::{
+    LoadedState, StateStream, WORKING_BYTES, inspect_sound_tails, inspect_tails, records_since,
+};
 use super::wake_memory::until_evicted;
 use super::webhook::DeliveryError;
 use freshet_request::timing::{
     DISPATCHER_CHECK_INTERVAL, EXPLICIT_STREAM_POLL_INTERVAL, FEED_PAUSE_DURING_WAKE, FEED_TURN,
-    FEED_TURN_INTERVAL, IDLE_SUBSCRIPTION_SAVE_INTERVAL, MIN_WEBHOOK_TIMEOUT,
+    FEED_TURN_INTERVAL, IDLE_SUBSCRIPTION_SAVE_INTERVAL, LINK_SETTLING_TIME, MIN_WEBHOOK_TIMEOUT,
     SYSTEM_STREAM_RETRY_PAUSE,
 };
 
@@ -65,6 +68,10 @@ struct WakeDispatcher {
     /// The state's generation at the feed's last turn, if that brought changes. A turn brings only one page
     /// of them, so the feed gets another with the next wake.
     feed_busy_at: Option<u64>,
+    /// The state's [`SubscriptionState::recent_from`].
+    recent_from: Timestamp,
+    /// When to settle the links, unless another wake comes first. `None` if that has been tried since the last wake.
+    settling_due: Option<Instant>,
 }
 
 /// Starts this node's dispatcher of the subscription, or has the running one load the state again.
@@ -85,6 +92,8 @@ pub fn ensure_dispatcher(service: &Arc<SubscriptionService>, name: &StreamName, 
         position_saved_at: Instant::now(),
         feed_turn_due: Instant::now() + FEED_TURN_INTERVAL,
         feed_busy_at: None,
+        recent_from: Timestamp::default(),
+        settling_due: None,
     };
     tokio::spawn(service.closing.clone().run_until_cancelled_owned(dispatcher.run()));
 }
@@ -185,9 +194,16 @@ impl WakeDispatcher {
             true => IDLE_SUBSCRIPTION_SAVE_INTERVAL,
             false => EXPLICIT_STREAM_POLL_INTERVAL,
         };
-        for seen in inspect_sound_tails(store.streams, polled).await? {
+        for mut seen in inspect_sound_tails(store.streams, polled).await? {
+            if state.links.get(&seen.name).is_some_and(|link| link.is_outlived_by(&seen)) {
+                let recent =
+                    records_since(store.streams, seen.name.clone(), self.recent_from).await?;
+                seen.first_recent =
+                    if recent.stream == seen.stream { recent.first } else { Seq(0) };
+            }
             state.observe(&seen);
         }
+        self.settle_links(store.streams, state).await;
         let now = service.node.host().wall();
         state.expire_lease(now);
         // An earlier step or dispatcher began this wake, and it may have reached a worker.
@@ -227,17 +243,36 @@ impl WakeDispatcher {
         let is_busy = loaded.state.first_pending().is_some();
         let deadline = loaded.state.next_deadline(service.node.host().wall());
         let feed_pause = loaded.state.wake.as_ref().map(|_| FEED_PAUSE_DURING_WAKE);
+        let step_due = Instant::now() + deadline.map_or(idle, |it| it.min(idle));
+        let settling_due = self.settling_due.filter(|_| !is_busy && loaded.state.wake.is_none());
         let idle = IdleSubscription {
             config,
             next: loaded.next,
             feed_due: Instant::now() + feed_pause.unwrap_or_default(),
-            step_due: Instant::now() + deadline.map_or(idle, |it| it.min(idle)),
+            step_due: settling_due.map_or(step_due, |it| it.min(step_due)),
         };
         drop((loaded, memory));
         if is_busy && self.is_feed_neglected() {
             return self.read_neglected_feed(&idle.config, generation).await;
         }
         self.wait_for_work(store, idle).await
+    }
+
+    /// Settles the links once the wakes have paused. A link that stays unsettled only has its records in one more wake,
+    /// if its stream is deleted and comes back.
+    async fn settle_links(&mut self, streams: Streams<'_>, state: &mut SubscriptionState) {
+        let now = Instant::now();
+        if state.wake.is_some() || state.first_pending().is_some() {
+            self.settling_due = Some(now + LINK_SETTLING_TIME);
+        } else if self.settling_due.take_if(|due| *due <= now).is_some()
+            && self.service.node.map().version() >= ClusterVersion::V4
+        {
+            let inspecting =
+                inspect_sound_tails(streams, state.unsettled_streams().cloned().collect());
+            if let Ok(Ok(inspected)) = timeout(LINK_SETTLING_TIME, inspecting).await {
+                inspected.iter().for_each(|seen| state.settle(seen));
+            }
+        }
     }
 
     /// Names this node as the state's dispatcher. The feed is kept only if the state was this one's already,
@@ -254,6 +289,7 @@ impl WakeDispatcher {
         self.incarnation = state.incarnation;
         self.feed_saves = state.feed_saves;
         self.tenant = state.tenant;
+        self.recent_from = state.recent_from();
         Ok(())
     }
 
@@ -387,7 +423,8 @@ impl WakeDispatcher {
 
     /// Makes the page's changes of matching streams the backlog, if it has any.
     async fn keep_matching(&mut self, page: FeedPage, config: &SubscriptionConfig) {
-        let backlog = ChangeBacklog::new(&self.service.node, self.tenant, &page.changes);
+        let backlog =
+            ChangeBacklog::new(&self.service.node, self.tenant, &page.changes, self.recent_from);
         drop(page);
         while let Some(cost) = backlog.match_some(config) {
             self.pay(cost).await;
@@ -450,7 +487,10 @@ impl WakeDispatcher {
         }
         while loaded.state.is_current_wake(&wake_id) {
             let state = &mut loaded.state;
+            // A worker that has renewed its lease and overrun it is fenced, whatever it answers.
+            state.expire_lease(host.wall());
             match outcome {
+                _ if state.wake.is_none() => {}
                 Ok(true) => {
                     state.note_delivered();
                     state.acknowledge_all_offered();

@@ -181,6 +181,7 @@ impl SubscriptionHandler<'_> {
         state.incarnation = new_incarnation(state.tenant, self.service.node.host().random());
         state.root_url = root_url.to_owned();
         state.wake = None;
+        state.ended_links.clear();
         // A backup may have an earlier moment of a stream, which has since given acknowledged numbers out again.
         for name in Vec::from_iter(state.links.keys().cloned()) {
             state.rewind(&records_since(self.store.streams, name, loaded.saved_at).await?);
@@ -226,6 +227,7 @@ impl SubscriptionHandler<'_> {
             position,
             feed_saves: 0,
             links: Default::default(),
+            ended_links: Default::default(),
             generation: 0,
             wake: None,
             failures: 0,
@@ -234,6 +236,7 @@ impl SubscriptionHandler<'_> {
         explicit.iter().for_each(|seen| state.link_explicitly(seen));
         for seen in inspect_tails(streams, matching).await? {
             state.observe(&seen);
+            state.settle(&seen);
         }
         Ok(state)
     }

@@ -1,6 +1,10 @@
 //! A subscription's state, and the rules by which it changes. This file does no I/O.
+//!
+//! A link is to one *life* of a stream, which ends with a deletion. If that is undone, the next life gets a new link.
+//! Its cursor cannot be the old one's, since a worker also acknowledges records that a deletion has kept it from reading.
+//! So it begins after the records that are older than the subscription, and after any that were [settled](StreamLink::settled).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshet_admission::Tenant;
@@ -13,7 +17,8 @@ use serde_json::{Value, json};
 use super::config::SubscriptionConfig;
 use freshet_request::tenancy::Principal;
 use freshet_request::timing::{
-    MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, UNCLAIMED_WAKE_LASTS, WAKE_LEASE_GRACE,
+    MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, SUBSCRIPTION_CLOCK_ERROR, UNCLAIMED_WAKE_LASTS,
+    WAKE_LEASE_GRACE,
 };
 
 /// The most links in the state. A pattern may match any number of streams: a link with nothing
@@ -44,6 +49,9 @@ pub struct SubscriptionState {
     #[serde(default)]
     pub feed_saves: u64,
     pub links: BTreeMap<StreamName, StreamLink>,
+    /// How far the latest [`MAX_LINKS`] streams that have been deleted were settled, oldest first.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub ended_links: VecDeque<(StreamId, Seq)>,
     /// The number of wakes so far, which is the fencing token.
     pub generation: u64,
     pub wake: Option<OpenWake>,
@@ -83,8 +91,15 @@ pub fn is_incarnation_of(tenant: Tenant, incarnation: u64) -> bool {
 pub struct StreamLink {
     /// `None` while no stream has the name, or the feed has yet to say where its new records begin.
     pub stream: Option<StreamId>,
+    /// When the life began, if the link has seen it begin with the undo of a deletion.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undeleted: Option<Timestamp>,
     pub is_explicit: bool,
     pub acked: Seq,
+    /// What `acked` was when an inspection last found the stream in this life. So no deletion hid an earlier record
+    /// from its worker.
+    #[serde(default)]
+    pub settled: Seq,
     pub tail: Seq,
     /// The tail that the current wake shows. Only a link that has one can be acknowledged, so that an
     /// offset of a deleted stream cannot skip the records of the next one with its name.
@@ -106,12 +121,17 @@ pub struct OpenWake {
 }
 
 /// What a feed or an inspection has shown of a stream.
+#[derive(Clone)]
 pub struct TailObservation {
     pub name: StreamName,
     /// `None` if the stream does not exist.
     pub stream: Option<StreamId>,
+    /// When its deletion was last undone. A feed tells that only in the first change of a life.
+    pub undeleted: Option<Timestamp>,
     /// Where the cursor starts if the stream has no link yet.
     pub first: Seq,
+    /// The records before this are known to be older than the subscription. It counts only after an undo.
+    pub first_recent: Seq,
     pub tail: Seq,
     pub salts: Salts,
 }
@@ -119,6 +139,15 @@ pub struct TailObservation {
 impl StreamLink {
     pub fn is_pending(&self) -> bool {
         self.tail > self.acked
+    }
+
+    /// Whether the stream has come back in a life that is not this link's.
+    pub fn is_outlived_by(&self, seen: &TailObservation) -> bool {
+        seen.undeleted.is_some() && !self.is_of_life(seen)
+    }
+
+    fn is_of_life(&self, seen: &TailObservation) -> bool {
+        (self.stream, self.undeleted) == (seen.stream, seen.undeleted)
     }
 
     fn tag(&self, era: Era) -> StreamTag {
@@ -138,6 +167,10 @@ impl StreamLink {
     }
 
     fn extend_to(&mut self, seen: &TailObservation) {
+        // A large stream comes back in several changes.
+        if self.undeleted.is_some() {
+            self.acked = self.acked.max(seen.first_recent);
+        }
         if seen.tail >= self.tail {
             self.tail = seen.tail;
             self.salts.absorb(&seen.salts.within(self.acked.min(seen.tail), seen.tail));
@@ -166,29 +199,72 @@ impl SubscriptionState {
         self.links.iter().filter(|(_, link)| link.is_explicit).map(|(name, _)| name)
     }
 
+    /// A record from before this time is older than the subscription.
+    pub fn recent_from(&self) -> Timestamp {
+        self.created_at - SUBSCRIPTION_CLOCK_ERROR
+    }
+
     /// Brings a stream's link up to date. Returns false if the stream needs a link and there is no room.
     pub fn observe(&mut self, seen: &TailObservation) -> bool {
-        let TailObservation { ref name, stream, first, tail, .. } = *seen;
-        match self.links.get_mut(name) {
-            Some(link) if link.stream == stream => link.extend_to(seen),
-            Some(link) if stream.is_some() || link.is_explicit => {
-                let is_explicit = link.is_explicit;
-                let acked = if link.stream.is_none() { link.acked.min(first) } else { Seq(0) };
-                let salts = seen.salts.within(acked.min(tail), tail);
-                *link = StreamLink { stream, is_explicit, acked, tail, offered: None, salts };
+        let TailObservation { ref name, stream, undeleted, first, tail, .. } = *seen;
+        let (is_explicit, start) = match self.links.get_mut(name) {
+            Some(link) if link.stream == stream && !link.is_outlived_by(seen) => {
+                link.extend_to(seen);
+                return true;
             }
-            _ if stream.is_none() => drop(self.links.remove(name)),
-            _ => {
-                if !self.make_room() {
+            Some(link) if link.stream.is_none() => (link.is_explicit, link.acked.min(first)),
+            Some(link) => (link.is_explicit, Seq(0)),
+            None => {
+                if stream.is_some() && !self.make_room() {
                     return false;
                 }
-                let salts = seen.salts.within(first.min(tail), tail);
-                let link =
-                    StreamLink { stream, acked: first, tail, salts, ..StreamLink::default() };
-                self.links.insert(name.clone(), link);
+                (false, first)
             }
+        };
+        self.end_link(name);
+        if stream.is_some() || is_explicit {
+            let settled = self.take_ended_link(stream);
+            let acked =
+                if undeleted.is_some() { start.max(seen.first_recent).max(settled) } else { start };
+            let salts = seen.salts.within(acked.min(tail), tail);
+            let (settled, offered) = (settled.min(acked), None);
+            let link =
+                StreamLink { stream, undeleted, is_explicit, acked, settled, tail, offered, salts };
+            self.links.insert(name.clone(), link);
         }
         true
+    }
+
+    /// Removes the link to a life that has ended, and remembers how far it was settled.
+    fn end_link(&mut self, name: &StreamName) {
+        if let Some(StreamLink { stream: Some(id), settled, .. }) = self.links.remove(name)
+            && settled > Seq(0)
+        {
+            self.ended_links.push_back((id, settled));
+            self.ended_links.drain(..self.ended_links.len().saturating_sub(MAX_LINKS));
+        }
+    }
+
+    /// How far the stream's last link was settled, as far as that is known.
+    fn take_ended_link(&mut self, stream: Option<StreamId>) -> Seq {
+        let place = self.ended_links.iter().position(|&(id, _)| Some(id) == stream);
+        place.and_then(|place| self.ended_links.remove(place)).map_or(Seq(0), |(_, end)| end)
+    }
+
+    /// The streams whose cursors have moved since they were last settled.
+    pub fn unsettled_streams(&self) -> impl Iterator<Item = &StreamName> {
+        let is_unsettled = |link: &StreamLink| link.stream.is_some() && link.settled < link.acked;
+        self.links.iter().filter(move |(_, link)| is_unsettled(link)).map(|(name, _)| name)
+    }
+
+    /// Takes an inspection that was sent after the link's last acknowledgement, in a cluster whose inspections name lives.
+    pub fn settle(&mut self, seen: &TailObservation) {
+        if let Some(link) = self.links.get_mut(&seen.name)
+            && link.stream.is_some()
+            && link.is_of_life(seen)
+        {
+            link.settled = link.acked;
+        }
     }
 
     /// Like [`Self::observe`], for an inspection, which cannot say where the new records begin. So a link
@@ -198,6 +274,12 @@ impl SubscriptionState {
         match self.links.get_mut(&seen.name) {
             Some(link) if awaits_feed(link) && self.config.matches(&seen.name) => {
                 link.tail = link.tail.max(seen.tail);
+            }
+            // Only the dispatcher finds out where a later life's link begins.
+            Some(link) if link.is_outlived_by(seen) => {
+                if link.stream == seen.stream {
+                    link.extend_to(seen);
+                }
             }
             _ => _ = self.observe(seen),
         }
@@ -209,16 +291,20 @@ impl SubscriptionState {
         let is_deleted = |link: &StreamLink| {
             !link.is_explicit && link.stream.is_some() && link.stream != seen.stream
         };
-        self.links.get(&seen.name).is_some_and(is_deleted)
-            && self.links.remove(&seen.name).is_some()
+        let has_ended = self.links.get(&seen.name).is_some_and(is_deleted);
+        if has_ended {
+            self.end_link(&seen.name);
+        }
+        has_ended
     }
 
     /// Links a stream at its tail, unless it is linked already. This needs no room, so that a backlog
     /// cannot refuse it.
     pub fn link_explicitly(&mut self, seen: &TailObservation) {
-        let TailObservation { ref name, stream, tail, .. } = *seen;
-        let salts = seen.salts.within(tail, tail);
-        let at_tail = StreamLink { stream, acked: tail, tail, salts, ..StreamLink::default() };
+        let TailObservation { ref name, stream, undeleted, tail, .. } = *seen;
+        let (acked, settled, salts) = (tail, tail, seen.salts.within(tail, tail));
+        let at_tail =
+            StreamLink { stream, undeleted, acked, settled, tail, salts, ..StreamLink::default() };
         self.links.entry(name.clone()).or_insert(at_tail).is_explicit = true;
     }
 
@@ -226,6 +312,7 @@ impl SubscriptionState {
     pub fn rewind(&mut self, seen: &TailObservation) {
         if let Some(link) = self.links.get_mut(&seen.name).filter(|it| it.stream == seen.stream) {
             link.acked = link.acked.min(seen.first);
+            link.settled = link.settled.min(link.acked);
             link.tail = link.tail.min(seen.tail);
             link.salts = seen.salts.within(link.acked.min(link.tail), link.tail);
         }
@@ -377,6 +464,8 @@ mod tests {
         let mut state = new_state();
         let name = StreamName::new("named").unwrap();
         let seen = |stream, tail| TailObservation {
+            undeleted: None,
+            first_recent: Seq(0),
             salts: Salts::default(),
             name: name.clone(),
             stream,
@@ -398,6 +487,8 @@ mod tests {
         let offered = |state: &mut SubscriptionState, serial, tail| {
             let stream = Some(StreamId { serial, ..StreamId::default() });
             state.observe(&TailObservation {
+                undeleted: None,
+                first_recent: Seq(0),
                 salts: Salts::default(),
                 name: name.clone(),
                 stream,
@@ -435,6 +526,8 @@ mod tests {
         let mut state = new_state();
         let name = StreamName::new("s/1").unwrap();
         let seen = |stream, first, tail| TailObservation {
+            undeleted: None,
+            first_recent: Seq(0),
             salts: Salts::default(),
             name: name.clone(),
             stream,

@@ -238,13 +238,14 @@ pub async fn inspect_tails(
     names: Vec<StreamName>,
 ) -> Result<Vec<TailObservation>, Refusal> {
     let inspect = |name: StreamName| async move {
-        let (stream, tail, salts) = match streams.call(name.clone(), Op::Inspect).await {
-            Ok(Answer::Found(info)) => (Some(info.id), info.next, info.salts),
+        let (stream, undeleted, tail, salts) = match streams.call(name.clone(), Op::Inspect).await {
+            Ok(Answer::Found(info)) => (Some(info.id), info.undeleted(), info.next, info.salts),
             Ok(_) => return Err(Refusal::Unavailable),
-            Err(Refusal::NotFound | Refusal::Gone) => (None, Seq(0), Salts::default()),
+            Err(Refusal::NotFound | Refusal::Gone) => (None, None, Seq(0), Salts::default()),
             Err(refusal) => return Err(refusal),
         };
-        Ok(TailObservation { name, stream, first: tail, tail, salts })
+        let (first, first_recent) = (tail, Seq(0));
+        Ok(TailObservation { name, stream, undeleted, first, first_recent, tail, salts })
     };
     try_join_all(names.into_iter().map(inspect)).await
 }

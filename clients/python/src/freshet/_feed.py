@@ -8,10 +8,11 @@ from contextlib import aclosing
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, TypedDict
 
+from ._batch import Item
 from ._cluster import Cluster, Request
 from ._error import FreshetError, parse_error
 from ._executor import Executor
-from ._operations import Inspect
+from ._operations import Inspect, Operation, TakeStamp
 from ._records import Record, decode_records
 from ._tail import resuming_lines
 
@@ -21,8 +22,7 @@ CHANGES_PER_SAVED_POSITION = 256
 CHANGES_PER_WORKER_POSITION = 32
 # The entries in one generation of a `RepeatFilter`, which has two. A stream takes one or two.
 _FILTER_ENTRIES = 200_000
-# Begins the position of a worker's retries. That feed has only parked changes, and tells of no
-# undeletion.
+# Begins the position of a worker's retries, which are out of the feed's order.
 _RETRY_MARK = "retry."
 
 
@@ -75,94 +75,132 @@ class ChangeOptions(TypedDict, total=False):
     compare what you hold with a listing then. Without it, the feed fails with `deletions_forgotten`."""
 
 
-class _SeenChange(NamedTuple):
+class _GivenLife(NamedTuple):
+    """What has been given of one life of a stream.
+
+    A life lasts from the stream's creation, or from the undo of a deletion, until the next deletion.
+    The times of those events tell the lives of one ID apart.
+    """
+
     id: str
     next: int
     closed: bool
     last_ms: float
     """The timestamp of the record before `next`, or infinity if the feed has not given that record."""
     undeleted_ms: int | None
-    is_undone: bool = False
-    """Whether the stream's deletion is known to be undone, though the feed has yet to say so."""
+    deleted: bool = False
+    deleted_ms: int | None = None
 
 
 class RepeatFilter:
-    """Drops what a feed repeats after a failure, for the streams that have changed most recently."""
+    """Drops what a feed repeats after a failure, for the streams that have changed most recently.
+
+    Its methods take a change's `fields` as a node sends them.
+    """
 
     def __init__(self) -> None:
-        # By name, the last change that was let through. By ID and name, what was last given of a
-        # deleted stream.
-        self._recent: dict[str, _SeenChange] = {}
-        self._older: dict[str, _SeenChange] = {}
+        # By name, the life of the last change that was let through. By ID and name, a life that has
+        # ended.
+        self._recent: dict[str, _GivenLife] = {}
+        self._older: dict[str, _GivenLife] = {}
 
-    def news(self, change: Change) -> Change | None:
+    def news(self, fields: dict[str, Any], change: Change) -> Change | None:
         """What is new in the change, if anything is.
 
         A repeat can go back to a stream that had the name earlier, and was never seen. The later
         stream is then given again, or the earlier would have the last word.
         """
-        when_deleted = self._get(_deletion_key(change))
-        last = change.records[-1] if change.records else None
-        last_ms = last.timestamp_ms if last and last.seq == change.next - 1 else math.inf
-        seen = when_deleted or self._get(change.stream)
-        if seen and seen.id == change.id:
-            # Timestamps never fall within a stream, so a newer record under an old number is no repeat.
-            if any(it.seq < seen.next and it.timestamp_ms > seen.last_ms for it in change.records):
-                raise _rolled_back(change)
-            if not self.has_news(change):
-                return None
-            last_ms = seen.last_ms if change.next == seen.next else last_ms
-            change.records[:] = [record for record in change.records if record.seq >= seen.next]
+        given = self._life_of(fields)
+        # Timestamps never fall within a stream, so a newer record under an old number is no repeat.
+        if given and any(
+            it.seq < given.next and it.timestamp_ms > given.last_ms for it in change.records
+        ):
+            raise _rolled_back(change)
+        if not self.has_news(fields):
+            return None
         if len(self._recent) >= _FILTER_ENTRIES:
             self._older = self._recent
             self._recent = {}
-        undeleted_ms = seen.undeleted_ms if seen and seen.id == change.id else None
-        self._recent[change.stream] = _SeenChange(
-            change.id, change.next, change.closed, last_ms, change.undeleted_ms or undeleted_ms
-        )
+        last = change.records[-1] if change.records else None
+        last_ms = last.timestamp_ms if last and last.seq == change.next - 1 else math.inf
+        if given and change.next == given.next:
+            last_ms = given.last_ms
+        undeleted_ms = (given or change).undeleted_ms
+        life = _GivenLife(change.id, change.next, change.closed, last_ms, undeleted_ms)
+        key = _ended_key(fields)
         if change.deleted:
-            last_given = seen if seen and seen.id == change.id else self._recent[change.stream]
-            self._recent[_deletion_key(change)] = last_given
-        return change
+            life = (given or life)._replace(deleted=True, deleted_ms=fields.get("deleted_ms"))
+            self._recent[key] = life
+        else:
+            self._recent.pop(key, None)
+            self._older.pop(key, None)
+        self._recent[change.stream] = life
+        if not given:
+            return change
+        change.records[:] = [record for record in change.records if record.seq >= given.next]
+        return replace(change, undeleted_ms=None) if change.undeleted_ms else change
 
-    def note_undeletion(self, change: Change) -> None:
-        """Forgets what was given of a stream that has come back, unless the change only repeats that."""
-        if change.undeleted_ms is None:
-            return
-        seen, deletion = self._get(change.stream), _deletion_key(change)
-        if self._get(deletion) or not seen or seen.undeleted_ms != change.undeleted_ms:
-            for generation in (self._recent, self._older):
-                generation.pop(deletion, None)
-                generation.pop(change.stream, None)
-
-    def expect_undeletion(self, change: Change) -> None:
-        """Notes an undeletion that the feed has yet to reach."""
-        if seen := self._get(_deletion_key(change)):
-            self._recent[_deletion_key(change)] = seen._replace(is_undone=True)
-
-    def has_news(self, change: Change) -> bool:
-        if self._get(_deletion_key(change)):
-            return False
-        seen = self._get(change.stream)
-        if not seen or seen.id != change.id:
+    def has_news(self, fields: dict[str, Any]) -> bool:
+        given = self._life_of(fields)
+        if not given:
             return True
-        return change.deleted or change.next > seen.next or change.closed > seen.closed
+        if not fields["deleted"]:
+            return not given.deleted and _outgrows(fields, given)
+        deleted_ms = fields.get("deleted_ms")
+        if not given.deleted:
+            return not _is_before(deleted_ms, given.undeleted_ms)
+        if _is_before(given.deleted_ms, deleted_ms):
+            return True
+        # This deletion has been given. But a repeat may since have left an earlier stream with the
+        # last word.
+        last = self._get(fields["stream"])
+        return last is not None and not last.deleted and _is_before(last.last_ms, deleted_ms)
 
-    def is_outdated(self, change: ChangedMeta) -> bool:
+    def is_outdated(self, fields: dict[str, Any]) -> bool:
         """Whether metadata is of a stream that has been given as deleted, or as replaced."""
-        seen = self._get(change.stream)
-        return bool(self._get(_deletion_key(change)) or (seen and seen.id != change.id))
+        last = self._get(fields["stream"])
+        return bool(self._get(_ended_key(fields)) or (last and last.id != fields["id"]))
 
-    def outgrows_deletion(self, change: Change) -> bool:
-        """Whether the change goes beyond all that was given of a stream before a deletion that is
-        not known to be undone."""
-        seen = self._get(_deletion_key(change))
-        if not seen or seen.is_undone or change.deleted:
-            return False
-        return change.next > seen.next or change.closed > seen.closed
+    def outgrown_life(self, fields: dict[str, Any]) -> _GivenLife | None:
+        """The life that has been given as ended, if the change goes beyond all that was given of it."""
+        given = self._life_of(fields)
+        if given and given.deleted and not fields["deleted"] and _outgrows(fields, given):
+            return given
+        return None
 
-    def _get(self, key: str) -> _SeenChange | None:
+    def clear(self) -> None:
+        self._recent.clear()
+        self._older.clear()
+
+    def _life_of(self, fields: dict[str, Any]) -> _GivenLife | None:
+        """What has been given of the change's stream, unless the change begins a later life."""
+        given = self._get(_ended_key(fields)) or self._get(fields["stream"])
+        if not given or given.id != fields["id"]:
+            return None
+        undeleted_ms = fields.get("undeleted_ms")
+        if undeleted_ms is None:
+            return given
+        if given.deleted:
+            is_later = not _is_before(undeleted_ms, given.deleted_ms)
+        else:
+            is_later = undeleted_ms > (given.undeleted_ms or 0)
+        return None if is_later else given
+
+    def _get(self, key: str) -> _GivenLife | None:
         return self._recent.get(key) or self._older.get(key)
+
+
+def _ended_key(fields: dict[str, Any]) -> str:
+    return f"{fields['id']}\n{fields['stream']}"
+
+
+def _outgrows(fields: dict[str, Any], given: _GivenLife) -> bool:
+    return bool(fields["next"] > given.next or fields["closed"] > given.closed)
+
+
+def _is_before(earlier: float | None, later: float | None) -> bool:
+    """Whether both times are known, and in this order."""
+    return earlier is not None and later is not None and earlier < later
 
 
 def _rolled_back(change: Change) -> FreshetError:
@@ -173,55 +211,27 @@ def _rolled_back(change: Change) -> FreshetError:
     )
 
 
-async def _shows_rollback(
-    cluster: Cluster, prefix: str, position: str, repeats: RepeatFilter, suspect: Change
-) -> bool:
-    """Whether the change is of a stream that has outlived its deletion without an undeletion.
+class _InspectLife(Operation[tuple[str, int | None]]):
+    """Finds a stream's ID, and when its deletion was last undone."""
 
-    A repeat can have records that were first joined into the deletion, and the deletion may have
-    been undone since. The rest of the feed then says so. This looks ahead for that, in a second feed
-    from the same position.
-    """
-    if not repeats.outgrows_deletion(suspect) or position.startswith(_RETRY_MARK):
-        return False
-    if not await _exists(cluster, suspect):
-        return False
+    def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
+        return Inspect(self.stream).item(last_deletion, take_stamp)
 
-    def request() -> Request:
-        body = {"prefix": prefix, "from": position, "records": False, "live": False}
-        return Request("POST", "/v1/feed", json.dumps(body))
-
-    def is_progress(line: dict[str, Any]) -> bool:
-        return bool(line.get("position", position) != position)
-
-    is_live = True
-    async with aclosing(resuming_lines(cluster, request, is_progress)) as lines:
-        async for line in lines:
-            if "error" in line:
-                raise parse_error(line["error"])
-            if "change" in line:
-                change = _to_change(line["change"], [])
-                if change.undeleted_ms is not None:
-                    repeats.expect_undeletion(change)
-                if change.stream == suspect.stream:
-                    is_live = change.id == suspect.id and not change.deleted
-            if line.get("up_to_date"):
-                break
-            position = line.get("position", position)
-    return is_live and repeats.outgrows_deletion(suspect)
+    def decode(self, reply: dict[str, Any], last_deletion: str) -> tuple[str, int | None]:
+        return reply["id"], reply.get("undeleted_ms")
 
 
-async def _exists(cluster: Cluster, change: Change) -> bool:
+async def _goes_on(cluster: Cluster, stream: str, ended: _GivenLife) -> bool:
+    """Whether the cluster has the stream, and not because the deletion that `ended` that life has
+    been undone."""
     try:
-        return (await Executor(cluster).one(Inspect(change.stream))).id == change.id
+        present_id, undeleted_ms = await Executor(cluster).one(_InspectLife(stream))
     except FreshetError as error:
         if error.code in ("not_found", "gone", "forbidden"):
             return False
         raise
-
-
-def _deletion_key(change: Change | ChangedMeta) -> str:
-    return f"{change.id}\n{change.stream}"
+    is_undone = undeleted_ms is not None and not _is_before(undeleted_ms, ended.deleted_ms)
+    return present_id == ended.id and not is_undone
 
 
 async def feed_events(
@@ -249,7 +259,7 @@ async def feed_events(
 
     def is_progress(line: dict[str, Any]) -> bool:
         if "change" in line:
-            return repeats.has_news(_to_change(line["change"], []))
+            return repeats.has_news(line["change"])
         return "position" in line and line["position"] != body["from"]
 
     async with aclosing(resuming_lines(cluster, request, is_progress)) as lines:
@@ -260,16 +270,22 @@ async def feed_events(
                 decoded = _decode_change(line["change"])
                 if with_keys:
                     _add_keys(decoded, line["change"].get("keys", []))
-                repeats.note_undeletion(decoded)
-                if await _shows_rollback(cluster, prefix, body["from"], repeats, decoded):
+                # A repeat can have records that were first joined into the deletion. But a life that
+                # has ended never goes on.
+                ended = repeats.outgrown_life(line["change"])
+                if ended and await _goes_on(cluster, decoded.stream, ended):
                     raise _rolled_back(decoded)
-                if change := repeats.news(decoded):
+                if change := repeats.news(line["change"], decoded):
                     yield change
             elif on_meta and (fields := line.get("metadata")):
                 meta = ChangedMeta(fields["stream"], fields["id"], fields["meta"])
-                if not repeats.is_outdated(meta) and inspect.isawaitable(handled := on_meta(meta)):
+                if not repeats.is_outdated(fields) and inspect.isawaitable(
+                    handled := on_meta(meta)
+                ):
                     await handled
             elif "position" in line:
+                if _is_retry(body["from"]) and not _is_retry(line["position"]):
+                    repeats.clear()
                 body["from"] = line["position"]
                 yield line["position"]
                 if line["up_to_date"] and not live:
@@ -283,6 +299,10 @@ async def feed_events(
                     await handled
 
 
+def _is_retry(position: str) -> bool:
+    return position.startswith(_RETRY_MARK)
+
+
 def _add_keys(change: Change, keys: list[str]) -> None:
     if len(keys) != len(change.records):
         raise FreshetError("invalid", "this node gives no keys; upgrade the cluster")
@@ -290,10 +310,7 @@ def _add_keys(change: Change, keys: list[str]) -> None:
 
 
 def _decode_change(fields: dict[str, Any]) -> Change:
-    return _to_change(fields, decode_records(fields["stream"], fields) if "first" in fields else [])
-
-
-def _to_change(fields: dict[str, Any], records: list[Record]) -> Change:
+    records = decode_records(fields["stream"], fields) if "first" in fields else []
     state = fields["id"], fields["next"], fields["closed"], fields["deleted"]
     rest = records, fields["next_offset"], fields.get("undeleted_ms")
     return Change(fields["stream"], *state, *rest)

@@ -19,6 +19,7 @@ fn change(number: u64) -> FeedEvent {
         meta: None,
         salts: Default::default(),
         undeleted: None,
+        deleted_at: None,
         era: Default::default(),
         name: StreamName::new(&number.to_string()).unwrap(),
         id: StreamId { node: NodeEpoch(1), serial: number },

@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{FeedPosition, GroupStatus, Parking, ParkingEvent, WorkerStatus};
+use crate::cluster::{ClusterVersion, SupportedVersions};
 use crate::codec::{self, DecodeError, Versioned};
 use crate::{HashRange, Seq, Timestamp};
 
@@ -57,7 +59,11 @@ impl GroupRecord {
             Self::Parking(ParkingEvent::Retry(numbers) | ParkingEvent::Drop(numbers)) => {
                 numbers.len() <= Parking::MAX_CHANGES
             }
-            Self::Parking(ParkingEvent::Park(..) | ParkingEvent::RoundDone(_)) => true,
+            Self::Parking(
+                ParkingEvent::Park(..)
+                | ParkingEvent::ParkBesideRetries(..)
+                | ParkingEvent::RoundDone(_),
+            ) => true,
             Self::SnapshotWithParking { parking, .. } if !parking.is_valid() => false,
             Self::Snapshot { group, .. } | Self::SnapshotWithParking { group, .. } => {
                 group.position.is_valid()
@@ -70,12 +76,24 @@ impl GroupRecord {
 
 impl Versioned for GroupRecord {
     /// The versions of a position count from 1, so that neither is taken for the other.
-    const VERSION: u8 = 132;
+    const VERSION: u8 = 133;
+
+    fn cluster_version(&self) -> ClusterVersion {
+        match self {
+            Self::Parking(ParkingEvent::ParkBesideRetries(..)) => ClusterVersion::V4,
+            _ => SupportedVersions::THIS_RELEASE.oldest,
+        }
+    }
+
+    /// The last version has only added a variant.
+    fn to_bytes_in(&self, cluster: ClusterVersion) -> Bytes {
+        codec::with_version(Self::VERSION - u8::from(cluster < ClusterVersion::V4), self, cluster)
+    }
 
     fn from_earlier_version(version: u8, bytes: &[u8]) -> Result<Self, DecodeError> {
         match version {
             129 => codec::decode(bytes).map(EarlierGroupRecord::upgrade),
-            131 => codec::decode(bytes),
+            131 | 132 => codec::decode(bytes),
             _ => Err(DecodeError::Version(version)),
         }
     }

@@ -117,6 +117,10 @@ pub struct StreamChange {
     /// Only JSON tells a client of it.
     #[serde(skip)]
     pub undeleted: Option<Timestamp>,
+    /// When the stream was deleted, which tells the deletions of one ID apart. Only JSON tells a client of it, and only in a
+    /// cluster of version 4.
+    #[serde(skip)]
+    pub deleted_at: Option<Timestamp>,
     /// If set, only the metadata has changed, and only `name` and `id` have a meaning. A client gets a [`MetaChange`] instead.
     #[serde(skip)]
     pub meta: Option<Meta>,
@@ -149,7 +153,30 @@ impl StreamChange {
     /// A change of which only the stream is told, and any metadata.
     pub fn naming(name: StreamName, id: StreamId, meta: Option<Meta>) -> Self {
         let (next, closed, deleted, is_json, spans, era, salts) = Default::default();
-        Self { name, id, next, closed, deleted, is_json, spans, era, salts, undeleted: None, meta }
+        let (undeleted, deleted_at) = (None, None);
+        Self {
+            name,
+            id,
+            next,
+            closed,
+            deleted,
+            is_json,
+            spans,
+            era,
+            salts,
+            undeleted,
+            deleted_at,
+            meta,
+        }
+    }
+
+    /// The time at which a life of the stream has ended or begun anew, if the change tells of either.
+    pub fn turn_of_life(&self) -> Option<Timestamp> {
+        if self.deleted { self.deleted_at } else { self.undeleted }
+    }
+
+    pub fn set_turn_of_life(&mut self, time: Option<Timestamp>) {
+        (self.deleted_at, self.undeleted) = if self.deleted { (time, None) } else { (None, time) };
     }
 
     /// What a WAL entry shows in a feed. The entry must be [reported](FeedKind::time_of).
@@ -181,6 +208,7 @@ impl StreamChange {
             spans: Vec::from_iter(entry.change.records().filter(|_| with_records).cloned()),
             meta: None,
             undeleted: None,
+            deleted_at: entry.change.reported_at().filter(|_| write.is_none()),
         }
     }
 
@@ -197,6 +225,7 @@ impl StreamChange {
             is_json: head.is_json,
             spans: Vec::new(),
             undeleted: None,
+            deleted_at: head.is_deleted().then_some(head.changed),
             meta: None,
         }
     }

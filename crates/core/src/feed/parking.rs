@@ -3,7 +3,8 @@
 //! A worker *parks* a change that it cannot deal with, and goes on. The group notes where the change's records are, and
 //! copies none. Once a person has asked for a retry, the worker with the change's stream gets a *round*: a generation whose
 //! position is a [`RetryPosition`]. A feed from that position gives the parked changes and nothing else, and the worker's next
-//! generation goes on with its share. So a worker needs no code for retries. The cluster must have version 3.
+//! generation goes on with its share. So a worker needs no code for retries. A worker may commit only once it has more changes. If it
+//! keeps its round for long, that feed therefore ends with the position of its share, and any commit from there ends the round. The cluster must have version 3.
 
 use std::collections::BTreeMap;
 
@@ -44,6 +45,11 @@ impl FailedChange {
             && other.first <= self.next
     }
 
+    /// Whether this change, which touches the `earlier` one, only goes on from there.
+    fn extends(&self, earlier: &Self) -> bool {
+        self.first == earlier.next && (self.first < self.next || self.closed && !earlier.closed)
+    }
+
     fn bytes(&self) -> usize {
         self.stream.as_str().len() + self.id.len() + self.reason.len()
     }
@@ -80,7 +86,8 @@ impl ParkingRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct ParkedChange {
-    /// A change that is parked again gets a new number, so a late request to retry or drop it does nothing.
+    /// A change that is parked again gets a new number, so a late request to retry or drop it does nothing. It keeps its
+    /// number when its stream's next changes join it.
     pub number: u64,
     pub change: FailedChange,
     pub parked_ms: Timestamp,
@@ -97,6 +104,9 @@ pub enum ParkingEvent {
     Drop(Vec<u64>),
     /// The worker with this generation has committed all of its round.
     RoundDone(u64),
+    /// Like [`Self::Park`], which ends the retry of every change that it touches. This ends only a retry that has failed.
+    /// Only a cluster of version 4 has it.
+    ParkBesideRetries(FailedChange, NameHash),
 }
 
 /// The parked changes that a worker has yet to be given in its round.
@@ -133,14 +143,14 @@ impl Parking {
         self.entries.iter().map(|entry| &entry.parked)
     }
 
-    /// The parked change that includes all of this one.
+    /// The parked change that includes all of this one, unless the end of a round would take it off the list.
     pub fn including(&self, change: &FailedChange) -> Option<&ParkedChange> {
-        self.changes().find(|ParkedChange { change: own, retrying, .. }| {
+        let staying = self.entries.iter().filter(|entry| entry.round.is_none());
+        staying.map(|entry| &entry.parked).find(|ParkedChange { change: own, .. }| {
             own.touches(change)
                 && own.first <= change.first
                 && change.next <= own.next
                 && own.closed >= change.closed
-                && !retrying
         })
     }
 
@@ -157,17 +167,9 @@ impl Parking {
     /// Applies the event in the group's record with this `number`, which has the timestamp `now`.
     pub fn apply(&mut self, event: ParkingEvent, number: Seq, now: Timestamp) {
         match event {
-            ParkingEvent::Park(change, _) if !self.has_room_for(&change) => {}
-            ParkingEvent::Park(failed, hash) => {
-                let mut change = failed.clone();
-                for joined in self.entries.extract_if(.., |it| it.parked.change.touches(&failed)) {
-                    let FailedChange { first, next, closed, .. } = joined.parked.change;
-                    (change.first, change.next) = (change.first.min(first), change.next.max(next));
-                    change.closed |= closed;
-                }
-                let parked =
-                    ParkedChange { number: number.0, change, parked_ms: now, retrying: false };
-                self.entries.push(ParkingEntry { parked, hash, round: None });
+            ParkingEvent::Park(failed, hash) => self.park(failed, hash, number, now, |_, _| false),
+            ParkingEvent::ParkBesideRetries(failed, hash) => {
+                self.park(failed, hash, number, now, ParkingEntry::outlasts);
             }
             ParkingEvent::Retry(numbers) => {
                 for ParkingEntry { parked, .. } in &mut self.entries {
@@ -184,6 +186,33 @@ impl Parking {
                 }
             }
         }
+    }
+
+    /// Joins the change with those that it touches. The whole has the number and the retry of the first that `outlasts` that.
+    fn park(
+        &mut self,
+        failed: FailedChange,
+        hash: NameHash,
+        number: Seq,
+        now: Timestamp,
+        outlasts: impl Fn(&ParkingEntry, &FailedChange) -> bool,
+    ) {
+        if !self.has_room_for(&failed) {
+            return;
+        }
+        let change = failed.clone();
+        let mut whole = ParkedChange { number: number.0, change, parked_ms: now, retrying: false };
+        for joined in self.entries.extract_if(.., |it| it.parked.change.touches(&failed)) {
+            let FailedChange { first, next, closed, .. } = joined.parked.change;
+            let change = &mut whole.change;
+            (change.first, change.next) = (change.first.min(first), change.next.max(next));
+            change.closed |= closed;
+            if outlasts(&joined, &failed) {
+                whole.number = whole.number.min(joined.parked.number);
+                whole.retrying |= joined.parked.retrying;
+            }
+        }
+        self.entries.push(ParkingEntry { parked: whole, hash, round: None });
     }
 
     /// Whether a worker with this generation and share must get another generation, to begin a round or to end one.
@@ -206,6 +235,11 @@ impl Parking {
         self.rounds.retain(|&generation, _| is_present(generation));
     }
 
+    /// Whether this generation is a round that is not done.
+    pub fn is_in_round(&self, generation: u64) -> bool {
+        self.rounds.get(&generation) == Some(&false)
+    }
+
     /// The position at which this generation begins, if it is a round.
     pub fn round(&self, generation: u64) -> Option<RetryPosition> {
         self.rounds.get(&generation)?;
@@ -219,6 +253,12 @@ impl Parking {
 }
 
 impl ParkingEntry {
+    /// Whether the `failed` change, which touches this one, cannot be the failure of its retry.
+    fn outlasts(&self, failed: &FailedChange) -> bool {
+        let awaits_round = self.parked.retrying && self.round.is_none();
+        awaits_round || failed.extends(&self.parked.change)
+    }
+
     fn is_due_in(&self, share: Option<HashRange>) -> bool {
         self.parked.retrying && share.is_some_and(|share| share.contains(self.hash))
     }

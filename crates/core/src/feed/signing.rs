@@ -71,15 +71,20 @@ impl FeedSigner<'_> {
         self.verify::<PositionInHistory>(&signed).filter(|it| it.position.is_valid_from_client())
     }
 
-    pub fn write_retry_position(self, position: &RetryPosition) -> String {
-        format!("{RETRY_MARK}{}", BASE64_URL_SAFE_NO_PAD.encode(self.sign(position)))
+    /// The position of the round's `share` follows after another dot. Only a cluster of version 4 may have that.
+    pub fn write_retry_position(self, position: &RetryPosition, share: Option<&str>) -> String {
+        let round = format!("{RETRY_MARK}{}", BASE64_URL_SAFE_NO_PAD.encode(self.sign(position)));
+        share.map_or_else(|| round.clone(), |share| format!("{round}.{share}"))
     }
 
     /// A client may know the seed, so the signature does not show that the streams have the prefix.
-    pub fn read_retry_position(self, text: &str) -> Option<RetryPosition> {
-        let signed = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(RETRY_MARK)?).ok()?;
-        let position: RetryPosition = self.verify(&signed)?;
-        position.0.iter().all(|it| it.stream.as_str().starts_with(self.prefix)).then_some(position)
+    pub fn read_retry_position(self, text: &str) -> Option<(RetryPosition, Option<&str>)> {
+        let mut parts = text.strip_prefix(RETRY_MARK)?.splitn(2, '.');
+        let signed = BASE64_URL_SAFE_NO_PAD.decode(parts.next()?).ok()?;
+        let (position, share): (RetryPosition, _) = (self.verify(&signed)?, parts.next());
+        let is_valid = position.0.iter().all(|it| it.stream.as_str().starts_with(self.prefix))
+            && share.is_none_or(|share| self.read_position(share).is_some());
+        is_valid.then_some((position, share))
     }
 
     fn sign(self, value: &impl Versioned) -> Vec<u8> {

@@ -24,7 +24,10 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
         ForkStep::FenceName => fence_name(head, context),
         ForkStep::Flush { .. } => answer_with(ForkReply::Flushed(context.after)),
         ForkStep::ListOriginals { id } => {
-            let ends = head.is(id).then(|| head.final_shared_ends(context.era()));
+            // A feed remembers the answer, so it must be the same in each life of the stream, and between two.
+            let kept = head.kept_stream(id).and_then(|kept| StreamHead::of_kept(kept).ok());
+            let stream = if head.is(id) { Some(head) } else { kept.as_ref() };
+            let ends = stream.map(|it| it.final_shared_ends(context.era()));
             answer_with(ForkReply::Originals(ends.unwrap_or_default()))
         }
         ForkStep::Undelete { id, deleted } => undelete(head, id, deleted, context),

@@ -379,7 +379,7 @@ impl StreamHead {
 
     pub fn activity(&self) -> Activity {
         let annotations = self.annotations.as_deref().cloned().unwrap_or_default();
-        Activity { bytes: self.appended_bytes, changed: self.changed, annotations }
+        Activity { bytes: self.appended_bytes, changed: self.changed, annotations, undeleted: None }
     }
 
     /// A logical time after every deletion of this name, if the delta tells of one.

@@ -28,6 +28,11 @@ impl Info {
         self.tag().salted(self.salts.at(seq)).at(seq)
     }
 
+    /// When the stream's deletion was last undone, if [an inspection has told](Activity::undeleted).
+    pub fn undeleted(&self) -> Option<Timestamp> {
+        self.activity.as_ref()?.undeleted
+    }
+
     /// The stream's tag, without a salt. [`Self::offset`] also names the stream's history.
     pub fn tag(&self) -> StreamTag {
         StreamTag::in_era(self.id, self.epoch.era())
@@ -45,4 +50,8 @@ pub struct Activity {
     /// Peers and clients get these beside the answer's bytes.
     #[serde(skip)]
     pub annotations: Annotations,
+    /// When the stream's deletion was last undone, which names its present life. Only an inspection in a cluster of
+    /// version 4 has it. Peers get it beside the answer's bytes, and clients only in JSON.
+    #[serde(skip)]
+    pub undeleted: Option<Timestamp>,
 }

@@ -69,6 +69,7 @@ pub async fn frames(
             node: node.clone(),
             context: context.clone(),
             position_due: Instant::now(),
+            done_at: None,
         };
         return Ok(retries.into_stream().take_until(access.invalidated()).boxed());
     }

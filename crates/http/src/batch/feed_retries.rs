@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use super::encoding::BatchEncoding;
 use super::feed_keys::{FeedKeys, write_change};
 use crate::handler::RequestContext;
-use crate::timing::FEED_POSITION_INTERVAL;
+use crate::timing::{FEED_POSITION_INTERVAL, RETRY_ROUND_LINGER};
 
 pub struct RetryFrames {
     pub feed: RetryFeed,
@@ -24,13 +24,23 @@ pub struct RetryFrames {
     pub node: Node,
     pub context: Arc<RequestContext>,
     pub position_due: Instant,
+    /// When the last change was sent.
+    pub done_at: Option<Instant>,
 }
 
 impl RetryFrames {
     /// Once the round is done, a live answer repeats its last position until the worker has its next generation.
+    /// If that takes long, it ends with the position of the worker's share.
     pub fn into_stream(self) -> impl Stream<Item = Bytes> {
         stream::unfold(Some(self), async |this| {
             let (mut this, mut frame) = (this?, Vec::new());
+            if let Some(position) = this.feed.position_after_round()
+                && this.done_at.get_or_insert_with(Instant::now).elapsed() >= RETRY_ROUND_LINGER
+            {
+                let position = FeedEvent::Position { position: position.into(), up_to_date: false };
+                this.encoding.feed_frame(&Ok(position), &mut frame);
+                return Some((frame.into_boxed_slice().into(), None));
+            }
             let filled = this.fill(&mut frame).await;
             let is_last = filled.is_err() || this.feed.is_done() && !this.is_live;
             if let Err(refusal) = filled {

@@ -15,6 +15,7 @@ mod late_changes;
 mod late_model;
 mod links;
 mod live_responses;
+mod lives;
 mod overload;
 mod parking;
 mod pooled_overload;

@@ -1,5 +1,7 @@
 //! The changes that a group's workers park, and their retries.
 
+use std::time::Duration;
+
 use freshet_node::Node;
 use freshet_rig::Rig;
 use freshet_rig::undo::{list_deleted, undelete};
@@ -169,13 +171,13 @@ async fn retries_are_in_the_order_of_their_records_and_leave_out_a_deletion_that
     ask(node, "PUT", "o/1", &[], "[]").await;
     let mut worker = Worker::join(node, "a").await;
     let mut changes = Vec::new();
-    for (method, body) in [("POST", "0"), ("POST", "1"), ("POST", "2"), ("DELETE", "")] {
+    for (method, body) in [("POST", "[0, 1]"), ("POST", "2"), ("POST", "3"), ("DELETE", "")] {
         ask(node, method, "o/1", &[], body).await;
         changes.extend(worker.work().await.pop());
     }
-    let last = json!({"stream": "o/1", "id": changes[2]["id"], "first": 2, "next": 3, "closed": false, "deleted": false});
+    let record = |first: u64| json!({"stream": "o/1", "id": changes[2]["id"], "first": first, "next": first + 1, "closed": false, "deleted": false});
     assert_eq!(changes[3]["deleted"], true);
-    for change in [&changes[3], &last, &changes[0]] {
+    for change in [&changes[3], &record(3), &record(1)] {
         park(node, change).await.unwrap();
     }
     undelete(node, &list_deleted(node).await[0]).await;
@@ -184,7 +186,105 @@ async fn retries_are_in_the_order_of_their_records_and_leave_out_a_deletion_that
     parking(node, json!({"retry": numbers(node).await})).await.unwrap();
     worker.commit().await;
     let retried = worker.take().await;
-    assert_eq!(Value::from_iter(retried.iter().map(|it| it["records"].clone())), json!([[0], [2]]));
+    assert_eq!(Value::from_iter(retried.iter().map(|it| it["records"].clone())), json!([[1], [3]]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_retry_of_an_undo_says_so_and_has_the_whole_stream() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    ask(node, "PUT", "o/1", &[], "[0, 1]").await;
+    let mut worker = Worker::join(node, "a").await;
+    ask(node, "DELETE", "o/1", &[], "").await;
+    worker.work().await;
+    undelete(node, &list_deleted(node).await[0]).await;
+    let undo = worker.work().await.pop().unwrap();
+    park(node, &undo).await.unwrap();
+    ask(node, "POST", "o/1", &[], "2").await;
+    worker.work().await;
+
+    parking(node, json!({"retry": numbers(node).await})).await.unwrap();
+    worker.commit().await;
+    let [retried] = &worker.take().await[..] else { panic!() };
+    assert!(undo["undeleted_ms"].is_u64() && retried["undeleted_ms"] == undo["undeleted_ms"]);
+    assert_eq!(retried["records"], json!([0, 1, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_leaves_out_the_deletion_of_a_stream_whose_name_has_a_later_one() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let mut worker = Worker::join(node, "a").await;
+    for stream in ["o/gone", "o/reused"] {
+        ask(node, "PUT", stream, &[], "[1]").await;
+        worker.work().await;
+        ask(node, "DELETE", stream, &[], "").await;
+        park(node, &worker.work().await.pop().unwrap()).await.unwrap();
+    }
+    ask(node, "PUT", "o/reused", &[], "[2]").await;
+    worker.work().await;
+
+    parking(node, json!({"retry": numbers(node).await})).await.unwrap();
+    worker.commit().await;
+    let retried = worker.take().await;
+    assert_eq!(Vec::from_iter(retried.iter().map(|it| &it["stream"])), ["o/gone"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_commits_only_once_it_has_more_gets_more_after_its_round() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    ask(node, "PUT", "o/bad", &[], "[1]").await;
+    let mut worker = Worker::join(node, "a").await;
+    park(node, &worker.work().await[0]).await.unwrap();
+    parking(node, json!({"retry": numbers(node).await})).await.unwrap();
+    worker.commit().await;
+    ask(node, "PUT", "o/later", &[], "[2]").await;
+
+    let feed = json!({"prefix": "o/", "from": worker.share["position"], "records": true});
+    let mut lines = Lines::new(post(node, "/v1/feed", feed).await);
+    assert_eq!(lines.next().await["change"]["stream"], "o/bad");
+    let leaves_round = async {
+        loop {
+            let position = lines.next().await["position"].clone();
+            if !position.as_str().unwrap().starts_with("retry.") {
+                return position;
+            }
+        }
+    };
+    let position = rig.host.timeout(Duration::from_secs(10), leaves_round).await;
+    worker.share["position"] = position.expect("the round holds the share up");
+    assert_eq!(worker.take().await.last().unwrap()["stream"], "o/later");
+    assert_eq!(numbers(node).await.len(), 1);
+    worker.commit().await;
+    assert_eq!(numbers(node).await, [0; 0]);
+    assert!(worker.work().await.iter().all(|it| it["stream"] != "o/bad"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_outlasts_the_parking_of_its_streams_next_changes() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let mut worker = Worker::join(node, "a").await;
+    let mut changes = Vec::new();
+    for (method, body) in [("PUT", "[0]"), ("POST", "1"), ("POST", "2")] {
+        ask(node, method, "o/1", &[], body).await;
+        changes.extend(worker.work().await.pop());
+    }
+    park(node, &changes[0]).await.unwrap();
+    let listed = numbers(node).await;
+    // One comes between the listing and the request, and one after that. The worker then repeats itself.
+    park(node, &changes[1]).await.unwrap();
+    parking(node, json!({"retry": listed})).await.unwrap();
+    for _ in 0..2 {
+        park(node, &changes[2]).await.unwrap();
+    }
+    worker.commit().await;
+    let retried = worker.take().await;
+    assert_eq!(
+        Value::from_iter(retried.iter().map(|it| it["records"].clone())),
+        json!([[0, 1, 2]])
+    );
 }
 
 #[tokio::test(start_paused = true)]

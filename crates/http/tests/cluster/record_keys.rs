@@ -1,6 +1,7 @@
 //! A feed gives a record the same key after any restores, and gives that key to no other record.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshet_core::stream::Op;
 use freshet_core::stream::fork::Fork;
@@ -11,7 +12,8 @@ use freshet_rig::snapshots::snapshot;
 use freshet_rig::{Rig, create, name, stamped};
 use serde_json::json;
 
-use crate::http::{Lines, post};
+use crate::http::{Lines, batch, post};
+use crate::lives::{bring_back, next_change};
 
 /// Each key that a feed has given, with its stream and its record. No two records here have the same body.
 #[derive(Default)]
@@ -112,4 +114,32 @@ async fn a_record_that_follows_a_snapshot_does_not_get_a_discarded_ones_key() {
     let node = &put_back.start(1).await[0];
     add(node, 0, "in its place").await;
     assert_eq!(seen.catch_up(node).await, (2, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_streams_records_have_the_same_keys_in_its_next_life() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    add(node, 0, "restored").await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let selection = StreamSelection { restore_id: Some(1), ..select("streams/", true) };
+    restore(node, (&vault, &backup), selection).await;
+    let follow = async |from: &str| {
+        let request = json!({"prefix": "streams/", "records": true, "from": from});
+        Lines::new(post(node, "/v1/feed?keys=true", request).await)
+    };
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let key = next_change(&mut follow("start").await).await["keys"][0].clone();
+
+    // The feed first meets the stream when it is already deleted.
+    let mut lines = follow("now").await;
+    while lines.next().await["up_to_date"] != true {}
+    let last = json!({"append": {"stream": name(0), "base64": ["bGFzdA=="]}});
+    batch(node, json!([last, {"delete": {"stream": name(0)}}])).await;
+    assert!(next_change(&mut lines).await["keys"].is_array());
+    assert_eq!(next_change(&mut lines).await["deleted"], true);
+    bring_back(node, &name(0)).await;
+    assert_eq!(next_change(&mut lines).await["keys"][0], key);
 }

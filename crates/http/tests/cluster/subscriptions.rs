@@ -23,15 +23,15 @@ use tokio_util::sync::CancellationToken;
 use crate::http::{get, json_of, post, put, send, send_over};
 use crate::revocation::{ask, provider_and_token, serve_both_ports};
 
-const PATH: &str = "/v1/stream/__ds/subscriptions/s";
+pub const PATH: &str = "/v1/stream/__ds/subscriptions/s";
 
 const STATE: &str = "_freshet/subscriptions/s";
 
-fn wake_stream() -> StreamName {
+pub fn wake_stream() -> StreamName {
     StreamName::new("wakes").unwrap()
 }
 
-fn config() -> Value {
+pub fn config() -> Value {
     json!({"type": "pull-wake", "pattern": "streams/*", "wake_stream": wake_stream()})
 }
 
@@ -40,7 +40,7 @@ async fn subscribe(node: &Node) {
     subscribe_with(node, config()).await;
 }
 
-async fn subscribe_with(node: &Node, config: Value) {
+pub async fn subscribe_with(node: &Node, config: Value) {
     create(node, &name(0)).await;
     let wakes = Create { settings: ContentType::JSON.into(), ..Create::default() };
     node.call(wake_stream(), Op::Create(wakes)).await.unwrap();
@@ -101,7 +101,7 @@ async fn wakes_after(node: &Node, seconds: u64) -> usize {
 }
 
 /// Lets the node dispatch until this is dropped.
-async fn dispatch(node: &Node) {
+pub async fn dispatch(node: &Node) {
     let port = Port {
         listener: TcpListener::bind("127.0.0.1:0").await.unwrap(),
         tls: None,
@@ -362,7 +362,7 @@ async fn a_pull_wake_that_nobody_claims_is_sent_again() {
 }
 
 /// Ends a claimed wake with an ack of all that it has offered.
-async fn acknowledge_all(node: &Node, claim: &Value) {
+pub async fn acknowledge_all(node: &Node, claim: &Value) {
     let ack = |link: &Value| json!({"stream": link["path"], "offset": link["tail_offset"]});
     let acks = Value::from_iter(claim["streams"].as_array().unwrap().iter().map(ack));
     let report = json!({

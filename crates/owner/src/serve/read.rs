@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
 use freshet_core::stream::{Answer, Info, Op, Outcome, Read, Refusal, Selection, Shortage, Start};
 use freshet_core::{BatchNo, Offset, Seq, Span};
@@ -53,7 +54,12 @@ impl StreamReader {
         let (awaits_wal, visible) =
             Self::hide_undurable_records(stream, durable, &responder, &mut info);
         let end = if awaits_wal { stream.entries_end } else { durable };
-        info.activity = Some(Box::new(stream.activity_up_to(visible, end)));
+        let mut activity = stream.activity_up_to(visible, end);
+        activity.undeleted = stream
+            .head
+            .undeleted()
+            .filter(|_| self.context.map_watcher.peek(|map| map.version() >= ClusterVersion::V4));
+        info.activity = Some(Box::new(activity));
         self.answer(awaits_wal, responder, Ok(Answer::Found(info)));
     }
 

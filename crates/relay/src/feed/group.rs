@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::{MemoryPermit, cost};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::{
     Assignment, CommitRequest, FailedChange, FeedError, FeedQuery, FeedSigner, FeedStart, Group,
     GroupName, GroupRecord, GroupStatus, ParkedChange, Parking, ParkingEvent, ParkingRequest,
@@ -76,9 +77,16 @@ pub async fn commit(
     let name = GroupName { group: request.group.clone(), prefix: request.prefix.clone() };
     let stream = GroupStream::new(client, requester, &name);
     let signer = stream.signer;
-    let group = stream
-        .change(&check(client, requester, request, signer).await?, Some(&request.from))
-        .await?;
+    let records = check(client, requester, request, signer).await?;
+    let mut group = stream.change(&records, Some(&request.from)).await?;
+    // A worker that has gone on with its share is past all of its round.
+    if let [GroupRecord::Commit(WorkerCommit { generation: Some(round), position: Some(_), .. })] =
+        records[..]
+        && group.parking.is_in_round(round)
+    {
+        group =
+            stream.change(&[GroupRecord::Parking(ParkingEvent::RoundDone(round))], None).await?;
+    }
     let workers = group.workers();
     let rebalance = group.is_rebalance_due(&request.worker);
     let (generation, position) = match group.assignment(&request.worker) {
@@ -88,9 +96,13 @@ pub async fn commit(
         // The lease has run out already.
         None => return Err(Refusal::Unavailable.into()),
     };
+    let share = position.map(|it| signer.write_position(&it));
     let position = match group.parking.round(generation) {
-        Some(round) => Some(signer.write_retry_position(&round)),
-        None => position.map(|it| signer.write_position(&it)),
+        Some(round) => {
+            let share = share.filter(|_| client.context.map().version() >= ClusterVersion::V4);
+            Some(signer.write_retry_position(&round, share.as_deref()))
+        }
+        None => share,
     };
     Ok(Assignment { generation, position, workers, rebalance })
 }
@@ -119,7 +131,9 @@ pub async fn parking(
         let id = StreamId::parse(&change.id).filter(|_| is_of_group && change.first <= change.next);
         change.id = id.ok_or(FeedError::BadParking)?.to_string();
         change.reason.truncate(change.reason.floor_char_boundary(FailedChange::MAX_REASON_BYTES));
-        events.push(ParkingEvent::Park(change.clone(), client.context.hash(&change.stream)));
+        let is_finalised = client.context.map().version() >= ClusterVersion::V4;
+        let event = if is_finalised { ParkingEvent::ParkBesideRetries } else { ParkingEvent::Park };
+        events.push(event(change.clone(), client.context.hash(&change.stream)));
     }
     let records = Vec::from_iter(events.into_iter().map(GroupRecord::Parking));
     let Group { parking, .. } = stream.change(&records, None).await?;
@@ -200,7 +214,8 @@ async fn check(
         is_leaving: request.leave,
         counter: request.counter,
     });
-    let round = request.generation.filter(|_| retries_left.is_some_and(|left| left.0.is_empty()));
+    let round =
+        request.generation.filter(|_| retries_left.is_some_and(|(left, _)| left.0.is_empty()));
     let done = round.map(|generation| GroupRecord::Parking(ParkingEvent::RoundDone(generation)));
     Ok(done.into_iter().chain([commit]).collect())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_core::feed::{FeedQuery, RetryPosition, StreamChange};
 use freshet_core::stream::{Answer, Chunk, Op, Page, Paging, Read, Refusal, Start};
-use freshet_core::{Era, Salts, Seq, StreamId};
+use freshet_core::{Seq, StreamId};
 use freshet_peer::admission::Requester;
 use freshet_peer::wire::CallKind;
 
@@ -15,6 +15,8 @@ pub struct RetryFeed {
     requester: Requester,
     query: FeedQuery,
     left: RetryPosition,
+    /// The saved position of the worker's share.
+    share: Option<String>,
 }
 
 impl RetryFeed {
@@ -25,8 +27,14 @@ impl RetryFeed {
         query: &FeedQuery,
         position: &str,
     ) -> Option<Self> {
-        let left = client.signer(&query.prefix).read_retry_position(position)?;
-        Some(Self { client: client.clone(), requester, query: query.clone(), left })
+        let (left, share) = client.signer(&query.prefix).read_retry_position(position)?;
+        Some(Self {
+            client: client.clone(),
+            requester,
+            query: query.clone(),
+            left,
+            share: share.map(str::to_owned),
+        })
     }
 
     pub fn is_done(&self) -> bool {
@@ -35,42 +43,45 @@ impl RetryFeed {
 
     /// The position after all changes so far.
     pub fn position(&self) -> String {
-        self.client.signer(&self.query.prefix).write_retry_position(&self.left)
+        self.client
+            .signer(&self.query.prefix)
+            .write_retry_position(&self.left, self.share.as_deref())
     }
 
-    /// Makes at most one read, and gives a change unless that has found its records to be gone. A parked change that is
-    /// larger than a page comes in parts.
+    /// Where the worker's other changes go on, once the round is done.
+    pub fn position_after_round(&self) -> Option<&str> {
+        self.share.as_deref().filter(|_| self.is_done())
+    }
+
+    /// Makes an inspection and at most one read, and gives a change unless those have found its records to be gone. A parked
+    /// change that is larger than a page comes in parts.
     pub async fn step(&mut self) -> Result<Option<StreamChange>, Refusal> {
-        let Some(parked) = self.left.0.first() else { return Ok(None) };
-        let (name, end) = (parked.stream.clone(), parked.next);
-        let id = StreamId::parse(&parked.id).unwrap_or_default();
-        let mut change = StreamChange {
-            name: name.clone(),
-            id,
-            next: end,
-            closed: parked.closed,
-            deleted: parked.deleted,
-            is_json: false,
-            spans: Vec::new(),
-            era: Era::default(),
-            salts: Salts::default(),
-            meta: None,
-            undeleted: None,
+        let Some(parked) = self.left.0.first_mut() else { return Ok(None) };
+        let (name, id) = (parked.stream.clone(), StreamId::parse(&parked.id).unwrap_or_default());
+        let inspection = CallKind::Do(Op::Inspect);
+        let present = match self.client.calls.submit(self.requester, name.clone(), inspection).await
+        {
+            Ok(Answer::Found(info)) => Some(info),
+            Ok(_) => unreachable!("an inspection is answered with the stream's state"),
+            Err(Refusal::NotFound | Refusal::Gone) => None,
+            Err(refusal) => return Err(refusal),
         };
+        let mut change = StreamChange::naming(name.clone(), id, None);
         if parked.deleted {
-            let is_undone = match self
-                .client
-                .calls
-                .submit(self.requester, name, CallKind::Do(Op::Inspect))
-                .await
-            {
-                Ok(answer) => matches!(answer, Answer::Found(info) if info.id == id),
-                Err(Refusal::NotFound | Refusal::Gone) => false,
-                Err(refusal) => return Err(refusal),
-            };
+            (change.deleted, change.next, change.closed) = (true, parked.next, parked.closed);
             self.left.0.remove(0);
-            return Ok((!is_undone).then_some(change));
+            // If the name has a stream, the feed tells of that. The deletion would then have the last word, and be wrong.
+            return Ok(present.is_none().then_some(change));
         }
+        // The change may be the one that has told of an undo. A worker begins anew at that, so it needs the whole stream.
+        if let Some(info) = present.filter(|it| it.id == id && it.undeleted().is_some())
+            && (parked.first <= info.first || !self.query.with_records)
+        {
+            change.undeleted = info.undeleted();
+            (parked.first, parked.next, parked.closed) = (info.first, info.next, info.closed);
+        }
+        let end = parked.next;
+        (change.next, change.closed) = (end, parked.closed);
         let from = Start::PeekAt(if self.query.with_records { parked.first } else { end });
         let paging = Some(Paging { before: Some(end.into()), ..Paging::default() });
         let read = CallKind::Do(Op::Read(Read { from, stream: Some(id), paging }));

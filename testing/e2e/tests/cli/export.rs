@@ -63,6 +63,21 @@ async fn an_export_has_each_streams_latest_metadata_under_its_highest_version() 
 }
 
 #[tokio::test]
+async fn the_erasure_of_a_stream_that_has_only_metadata_is_exported() {
+    let (cluster, shell) = start(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let export = format!("export orders/ --format jsonl --to {}", directory.path().display());
+    shell.text("create orders/1").await;
+    let client = freshet_client::Client::connect(cluster.state().urls()).await.unwrap();
+    let meta = r#"{"address":"private"}"#.parse().unwrap();
+    client.stream("orders/1").unwrap().merge_meta(meta).await.unwrap();
+    assert_eq!(shell.json(&export).await["deletions"], 0);
+    shell.text("erase orders/1").await;
+    assert_eq!(shell.json(&export).await["deletions"], 1);
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn an_export_is_whole_at_first_and_then_has_only_what_is_new() {
     let (cluster, shell) = start(2).await;
     let directory = tempfile::tempdir().unwrap();

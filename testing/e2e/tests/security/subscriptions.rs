@@ -1,6 +1,7 @@
 //! Subscriptions on nodes that ask for tokens: rights, leases, and the death of the node that delivers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::Json;
 use axum::routing::post;
@@ -248,6 +249,30 @@ async fn a_node_that_listens_only_on_loopback_sends_no_webhook_there_unless_it_i
     let url = format!("http://localhost:{ADMIN}/purge");
     let config = json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}});
     node.ask(&format!("PUT /v1/{SUBSCRIPTION} {config}")).expect(400).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receiver_that_has_overrun_its_lease_moves_no_cursor_by_its_answer() {
+    let vault = Vault::new();
+    let (_cluster, api) = Api::start(&vault, 1).await;
+    let token = vault.token(TENANT_RIGHTS);
+    let (url, mut webhooks) = receive_webhooks().await;
+    let mut next_webhook = async || timeout(PATIENCE, webhooks.recv()).await.unwrap().unwrap();
+    let config =
+        json!({"type": "webhook", "pattern": "a/*", "webhook": {"url": url}, "lease_ttl_ms": 1000});
+    api.send(0, Method::PUT, SUBSCRIPTION, &token).json(&config).expect(201).await;
+    api.send(0, Method::PUT, "stream/a/s", &token).json(&1).expect(201).await;
+    let (first, answer) = next_webhook().await;
+    let heartbeat = json!({"wake_id": first["wake_id"], "generation": first["generation"]});
+    let callback_token = first["callback_token"].as_str().unwrap();
+    // Each callback renews the lease, so they come ever further apart until one is too late.
+    let mut pause = Duration::from_secs(3);
+    while api.act(0, "callback", callback_token, &heartbeat).send().await.unwrap().status() != 409 {
+        tokio::time::sleep(pause).await;
+        pause *= 2;
+    }
+    _ = answer.send((StatusCode::OK, Json(json!({"done": true}))));
+    assert_eq!(next_webhook().await.0["streams"], first["streams"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use freshet_storage::{Put, Store, StoreError, Tag, frame};
+use freshet_storage::{Put, Store, StoreError, Tag, Tagged, frame};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -111,8 +111,18 @@ impl ExportBucket {
             .collect())
     }
 
-    pub async fn replace(&self, key: &str, body: Bytes) -> Result<()> {
-        self.put(key, &body, Put::Overwrite).await.map(drop)
+    /// Replaces a file by what `change` makes of it, if anything. A write that arrives late replaces no later one.
+    pub async fn rewrite(
+        &self,
+        key: &str,
+        change: impl Fn(Bytes) -> Result<Option<Vec<u8>>>,
+    ) -> Result<()> {
+        // After a failed condition the file is another export's, or that of an attempt whose answer was lost.
+        while let Some(Tagged { body, tag, .. }) = self.get_tagged(key).await?
+            && let Some(body) = change(body)?
+            && self.put(key, &body.into(), Put::IfMatch(tag)).await?.is_none()
+        {}
+        Ok(())
     }
 
     /// Moves the scratch directory's finished files to the bucket, together with its state.
@@ -215,8 +225,12 @@ impl ExportBucket {
         }
     }
 
-    pub async fn get(&self, key: &str) -> Result<Option<Bytes>> {
-        match retry(|| self.store.get(key, None)).await {
+    async fn get(&self, key: &str) -> Result<Option<Bytes>> {
+        Ok(self.get_tagged(key).await?.map(|found| found.body))
+    }
+
+    async fn get_tagged(&self, key: &str) -> Result<Option<Tagged>> {
+        match retry(|| self.store.get_tagged(key, None)).await {
             Err(StoreError::NotFound) => Ok(None),
             found => Ok(Some(found.with_context(|| format!("cannot read {key}"))?)),
         }
@@ -236,7 +250,7 @@ mod tests {
     use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
     use async_trait::async_trait;
-    use freshet_storage::{DirectoryStore, ListedObject, Tagged};
+    use freshet_storage::{DirectoryStore, ListedObject};
 
     use super::*;
 
@@ -320,6 +334,22 @@ mod tests {
                 return assert!(is_saved && changes > 8);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn an_overtaken_export_puts_back_no_row_that_a_later_one_has_withdrawn() {
+        let home = TempDir::new().unwrap();
+        let (slow, key) = (open(&home, i32::MAX).await, "_deletions/part-000001.jsonl");
+        slow.put(key, &"abc".into(), Put::IfAbsent).await.unwrap();
+        let without_a = |body: Bytes| {
+            if body == "abc" {
+                // The later export withdraws two rows, between this one's read and its write.
+                fs::write(home.path().join(key), "c")?;
+            }
+            Ok(body.strip_prefix(b"a").map(Vec::from))
+        };
+        slow.rewrite(key, without_a).await.unwrap();
+        assert_eq!(slow.get(key).await.unwrap().unwrap(), "c");
     }
 
     #[tokio::test]

@@ -5,7 +5,7 @@
 
 mod bucket;
 mod deletions;
-mod inherited;
+mod gap;
 mod lookup;
 mod parquet;
 mod part;
@@ -27,7 +27,7 @@ use serde_json::json;
 
 use self::bucket::{ExportBucket, MANIFEST_KEY, MAX_FILE_BYTES};
 use self::deletions::check_suspects;
-use self::inherited::Inheritance;
+use self::gap::FeedGap;
 use self::lookup::inspect;
 use self::part::{DELETIONS_FOLDER, FileFormat, META_FOLDER, PartSeries, highest_number};
 use self::state::{ExportProgress, ExportState, FILE_NAME};
@@ -88,13 +88,14 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
     let bar = progress("{spinner} {human_pos} records", None);
     let files_before = export.records.files;
     while let Some(events) = events.next().await {
-        let mut with_gaps = export.streams_with_gaps(&client, events.iter().flatten()).await?;
+        let with_gaps = export.streams_with_gaps(&client, events.iter().flatten()).await?;
         for event in events {
             match event.map_err(CommandFailure::from)? {
-                FeedEvent::Change(change) => {
-                    if let Some(info) = with_gaps.remove(&change.id) {
-                        export.write_inherited(&client, &change, &info, flags.file_size.0).await?;
+                FeedEvent::Change(mut change) => {
+                    if let Some(info) = with_gaps.get(&change.id) {
+                        export.fill_gap(&client, &change, info, flags.file_size.0).await?;
                     }
+                    export.state.drop_after_withheld(&mut change)?;
                     export.write(change)?;
                 }
                 FeedEvent::Position { position, up_to_date } => {
@@ -103,7 +104,10 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
                         export.save(&client).await?;
                     }
                 }
-                FeedEvent::Meta(change) => export.meta.write_meta(&change)?,
+                FeedEvent::Meta(change) => {
+                    export.meta.write_meta(&change)?;
+                    export.state.note_meta(&change.name, change.id)?;
+                }
                 FeedEvent::DeletionsForgotten => export.state.suspect_all()?,
             }
         }
@@ -206,22 +210,27 @@ impl Export {
         Ok(infos.into_iter().flatten().map(|info| (info.id, info)).collect())
     }
 
-    /// Writes what the stream of `change` has inherited, if it is a fork.
-    async fn write_inherited(
+    /// Writes the stored records before `change` that the feed has left out.
+    async fn fill_gap(
         &mut self,
         client: &Client,
         change: &StreamChange,
         info: &Info,
         file_bytes: u64,
     ) -> Result<()> {
-        let found = Inheritance::find(client, change, info, self.state.end_of(change.id)?).await;
-        let Some(mut inheritance) = found.map_err(CommandFailure::from)? else { return Ok(()) };
-        while let Some(inherited) = inheritance.read().await.map_err(CommandFailure::from)? {
-            self.write(inherited)?;
+        let (from, is_withheld) =
+            (self.state.end_of(change.id)?, self.state.is_withheld(change.id));
+        let found = FeedGap::find(client, change, info, from, is_withheld).await;
+        let mut gap = found.map_err(CommandFailure::from)?;
+        while let Some(records) = gap.read().await.map_err(CommandFailure::from)? {
+            self.write(records)?;
             // The saved position is before `change`, so a later export would come here again.
             if self.is_full(file_bytes)? {
                 self.save(client).await?;
             }
+        }
+        if gap.is_filled() {
+            self.state.end_withholding(change.id);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! All of that is in one SQLite file, and changes in one transaction for each finished file. No time
 //! bounds how far back a feed may repeat records, so no stream's end is ever forgotten.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -46,7 +47,7 @@ const OPEN: &str = "
         node INTEGER, serial INTEGER, PRIMARY KEY (node, serial)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS suspects (name TEXT PRIMARY KEY) WITHOUT ROWID;";
-/// Whether the stream `?2`, `?3` has exported records, and no exported deletion.
+/// Whether the stream `?2`, `?3` has exported records or metadata, and no exported deletion.
 const IS_LIVE: &str = "EXISTS (SELECT 1 FROM ends WHERE node = ?2 AND serial = ?3)
     AND NOT EXISTS (SELECT 1 FROM deleted WHERE node = ?2 AND serial = ?3)";
 
@@ -54,6 +55,9 @@ const IS_LIVE: &str = "EXISTS (SELECT 1 FROM ends WHERE node = ?2 AND serial = ?
 pub struct ExportState {
     database: Connection,
     pub progress: ExportProgress,
+    /// The streams of which this export's feed has left the next records out. It does so if a stream has been deleted
+    /// meanwhile, and may still give later ones. The next export's feed gives neither, or both.
+    withheld: BTreeSet<StreamId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -91,7 +95,7 @@ impl ExportState {
         let is_new = saved.is_none();
         let progress =
             saved.unwrap_or(ExportProgress { prefix: prefix.into(), ..ExportProgress::default() });
-        let mut state = Self { database, progress };
+        let mut state = Self { database, progress, withheld: BTreeSet::new() };
         if is_new {
             state.migrate(&json).with_context(|| cannot_read(&json))?;
         }
@@ -149,6 +153,27 @@ impl ExportState {
         self.set_last(change.id, LastRecord { next: span.end(), timestamp: span.timestamp })
     }
 
+    /// Takes the records out of `change` if they follow withheld ones. Should the stream's deletion be undone, the feed gives
+    /// all of them in order, and the withheld ones must not pass for repeats then.
+    pub fn drop_after_withheld(&mut self, change: &mut StreamChange) -> Result<()> {
+        if change.deleted || change.first() <= self.end_of(change.id)? {
+            self.withheld.remove(&change.id);
+        } else if self.is_withheld(change.id) || change.spans.is_empty() && !change.closed {
+            self.withheld.insert(change.id);
+            change.spans.clear();
+        }
+        Ok(())
+    }
+
+    pub fn is_withheld(&self, id: StreamId) -> bool {
+        self.withheld.contains(&id)
+    }
+
+    /// Notes that those of the stream's withheld records that are still stored have been exported.
+    pub fn end_withholding(&mut self, id: StreamId) {
+        self.withheld.remove(&id);
+    }
+
     /// The number after that of the stream's last exported record.
     pub fn end_of(&self, id: StreamId) -> Result<Seq> {
         Ok(self.last(id)?.map_or(Seq(0), |last| last.next))
@@ -168,7 +193,13 @@ impl ExportState {
         Ok(())
     }
 
-    /// Notes a stream's deletion. Returns whether it is to be written: the stream has exported records,
+    /// Notes that a stream's metadata has been exported. Its deletion must then be too, even if it has no records.
+    pub fn note_meta(&self, name: &StreamName, id: StreamId) -> Result<()> {
+        self.execute("INSERT OR IGNORE INTO ends VALUES (?2, ?3, 0, 0)", name, id)?;
+        self.note_name(name, id)
+    }
+
+    /// Notes a stream's deletion. Returns whether it is to be written: the stream has exported rows,
     /// and this is no repeat.
     pub fn note_deletion(&self, name: &StreamName, id: StreamId) -> Result<bool> {
         self.execute("DELETE FROM live WHERE name = ?1 AND node = ?2 AND serial = ?3", name, id)?;
@@ -219,7 +250,7 @@ impl ExportState {
         names.map(|name| Ok(StreamName::new(&name?)?)).collect()
     }
 
-    /// The streams of this name that have exported records, and no exported deletion.
+    /// The streams of this name that have exported rows, and no exported deletion.
     pub fn live_ids(&self, name: &StreamName) -> Result<Vec<StreamId>> {
         let mut select =
             self.database.prepare_cached("SELECT node, serial FROM live WHERE name = ?")?;
@@ -267,6 +298,7 @@ mod tests {
             era: Default::default(),
             salts: Default::default(),
             undeleted: None,
+            deleted_at: None,
             name: StreamName::new("orders/1").unwrap(),
             id: StreamId { serial, ..StreamId::default() },
             next: Seq(1),
@@ -346,6 +378,30 @@ mod tests {
         state.note_presence(&name, id).unwrap();
         assert!(state.is_undeleted(id).unwrap());
         assert!(state.note_deletion(&name, id).unwrap() && !state.has_undeleted().unwrap());
+    }
+
+    #[test]
+    fn the_records_that_a_deletion_has_kept_out_of_the_feed_are_no_repeats_once_it_is_undone() {
+        let directory = TempDir::new().unwrap();
+        let mut state = load(&directory);
+        let mut written = |records: std::ops::Range<u64>| {
+            let span = |first| Span {
+                first: Seq(first),
+                timestamp: Timestamp(5),
+                bodies: Bodies::one(b"1").unwrap(),
+            };
+            let named = StreamChange::naming(StreamName::new("o").unwrap(), <_>::default(), None);
+            let mut change = StreamChange {
+                next: Seq(records.end),
+                spans: records.map(span).collect(),
+                ..named
+            };
+            state.drop_after_withheld(&mut change).unwrap();
+            state.drop_repeats(&mut change).unwrap();
+            Vec::from_iter(change.spans.iter().map(|it| it.first.0))
+        };
+        assert_eq!([0..1, 3..3, 3..4, 0..4].map(&mut written).concat(), [0, 1, 2, 3]);
+        assert_eq!(written(7..8), [7], "a trim has taken the records between");
     }
 
     #[test]

@@ -46,11 +46,8 @@ pub fn withdraw_from_directory(directory: &Path, state: &ExportState) -> Result<
 /// Later files than the state's are another export's, which may have seen a later deletion.
 pub async fn withdraw_from_bucket(bucket: &ExportBucket, state: &ExportState) -> Result<()> {
     for (number, key) in bucket.parts_in(DELETIONS_FOLDER).await? {
-        if number <= state.progress.deletion_files
-            && let Some(body) = bucket.get(&key).await?
-            && let Some(body) = without_undeleted(&key, body, state)?
-        {
-            bucket.replace(&key, body.into()).await?;
+        if number <= state.progress.deletion_files {
+            bucket.rewrite(&key, |body| without_undeleted(&key, body, state)).await?;
         }
     }
     Ok(())

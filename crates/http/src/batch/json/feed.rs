@@ -52,6 +52,9 @@ pub struct JsonChange<'a> {
     /// When the stream's deletion was undone, if the change begins with that. Its records then begin anew.
     #[serde(skip_serializing_if = "Option::is_none")]
     undeleted_ms: Option<u64>,
+    /// When the stream was deleted, which tells the deletions of one ID apart. A worker's retry has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deleted_ms: Option<u64>,
     #[serde(flatten)]
     added: Option<JsonAddedRecords<'a>>,
 }
@@ -122,6 +125,7 @@ fn change(change: &StreamChange, keys: Option<Vec<String>>) -> JsonChange<'_> {
         closed: *closed,
         deleted: *deleted,
         undeleted_ms: change.undeleted.map(|time| time.0),
+        deleted_ms: change.deleted_at.map(|time| time.0),
         added,
     }
 }

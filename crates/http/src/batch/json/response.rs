@@ -74,6 +74,9 @@ pub struct JsonStreamState<'a> {
     /// Only for `inspect`: the time of a client's latest write, trim or change of the metadata.
     #[serde(skip_serializing_if = "Option::is_none")]
     changed_ms: Option<Timestamp>,
+    /// Only for `inspect`: when the stream's deletion was last undone, if it ever was.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    undeleted_ms: Option<Timestamp>,
     /// Only for `inspect`, and only if the stream has any.
     #[serde(skip_serializing_if = "Option::is_none")]
     meta: Option<&'a Meta>,
@@ -247,6 +250,7 @@ fn state(info: &Info) -> JsonStreamState<'_> {
         closed: info.closed,
         bytes: info.activity.as_ref().map(|activity| activity.bytes),
         changed_ms: info.activity.as_ref().map(|activity| activity.changed),
+        undeleted_ms: info.undeleted(),
         meta: annotations.and_then(|it| it.meta.as_ref()).filter(|meta| !meta.is_empty()),
         snapshot: annotations.and_then(|it| it.snapshot),
         stream_epoch: info.epoch,

@@ -63,7 +63,7 @@ pub enum JsonWatchLine<'a> {
     /// It has a `code` and a `message`, and is the view's last line.
     Error { view: usize, error: Value },
     #[expect(dead_code, reason = "it is here for the schema, and the tails write their own lines")]
-    Tail(JsonTailLine<'a>),
+    Tail(Box<JsonTailLine<'a>>),
 }
 
 pub fn watched(body: &[u8]) -> Result<(Vec<ViewQuery>, Vec<Follow>), ApiError> {

@@ -14,6 +14,7 @@ mod wal_read;
 use std::sync::Arc;
 
 use freshet_admission::{FairQueue, MemoryPermit, Patience, cost};
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::{FeedKind, StreamChange};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
@@ -178,6 +179,9 @@ impl FeedServer {
                 // Only in version 3 does an owner have a salt, and can every relay read the durable prefix.
                 if self.wal.salt().is_some() && !response.changes.is_empty() {
                     response.durable = self.wal.durable();
+                }
+                if self.context.map_watcher.peek(|map| map.version() < ClusterVersion::V4) {
+                    response.changes.iter_mut().for_each(|change| change.deleted_at = None);
                 }
                 return Ok(FeedResponse { cursors: poll.cursors, ..response });
             }

@@ -164,7 +164,11 @@ impl ChangeQuery<'_> {
         let resumed =
             self.from.record.filter(|&(id, _)| id == head.id && name.as_str() == self.from.key);
         // A stream that has come back is given whole, since its follower may have dropped what it had.
-        let undeleted = head.undeleted().filter(|&time| time >= since);
+        let undeleted = head.undeleted().filter(|&time| time >= since && !change.deleted);
+        // The next scan gives all of a life that has begun since this one did. This one may be in the middle of an earlier life.
+        if undeleted.zip(self.cutoff).is_some_and(|(time, cutoff)| time >= cutoff) {
+            return Ok((None, None));
+        }
         change.undeleted = undeleted.filter(|_| resumed.is_none());
         let (manifest, since, first) = match undeleted {
             Some(_) if self.feed.with_records => (self.manifest, Timestamp(0), head.first),
