@@ -15,7 +15,7 @@
 The store's client, the admin commands and the identity provider get the cache through their libraries' hooks, and those divide their limit among the addresses. So a dead address of two costs a new connection to the store 2.5 s.
 
 Webhooks keep their own look-ups, since tenants choose those names, and could fill the cache. They gained only the divided limit.
-Python has the same cache, and tries a failed address last, which costs 2 s once. The TypeScript client has none, since `fetch` takes no resolver: each new connection waits for its look-up.
+Python has the same cache, and tries a failed address last, which costs 2 s once. The TypeScript client had none until [bug 754](../bugs/bug-754-silent-name-server-stalled-typescript.md), since `fetch` takes no resolver: each new connection waited for its look-up.
 An independent check found that 20 calls at once then fail after 85 s. A dispatcher of the client's own could take a resolver, but would drop the proxies and authorities that the application has given Node.js's.
 
 **The test** is `testing/clients/names.py`. Before the change `freshet init` never ends there. Now all of it takes 36 s, most of that in each process's first look-ups.

@@ -27,6 +27,16 @@ DATABASE_PORT, STORE_PORT = 5432, 9000
 NODE_PORTS = 4000, 4010
 STREAMS = [f"s/{number}" for number in range(20)]
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
+TYPESCRIPT_CLIENT = Path(__file__).parent / "../../clients/typescript/dist/index.js"
+USE_TYPESCRIPT_CLIENT = """
+const { Freshet } = await import(process.argv[1]);
+const client = new Freshet({ url: process.argv[2], patienceMs: 20_000, direct: false });
+// Each of these takes a connection of its own.
+const streams = Array.from({ length: 20 }, (_, number) => `typescript/${number}`);
+await Promise.all(streams.map((it) => client.append(it, [1], { create: true })));
+const pages = await Promise.all(streams.map((it) => client.page(it)));
+process.exit(pages.every((it) => it.records.length === 1) ? 0 : 1);
+"""
 
 
 def in_background(work, *arguments) -> None:
@@ -108,10 +118,12 @@ def main(freshet: str, folder: Path, kept: ExitStack) -> None:
         assert monotonic() < give_up_at, "a node has not become ready"
         sleep(0.2)
     server, admin = (f"http://node.test:{NODE_PORTS[0] + it}" for it in range(2))
+    node = ["node", "--input-type=module", "--eval", USE_TYPESCRIPT_CLIENT]
     with ThreadPoolExecutor() as pool:
         commands = [
             pool.submit(run, "append", "command", "--create", f"--server={server}", text="1\n"),
             pool.submit(run, "cluster", "status", f"--admin={admin}"),
+            pool.submit(subprocess.run, [*node, TYPESCRIPT_CLIENT, server], check=True, timeout=60),
         ]
         asyncio.run(use_python_client())
         for command in commands:

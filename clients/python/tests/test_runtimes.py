@@ -5,6 +5,8 @@ import subprocess
 import sys
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest import IsolatedAsyncioTestCase, TestCase
@@ -65,6 +67,30 @@ class Plain(TestCase):
 
         self.assertEqual([asyncio.run(job(it)) for it in range(3)], [[0], [0, 1], [0, 1, 2]])
         asyncio.run(client.aclose())
+
+    def test_a_job_that_ends_without_a_flush_stops_no_later_job(self):
+        async def leave(producer, turns):
+            await producer.append("left", turns)
+            for _ in range(turns):
+                await asyncio.sleep(0)
+
+        async def flush(producer):
+            await producer.append("after-leaving", 1)
+            await asyncio.wait_for(producer.flush(), 30)
+
+        client = AsyncFreshet(URL, token=mint())
+        make = partial(client.producer, create=True, linger=0, max_in_flight=1)
+        for turns in range(5):
+            asyncio.run(leave(make(), turns))
+            asyncio.run(flush(make()))
+            early = make()
+            with closing(asyncio.new_event_loop()) as loop:
+                loop.run_until_complete(leave(make(), turns))
+                asyncio.run(flush(make()))
+            asyncio.run(flush(early))
+        self.assertEqual(values(self.client.read("after-leaving")), [1] * 15)
+        with fails_with("unknown"):
+            asyncio.run(client.aclose())
 
     def test_the_event_loops_of_several_threads_may_share_an_async_client(self):
         client = AsyncFreshet(URL, token=mint())

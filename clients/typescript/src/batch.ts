@@ -1,6 +1,6 @@
 // `POST /v1/batch`: sends items, and retries those that are safe to retry.
 
-import type { Cluster, Effect, NodeRequest } from "./cluster.js";
+import { type Cluster, type Effect, LARGE_UPLOAD_BYTES, type NodeRequest } from "./cluster.js";
 import {
   type ErrorFields,
   foreignAnswer,
@@ -43,8 +43,6 @@ export interface LookedUp {
 /** The items and the bytes at which a call is full. Several small calls use more of a node's cores. */
 export const CALL_ITEMS = 1024;
 export const CALL_BYTES = 1 << 20;
-/** The size from which a call that times out may have done so for sharing a narrow link. */
-const LARGE_UPLOAD_BYTES = 64 << 10;
 
 /** The item that tells a name's last deletion. Unless it is for a creation, the stream must exist. */
 export function lookUp(stream: string, forCreation: boolean): Item {
@@ -116,6 +114,9 @@ async function sendWithRetries<Reply>(
       method: "POST",
       path: "/v1/batch",
       body,
+      effect: open.some((place) => items[place]!.effect === "destructive")
+        ? "destructive"
+        : "idempotent",
       route,
       hasSmallAnswer: !options.hasReads,
       signal: options.signal,

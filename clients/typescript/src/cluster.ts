@@ -10,20 +10,28 @@ import {
   isTransient,
   TooLarge,
 } from "./error.js";
+import { FrozenNodeDetector } from "./frozen-nodes.js";
 import { parseExactly } from "./json.js";
+import { acceptsConnections } from "./names.js";
 import { Recognitions } from "./recognition.js";
 import { Backoff, RetryBudget } from "./retry.js";
 import { type Route, Router } from "./router.js";
-import { endsWorkWithItsRequest, hasFewConnections, resendsRequests } from "./runtime.js";
+import {
+  endsWorkWithItsRequest,
+  hasFewConnections,
+  isBrowser,
+  resendsRequests,
+} from "./runtime.js";
 import {
   DEFAULT_PATIENCE_MS,
   MAP_TIMEOUT_MS,
+  PROBE_AFTER_MS,
+  PROBE_TAIL_AFTER_MS,
   RESPONSE_TIMEOUT_MS,
   sleep,
   startTimer,
 } from "./timing.js";
 import {
-  acceptsConnections,
   type Exchange,
   type HttpRequest,
   type HttpResponse,
@@ -60,12 +68,14 @@ export interface NodeRequest {
   /** JSON text. */
   body?: string;
   signal?: AbortSignal;
-  /** For `callWithRetries`: `none` by default. */
+  /** `none` by default. */
   effect?: Effect;
   /** By default, the node that the client stays with. */
   route?: Route;
   /** Whether the answer has no records, and so is not worth compressing, or reading in pieces. */
   hasSmallAnswer?: boolean;
+  /** Whether the answer goes on for as long as it is read, as a tail's does. */
+  isEndless?: boolean;
   /** For a call that must be quick: it has this timeout, and does not wait its turn behind others. */
   urgentMs?: number;
   /** Takes the headers of a successful response. */
@@ -78,6 +88,9 @@ export interface NodeRequest {
  */
 export const NO_DELETION = "0.0";
 export const LAST_DELETION_HEADER = "freshet-last-deletion";
+
+/** The size from which a call that is slow may be so for sharing a narrow link. */
+export const LARGE_UPLOAD_BYTES = 64 << 10;
 
 /** The most calls in flight, tails aside. Over HTTP/1.1 each takes a connection. */
 const MAX_CALLS = 64;
@@ -114,6 +127,13 @@ export class Cluster {
   readonly deletions = new OwnDeletions();
   readonly #budget = new RetryBudget();
   readonly #recognitions = new Recognitions((url, id) => this.#askForCluster(url, id));
+  readonly #frozenNodes = new FrozenNodeDetector({
+    probe: (url, closesConnection) => {
+      const headers: HttpRequest["headers"] = closesConnection ? { connection: "close" } : {};
+      return this.#send({ url: `${url}/v1/map`, method: "OPTIONS", headers }, true);
+    },
+    nextAfter: (url) => this.router.nextAfter(url),
+  });
   readonly #waitingCalls = new Set<() => void>();
   #calls = 0;
   /** Resolves once the last upload that was given to `inUploadTurn` has ended. */
@@ -298,8 +318,11 @@ export class Cluster {
     signal?.addEventListener("abort", cancel);
     const stopWatching = this.router.watch(route, cancel);
     // The timer runs only while the node is awaited, so a slow reader is not taken for a dead node.
-    const inTime = <T>(step: Promise<T>) =>
-      step.finally(startTimer(cancel, request.urgentMs ?? RESPONSE_TIMEOUT_MS));
+    const isProbed = mayLeaveFrozenNode(request, route);
+    const inTime = <T>(step: Promise<T>, usualMs = PROBE_AFTER_MS) => {
+      const timed = step.finally(startTimer(cancel, request.urgentMs ?? RESPONSE_TIMEOUT_MS));
+      return isProbed ? timed.finally(this.#frozenNodes.watch(url, usualMs, cancel)) : timed;
+    };
     try {
       const response = await inTime(head);
       if (cluster) recognitions.noteAnswer(url);
@@ -309,7 +332,8 @@ export class Cluster {
       // The answer to a PUT has no body by which to tell that it is a node's.
       if (method === "PUT" && !response.headers.get("freshet-stream-epoch")) throw foreignAnswer();
       request.onResponse?.(response.headers);
-      for (let piece; (piece = await inTime(response.read())) !== undefined;) yield piece;
+      const usualMs = request.isEndless ? PROBE_TAIL_AFTER_MS : PROBE_AFTER_MS;
+      for (let piece; (piece = await inTime(response.read(), usualMs)) !== undefined;) yield piece;
     } catch (cause) {
       signal?.throwIfAborted();
       if (isFrameworkSignal(cause)) throw cause;
@@ -322,6 +346,21 @@ export class Cluster {
       cancel();
     }
   }
+}
+
+/**
+ * Whether a request is given up once probes have found a frozen node at its address. That may be another node than the
+ * request's, so the request must be safe and cheap to repeat. The map tells of an owner that is frozen.
+ */
+function mayLeaveFrozenNode(
+  { effect, body = "", urgentMs }: NodeRequest,
+  { turn }: Route,
+): boolean {
+  const isRepeatable = effect !== "destructive" && body.length < LARGE_UPLOAD_BYTES;
+  // A browser lets no page choose its connection, and a serverless runtime lets no requests share their probes.
+  return (
+    isRepeatable && !urgentMs && turn !== undefined && !isBrowser() && !endsWorkWithItsRequest()
+  );
 }
 
 async function readToEnd(response: HttpResponse): Promise<string> {

@@ -74,6 +74,55 @@ function losesContent(value: unknown): boolean {
   return !/ (Object|Array|Boolean|String)\]$/.test(kind) && Object.keys(value).length === 0;
 }
 
+/** The texts of the elements of the one array among the fields of a JSON object. */
+export function elementTexts(object: string): string[] {
+  const texts: string[] = [];
+  let [depth, start, isInString] = [0, 0, false];
+  for (const { 0: token, index } of object.matchAll(/\\.|["[\]{},]/g)) {
+    if (token === '"') isInString = !isInString;
+    if (isInString) continue;
+    if (depth === 2 && (token === "," || token === "]")) texts.push(object.slice(start, index));
+    if (token === "[" || token === "{") depth++;
+    if (token === "]" || token === "}") depth--;
+    if (depth === 2 && (token === "," || token === "[")) start = index + 1;
+  }
+  return texts.filter((text) => text.trim() !== "");
+}
+
+/** A copy of parsed JSON, which may also hold bytes. Unlike `structuredClone`, it does not recurse. */
+export function copyOf<T>(root: T): T {
+  const top = { root };
+  const parents: Record<string, unknown>[] = [top];
+  for (const parent of parents) {
+    for (const [key, child] of Object.entries(parent)) {
+      if (child instanceof Uint8Array) parent[key] = child.slice();
+      else if (child && typeof child === "object")
+        parents.push(
+          (parent[key] = Array.isArray(child) ? [...child] : { ...child }) as typeof parent,
+        );
+    }
+  }
+  return top.root;
+}
+
+/** The JSON of a value as the Python client writes that: in ASCII, and with its exponents. */
+export function asPythonSpells(text: string): string {
+  let isInString = false;
+  const ascii = text.replace(
+    /[\x7f-\uffff]/g,
+    (it) => `\\u${it.charCodeAt(0).toString(16).padStart(4, "0")}`,
+  );
+  return ascii.replace(TOKEN, (token) => {
+    if (token === '"') isInString = !isInString;
+    const size = isInString ? 0 : Math.abs(Number(token));
+    return size > 0 && size < 1e-4
+      ? Number(token)
+          .toExponential()
+          .replace(/e-(\d)$/, "e-0$1")
+      : token;
+  });
+}
+
 /** Changes parsed JSON in place. It does not recurse, since a record may be nested to any depth. */
 export function replaceLeaves<T>(root: T, replace: (leaf: unknown) => unknown): T {
   const top = { root };

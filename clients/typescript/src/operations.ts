@@ -7,7 +7,7 @@ import type { Item } from "./batch.js";
 import { laterDeletion, NO_DELETION } from "./cluster.js";
 import { FreshetError, hasCode } from "./error.js";
 import { type Description, type Meta, type StreamInfo, toInfo } from "./info.js";
-import { parseExactly, stringifyExactly } from "./json.js";
+import { asPythonSpells, parseExactly, stringifyExactly } from "./json.js";
 import {
   appendFields,
   type EncodedRecord,
@@ -234,16 +234,22 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
 
   item({ lastDeletion, takeStamp }: Opening): Item {
     const { stream } = this;
-    const records = joinRecords(this.records, this.#isJson);
     const producer = this.#key === undefined ? `,"producer":${takeStamp()}` : "";
-    const head = `{"append":{"stream":${JSON.stringify(stream)},${records}${producer}`;
-    const encode = (deletion: string) => `${head},"last_deletion":"${deletion}"${this.#fields}}}`;
+    const own = joinRecords(this.records, this.#isJson);
+    let [records, deletion, isRespelt] = [own, lastDeletion, false];
+    const encode = () =>
+      `{"append":{"stream":${JSON.stringify(stream)},${records}${producer},"last_deletion":"${deletion}"${this.#fields}}}`;
     const correct = (refusal: FreshetError, inDoubt: boolean) => {
       const mayOpenAgain = this.looksUp === "name" && !inDoubt && !resendsRequests();
-      const later = mayOpenAgain ? laterDeletion(refusal, undefined) : undefined;
-      return later && encode(later);
+      if (mayOpenAgain) deletion = laterDeletion(refusal, undefined) ?? deletion;
+      // A node compares the bytes of a key's appends, and the first may have come from the Python client.
+      if (refusal.code === "key_reused" && !isRespelt)
+        [records, isRespelt] = [asPythonSpells(own), true];
+      // That spelling is longer, and a node may find it too large.
+      if (refusal.code === "invalid") records = own;
+      return encode();
     };
-    return { stream, effect: "idempotent", json: encode(lastDeletion), correct };
+    return { stream, effect: "idempotent", json: encode(), correct };
   }
 
   decode({ first, next, next_offset: nextOffset }: AppendReply): AppendResult {

@@ -73,6 +73,11 @@ export async function* readPages<T>(
   options: ReadRange & { signal?: AbortSignal },
 ): AsyncGenerator<{ page: Page; records: StreamRecord<T>[] }> {
   const executor = new Executor(cluster);
+  // Each page of a backward read names the range's start, and a later snapshot would move that.
+  if (options.backwards && options.from === "snapshot") {
+    const start = await executor.one(page(stream, { from: "snapshot", limit: 1 }), options.signal);
+    options = { ...options, from: start.firstOffset };
+  }
   let range: ReadRange = options;
   let streamId: string | undefined;
   let left = Math.min(

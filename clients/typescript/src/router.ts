@@ -102,6 +102,13 @@ export class Router {
     return this.#routeTo(nodes[this.#turn % nodes.length]!, this.#turn);
   }
 
+  /** The node that the client would stay with if it left this one, if it has another. */
+  nextAfter(url: string): string | undefined {
+    const nodes = this.#nodes();
+    const next = nodes[(nodes.indexOf(url) + 1) % nodes.length];
+    return next === url ? undefined : next;
+  }
+
   /** Keeps the map fresh for as long as the client makes calls that could go to owners. */
   noteCall(): void {
     if (++this.#calls >= CALLS_BEFORE_THE_MAP) this.#refreshIfOlderThan(REFRESH_MAP_EVERY_MS);

@@ -9,6 +9,7 @@
 
 import type { Cluster } from "./cluster.js";
 import { FreshetError, hasCode, isTransient } from "./error.js";
+import { copyOf } from "./json.js";
 import { readPages } from "./read.js";
 import { offsetAt, type Page, type StreamRecord } from "./records.js";
 import { type ReadOptions, tail } from "./tail.js";
@@ -17,8 +18,9 @@ import type { ViewCopy, ViewedStream, ViewLine } from "./view.js";
 
 /** The most records that wait for one follower. */
 const MAX_WAITING_RECORDS = 1024;
-/** The most streams that a node takes in one tail. */
+/** The most streams and views that a node takes in one tail. */
 const MAX_STREAMS = 10_000;
+const MAX_VIEWS = 100;
 
 /** A follower that has caught up, and gets its records from the tail. */
 interface Follower {
@@ -34,9 +36,16 @@ interface Follower {
 /** The reader of a live view. One that is slow gets only the latest copy. */
 interface Viewer {
   readonly copy: ViewCopy;
-  /** Once it is set the request gives it nothing more. Without an `error`, another part of the request may be to blame. */
-  dismissal?: { error?: unknown };
+  hasHadLine: boolean;
+  /** Once it is set the request gives it nothing more. */
+  dismissal?: ViewDismissal;
   wake(): void;
+}
+
+interface ViewDismissal {
+  error: unknown;
+  /** Whether another part of the request may be to blame. */
+  mayBeOthers?: boolean;
 }
 
 export class SharedTail {
@@ -47,6 +56,8 @@ export class SharedTail {
   #request: { offsets: Map<string, string>; abort: AbortController; isNew: boolean } | undefined;
   #removalTimer: ReturnType<typeof setTimeout> | undefined;
   #isAdditionDue = false;
+  /** Takes the views that this request has no room for. */
+  #overflow: SharedTail | undefined;
 
   constructor(cluster: Cluster) {
     this.#cluster = cluster;
@@ -99,7 +110,24 @@ export class SharedTail {
   }
 
   async *watch<T>(copy: ViewCopy, signal?: AbortSignal): AsyncGenerator<ViewedStream<T>[]> {
-    const viewer: Viewer = { copy, wake() {} };
+    for (let backoff = this.#cluster.backoff(); ;) {
+      if (this.#viewers.size === MAX_VIEWS) {
+        return yield* (this.#overflow ??= new SharedTail(this.#cluster)).watch(copy, signal);
+      }
+      const viewer: Viewer = { copy, hasHadLine: false, wake() {} };
+      const { error, mayBeOthers } = yield* this.#view<T>(viewer, signal);
+      if (!mayBeOthers) throw error;
+      await this.#tryAlone(copy, signal);
+      if (viewer.hasHadLine) backoff = this.#cluster.backoff();
+      else if (!(await backoff.pause(signal))) throw error;
+    }
+  }
+
+  /** Yields a viewer's copies until it is dismissed. */
+  async *#view<T>(
+    viewer: Viewer,
+    signal?: AbortSignal,
+  ): AsyncGenerator<ViewedStream<T>[], ViewDismissal> {
     const wake = () => viewer.wake();
     this.#viewers.add(viewer);
     this.#reopenSoon();
@@ -107,17 +135,33 @@ export class SharedTail {
     try {
       for (;;) {
         signal?.throwIfAborted();
-        const streams = copy.take<T>();
+        const streams = viewer.copy.take<T>();
         if (streams) yield streams;
-        else if (viewer.dismissal) break;
+        else if (viewer.dismissal) return viewer.dismissal;
         else await new Promise<void>((resolve) => (viewer.wake = resolve));
       }
     } finally {
       signal?.removeEventListener("abort", wake);
       if (this.#viewers.delete(viewer)) this.#shrink();
     }
-    if ("error" in viewer.dismissal) throw viewer.dismissal.error;
-    yield* new SharedTail(this.#cluster).watch(copy, signal);
+  }
+
+  /** Throws if a node refuses this view by itself. The request ends with its head, so it holds no connection. */
+  async #tryAlone({ query }: ViewCopy, signal?: AbortSignal): Promise<void> {
+    const trial = new AbortController();
+    const end = () => trial.abort();
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", end);
+    try {
+      await tail(this.#cluster, [], { signal: trial.signal }, end, {
+        queries: [query],
+        onLine() {},
+      }).next();
+    } catch (error) {
+      if (!trial.signal.aborted) throw error;
+    } finally {
+      signal?.removeEventListener("abort", end);
+    }
   }
 
   #add(follower: Follower): void {
@@ -156,7 +200,7 @@ export class SharedTail {
     else this.#removalTimer ??= setTimeout(() => this.#reopen(), TAIL_REMOVAL_DELAY_MS);
   }
 
-  #dismissViewers(viewers: Viewer[], dismissal: { error?: unknown }): void {
+  #dismissViewers(viewers: Viewer[], dismissal: ViewDismissal): void {
     for (const viewer of viewers) {
       viewer.dismissal = dismissal;
       if (this.#viewers.delete(viewer)) this.#shrink();
@@ -203,12 +247,13 @@ export class SharedTail {
       if (!signal.aborted) this.#dismiss(this.#followers.get(stream));
     };
     const viewers = [...this.#viewers];
-    const onLine = (line: ViewLine) => {
+    const onLine = (line: ViewLine, text: string) => {
       const viewer = viewers[line.view]!;
       if (signal.aborted || !this.#viewers.has(viewer)) return;
       if (line.error)
         return this.#dismissViewers([viewer], { error: new FreshetError(line.error) });
-      viewer.copy.apply(line);
+      viewer.copy.apply(line, text);
+      viewer.hasHadLine = true;
       viewer.wake();
     };
     const views = { queries: viewers.map(({ copy }) => copy.query), onLine };
@@ -227,7 +272,10 @@ export class SharedTail {
       const isOwnError = isTransient(error) || viewers.length === 0;
       const dismissal = isOwnError && !hasCode(error, "forbidden") ? { error } : {};
       const isAlone = sources.length === 0 && viewers.length === 1 && this.#viewers.size === 1;
-      this.#dismissViewers([...this.#viewers], isAlone ? { error } : dismissal);
+      this.#dismissViewers([...this.#viewers], {
+        error,
+        mayBeOthers: !isAlone && !("error" in dismissal),
+      });
       this.#dismiss(
         [...this.#followers.values()].flatMap((it) => [...it]),
         dismissal,
@@ -243,7 +291,7 @@ export class SharedTail {
       follower.from = record.nextOffset;
       // Each follower gets a value of its own, as it would from a read.
       const isShared = this.#followers.get(follower.stream)!.size > 1;
-      follower.waiting.push(isShared ? structuredClone(record) : record);
+      follower.waiting.push(isShared ? copyOf(record) : record);
       follower.wake();
     }
   }

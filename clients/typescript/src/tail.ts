@@ -35,7 +35,7 @@ export type TailSource = string | ({ stream: string } & Start);
 /** Live views that share a tail's response. With any, the tail outlasts its streams. */
 export interface ViewsBeside {
   queries: readonly object[];
-  onLine(line: ViewLine): void;
+  onLine(line: ViewLine, text: string): void;
 }
 
 const AS_OF_HEADER = "freshet-as-of";
@@ -120,9 +120,11 @@ export async function* tail<T>(
     const headers = hasGivenRecords && began ? { [AS_OF_HEADER]: began } : undefined;
     return { method: "POST", path, headers, body, signal, onResponse };
   };
-  for await (const line of resumingLines(cluster, request, isProgress)) {
+  let latestText = "";
+  const onText = (text: string) => (latestText = text);
+  for await (const line of resumingLines(cluster, request, isProgress, onText)) {
     if ("view" in line) {
-      views!.onLine(line);
+      views!.onLine(line, latestText);
       continue;
     }
     const { stream, read, error } = line;
@@ -147,16 +149,18 @@ export async function* tail<T>(
  * error, this asks again with a new `request()`. Its patience lasts from a failure until a line that
  * `isProgress`, since a node may answer each request with what it has said before, and then fail. Once
  * that has run out, a line's transient error is yielded like any other, since it is only one stream's.
+ * `onText` gets a line's JSON just before the line is yielded.
  */
 export async function* resumingLines<Line extends { error?: ErrorFields }>(
   cluster: Cluster,
   request: () => NodeRequest,
   isProgress: (line: Line) => boolean,
+  onText?: (text: string) => void,
 ): AsyncGenerator<Line> {
   let backoff: Backoff | undefined;
   for (;;) {
     const route = cluster.router.route();
-    const attempt = { ...request(), route };
+    const attempt = { ...request(), route, isEndless: true };
     const turn = new ConnectionTurn(route.url, attempt.signal);
     try {
       for await (const text of splitLines(
@@ -172,6 +176,7 @@ export async function* resumingLines<Line extends { error?: ErrorFields }>(
           backoff = undefined;
           turn.hasProgressed = true;
         }
+        onText?.(text);
         yield line;
       }
       throw new FreshetError({ code: "unavailable", message: "the node ended its response" });

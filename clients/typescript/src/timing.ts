@@ -20,6 +20,10 @@ export const FORBIDDEN_MAP_PAUSE_MS = 600_000;
 export const MAP_TIMEOUT_MS = 1000;
 /** The silence after which an address from the map is checked again, since a stranger may have it by then. */
 export const RECOGNITION_LASTS_MS = 1000;
+/** How often Node.js's client looks a name up while it makes requests to that, to learn whether its name server is slow. */
+export const LOOK_UP_EVERY_MS = 5000;
+/** Once a look-up has taken this long, the last answer is used in its place. */
+export const LAST_ANSWER_AFTER_MS = 250;
 /** The latency beyond which a call shows a backlog. It is well above an append's usual latency. */
 export const DEFAULT_SLOW_CALL_MS = 500;
 /**
@@ -27,6 +31,18 @@ export const DEFAULT_SLOW_CALL_MS = 500;
  * for 10 s, and sends something on a tail every 5 s.
  */
 export const RESPONSE_TIMEOUT_MS = 15_000;
+/** The silence after which a request is overdue, and its address is probed for a frozen node. */
+export const PROBE_AFTER_MS = 1000;
+/** The same between two parts of a tail's response. */
+export const PROBE_TAIL_AFTER_MS = 5000 + PROBE_AFTER_MS;
+/** A probe that is unanswered for this long after another has been answered has met a frozen node. */
+export const PROBE_LAG_MS = 1250;
+/** For how long an address then counts as having a frozen node. It outlasts a balancer's own checks. */
+export const FROZEN_VERDICT_STANDS_MS = 10_000;
+/** The pause after a first round of probes that has found no frozen node. It doubles with each further one. */
+export const FIRST_PROBE_PAUSE_MS = 250;
+/** The cap on that pause, and the longest that a round lasts. */
+export const LONGEST_PROBE_PAUSE_MS = 4000;
 /** The pause before a call's first retry, which doubles with each further one. */
 export const FIRST_RETRY_PAUSE_MS = 20;
 /** The cap on that pause, so that a call goes through soon after a failover has ended. */

@@ -1,5 +1,6 @@
 // The ways to make an HTTP request: `fetch`, or for a producer in Node.js the layer beneath that.
 
+import { namedOrigin } from "./names.js";
 import { isBrowser, isReactNative } from "./runtime.js";
 
 export interface HttpRequest {
@@ -24,7 +25,7 @@ export interface Exchange {
 
 /** Node.js's `fetch` hands its requests to this, which has the connections, proxies and authorities. */
 interface UndiciDispatcher {
-  dispatch(options: object, handler: object): unknown;
+  dispatch(options: { headers: object; [other: string]: unknown }, handler: object): unknown;
   on?(event: "disconnect", listener: (origin: URL | string) => void): unknown;
 }
 
@@ -32,6 +33,25 @@ const UNDICI_DISPATCHER = Symbol.for("undici.globalDispatcher.1");
 
 const undiciDispatcher = (): UndiciDispatcher | undefined =>
   (globalThis as { [UNDICI_DISPATCHER]?: UndiciDispatcher })[UNDICI_DISPATCHER];
+
+/** Node.js's dispatcher, with requests to `url` going to its last address while its name server is slow. */
+function detouringDispatcher(url: string): UndiciDispatcher | undefined {
+  const dispatcher = undiciDispatcher();
+  // Any other kind of dispatcher may lead to a proxy, which looks names up by itself.
+  const named = dispatcher?.constructor.name === "Agent" ? namedOrigin(url) : undefined;
+  if (!dispatcher || !named) return undefined;
+  const { host, hostname: servername } = named.url;
+  return {
+    async dispatch(options, handler) {
+      const origin = await named.detour();
+      const detour = origin && { origin, servername, headers: { ...options.headers, host } };
+      dispatcher.dispatch({ ...options, ...detour }, handler);
+    },
+  };
+}
+
+/** Whether nothing has replaced Node.js's `fetch`, as to see its requests or to give them a dispatcher. */
+const isNodesFetch = () => /undici/i.test(`${fetch}`);
 
 /** For each origin that `endedConnections` was asked about, its answer. */
 const endsByOrigin = new Map<string, number>();
@@ -47,9 +67,11 @@ export function endedConnections(url: string): number {
       if (endsByOrigin.has(origin)) endsByOrigin.set(origin, endsByOrigin.get(origin)! + 1);
     });
   }
-  const { origin } = new URL(url);
-  if (!endsByOrigin.has(origin)) endsByOrigin.set(origin, 0);
-  return endsByOrigin.get(origin)!;
+  const endsOf = (origin?: string) => {
+    if (origin && !endsByOrigin.has(origin)) endsByOrigin.set(origin, 0);
+    return origin ? endsByOrigin.get(origin)! : 0;
+  };
+  return endsOf(new URL(url).origin) + endsOf(namedOrigin(url)?.standIn);
 }
 
 let uncached: RequestInit | undefined;
@@ -80,6 +102,7 @@ export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest
   const controller = new AbortController();
   const start = async (): Promise<HttpResponse> => {
     const headers = new Headers(request.headers);
+    const dispatcher = send === fetch && isNodesFetch() ? detouringDispatcher(url) : undefined;
     // A redirect could lead anywhere.
     const response = await send(url, {
       ...request,
@@ -87,6 +110,7 @@ export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest
       signal: controller.signal,
       redirect: "manual",
       ...(uncached ??= uncachedOptions()),
+      ...(dispatcher && { dispatcher }),
     });
     const reader = response.body?.getReader();
     const decoder = new TextDecoder();
@@ -104,8 +128,8 @@ export function sendByFetch(send: typeof fetch, { url, ...request }: HttpRequest
  * It returns nothing if this is not Node.js, or if something has replaced `fetch` to see the requests.
  */
 export function sendByUndici({ url, ...request }: HttpRequest): Exchange | undefined {
-  const dispatcher = undiciDispatcher();
-  if (!dispatcher || !/undici/i.test(`${fetch}`)) return;
+  const dispatcher = detouringDispatcher(url) ?? undiciDispatcher();
+  if (!dispatcher || !isNodesFetch()) return;
   const { origin, pathname: path } = new URL(url);
   const decoder = new TextDecoder();
   let abort: (() => void) | undefined;
@@ -143,35 +167,4 @@ export function sendByUndici({ url, ...request }: HttpRequest): Exchange | undef
     );
   });
   return { response, cancel };
-}
-
-/** As much of Node.js as `acceptsConnections` needs. */
-interface NodeProcess {
-  getBuiltinModule?(name: "node:net"): { connect(port: number, host: string): NodeSocket };
-}
-
-interface NodeSocket {
-  unref(): NodeSocket;
-  on(event: string, listener: () => void): NodeSocket;
-  setTimeout(ms: number): NodeSocket;
-  destroy(): void;
-}
-
-/**
- * Whether an address that may be out of reach is worth a request. Node.js's `fetch` goes on connecting for
- * 10 s after it has been aborted, and keeps the program from ending meanwhile. This socket does not.
- */
-export function acceptsConnections(url: string, timeoutMs: number): Promise<boolean> {
-  const net = (globalThis as { process?: NodeProcess }).process?.getBuiltinModule?.("node:net");
-  if (!net) return Promise.resolve(true);
-  const { protocol, hostname, port } = new URL(url);
-  const socket = net.connect(
-    Number(port) || (protocol === "https:" ? 443 : 80),
-    hostname.replace(/[[\]]/g, ""),
-  );
-  return new Promise<boolean>((resolve) => {
-    socket.unref().setTimeout(timeoutMs);
-    for (const event of ["connect", "error", "timeout"])
-      socket.on(event, () => resolve(event === "connect"));
-  }).finally(() => socket.destroy());
 }

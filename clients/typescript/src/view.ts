@@ -3,7 +3,7 @@
 import type { Cluster } from "./cluster.js";
 import type { ErrorFields } from "./error.js";
 import type { Description, ListedStream, Meta } from "./info.js";
-import { parseExactly, stringifyExactly } from "./json.js";
+import { elementTexts, parseExactly } from "./json.js";
 import { decodeValues, type PageRecords } from "./records.js";
 
 export interface ListOptions {
@@ -45,28 +45,34 @@ export interface ViewLine {
   error?: ErrorFields;
 }
 
-/** A live view, as far as its lines have told. */
+/** A live view, as far as its lines have told. It keeps each stream as the node's own JSON, which no value can upset. */
 export class ViewCopy {
   /** The view in a request. */
   readonly query: Omit<LatestOptions, "limit"> & { prefix: string; limit: number };
-  #streams: ListPage["streams"] | undefined;
+  #streams: { name: string; changedMs: number; text: string }[] | undefined;
   #takenText: string | undefined;
 
   constructor(prefix: string, { meta, last, depth, since, limit = 1000 }: LatestOptions) {
     this.query = { prefix, meta, last, depth, since, limit };
   }
 
-  apply({ whole, streams = [] }: ViewLine): void {
+  apply({ whole, streams = [] }: ViewLine, lineText: string): void {
+    const texts = elementTexts(lineText);
+    const changed = streams.map((it, place) => ({
+      name: it.name,
+      changedMs: it.changed_ms!,
+      text: texts[place]!,
+    }));
     const names = new Set(streams.map(({ name }) => name));
     const kept = whole ? [] : this.#streams!.filter(({ name }) => !names.has(name));
-    this.#streams = [...streams, ...kept]
-      .sort((one, other) => other.changed_ms! - one.changed_ms! || (one.name < other.name ? -1 : 1))
+    this.#streams = [...changed, ...kept]
+      .sort((one, other) => other.changedMs - one.changedMs || (one.name < other.name ? -1 : 1))
       .slice(0, this.query.limit);
   }
 
   /** The streams, unless they are as they were when they were last taken. */
   take<T>(): ViewedStream<T>[] | undefined {
-    const text = this.#streams && stringifyExactly(this.#streams);
+    const text = this.#streams && `[${this.#streams.map((it) => it.text)}]`;
     if (text === this.#takenText) return undefined;
     this.#takenText = text;
     // The caller may change what it gets.

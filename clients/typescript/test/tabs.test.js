@@ -8,8 +8,8 @@ import { test } from "node:test";
 
 import { openPage, range, startCluster } from "../../../testing/clients/rig.js";
 
-test("hidden tabs stay current, and leave room for other calls", { timeout: 90_000 }, async (t) => {
-  const cluster = await startCluster(t, ["--nodes=1"]);
+/** Opens a page that can import the client. */
+async function openClientPage(t) {
   const files = createServer(async (request, response) => {
     if (!request.url.endsWith(".js")) return response.end();
     const script = await readFile(new URL(`../dist${request.url}`, import.meta.url));
@@ -19,6 +19,38 @@ test("hidden tabs stay current, and leave room for other calls", { timeout: 90_0
   t.after(() => files.close().closeAllConnections());
   const { page, assertNoMishaps } = await openPage(t);
   await page.goto(`http://127.0.0.1:${files.address().port}`);
+  return { page, assertNoMishaps };
+}
+
+test(
+  "a refused view leaves a page's other views on one connection",
+  { timeout: 90_000 },
+  async (t) => {
+    const cluster = await startCluster(t, ["--nodes=1"]);
+    const { page, assertNoMishaps } = await openClientPage(t);
+    const watchAndAppend = async ({ prefixes, ...options }) => {
+      const { Freshet } = await import("/index.js");
+      const client = new Freshet(options);
+      const views = prefixes.map((prefix) => client.watch(prefix));
+      await Promise.all(views.map((view) => view.next()));
+      const changes = Promise.all(views.map((view) => view.next()));
+      const refusal = await client
+        .watch("others/")
+        .next()
+        .catch((error) => error.code);
+      for (const prefix of prefixes) await client.append(`${prefix}chat`, [1], { create: true });
+      return [refusal, (await changes).map(({ value }) => value.length)];
+    };
+    const prefixes = range(7).map((number) => `teams/${number}/`);
+    const options = { url: cluster.urls[0], token: cluster.token({ read: ["teams/"] }), prefixes };
+    assert.deepEqual(await page.evaluate(watchAndAppend, options), ["forbidden", Array(7).fill(1)]);
+    assertNoMishaps();
+  },
+);
+
+test("hidden tabs stay current, and leave room for other calls", { timeout: 90_000 }, async (t) => {
+  const cluster = await startCluster(t, ["--nodes=1"]);
+  const { page, assertNoMishaps } = await openClientPage(t);
 
   // A page's connections are shared as those of all tabs are, so each client stands for a tab.
   const followAndAppend = async ({ streams, ...options }) => {

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use freshet_core::stream::Refusal;
 use freshet_core::view::{View, ViewUpdate};
 use freshet_core::{Timestamp, rfc3339};
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
 use crate::cluster::ClusterHandle;
@@ -32,9 +34,30 @@ pub fn start(
         "since": (view.since > Timestamp(0)).then(|| rfc3339::write(view.since)),
     }]});
     let cluster = cluster.clone();
-    let copy = ViewCopy { cluster, request, limit, response: None, node: None, streams: None };
-    let copies = stream::try_unfold(copy, async |mut copy| Ok(Some((copy.next().await?, copy))));
-    copies.boxed()
+    let copy = ViewCopy { cluster, request, limit, response: None, node: None, streams: vec![] };
+    stream::once(async { latest_copies(copy) }).flatten().boxed()
+}
+
+/// Reads the view in a task of its own. So a slow caller gets the latest copy, and not each that it has missed.
+fn latest_copies(mut copy: ViewCopy) -> impl Stream<Item = Result<Vec<ViewedStream>, Error>> {
+    let (sender, latest) = watch::channel(Vec::new());
+    let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            match copy.next().await {
+                Ok(streams) => _ = sender.send_replace(streams),
+                Err(error) => return error,
+            }
+        }
+    }));
+    stream::try_unfold((latest, reading, None), async |(mut latest, reading, given)| {
+        while latest.changed().await.is_ok() {
+            let streams = latest.borrow_and_update().clone();
+            if given.as_ref() != Some(&streams) {
+                return Ok(Some((streams.clone(), (latest, reading, Some(streams)))));
+            }
+        }
+        Err(reading.await.unwrap_or(Refusal::Unavailable.into()))
+    })
 }
 
 struct ViewCopy {
@@ -44,8 +67,7 @@ struct ViewCopy {
     response: Option<FrameReader>,
     /// The node that was last asked.
     node: Option<Arc<NodeClient>>,
-    /// What the caller was last given.
-    streams: Option<Vec<ViewedStream>>,
+    streams: Vec<ViewedStream>,
 }
 
 #[derive(Deserialize)]
@@ -64,18 +86,15 @@ struct ViewFailure {
 }
 
 impl ViewCopy {
-    /// The view, once it differs from the last that was given.
+    /// The view after its next line.
     async fn next(&mut self) -> Result<Vec<ViewedStream>, Error> {
         let mut backoff = None;
         loop {
             match self.receive().await {
                 Ok(update) => {
                     backoff.take().into_iter().for_each(crate::retry::CallBackoff::succeed);
-                    let mut streams = self.streams.clone().unwrap_or_default();
-                    update.apply(&mut streams, self.limit);
-                    if self.streams.as_ref() != Some(&streams) {
-                        return Ok(self.streams.insert(streams).clone());
-                    }
+                    update.apply(&mut self.streams, self.limit);
+                    return Ok(self.streams.clone());
                 }
                 Err(error) => {
                     self.response = None;

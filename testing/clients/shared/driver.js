@@ -55,11 +55,16 @@ const commands = {
   mergeMeta: async (client, { stream, meta }) => void (await client.configure(stream, { meta })),
   meta: async (client, { stream }) => (await client.info(stream)).meta,
   fromSnapshot: (client, { stream }) => client.page(stream, { from: "snapshot" }).then(toPage),
+  async backToSnapshot(client, { stream }) {
+    const seqs = [];
+    for await (const { seq } of client.read(stream, { from: "snapshot", backwards: true })) seqs.push(seq);
+    return seqs;
+  },
   latest: async (client, { prefix }) => (await client.latest(prefix, VIEW)).map(toRow),
-  /** Gives the view's next copy. The first call opens it. */
-  async watch(client, { prefix }) {
+  /** Gives the view's next copy, or `only` one stream of that. The first call opens it. */
+  async watch(client, { prefix, only }) {
     if (!views.has(prefix)) views.set(prefix, client.watch(prefix, VIEW));
-    return (await views.get(prefix).next()).value.map(toRow);
+    return (await views.get(prefix).next()).value.filter(({ name }) => name === (only ?? name)).map(toRow);
   },
   fork: (client, { stream, source }) => client.fork(stream, { source }),
   erase: async (client, { stream }) => (await client.erase(stream)).deleted,

@@ -102,12 +102,16 @@ async def perform(command, client, **fields):
         case "fromSnapshot":
             page = await call(client.page, stream, from_offset="snapshot")
             return {"values": [record.value for record in page.records], "more": page.more}
+        case "backToSnapshot":
+            records = client.read(stream, from_offset="snapshot", backwards=True)
+            return await call(lambda: [it.seq for it in records]) if IS_PLAIN else [it.seq async for it in records]
         case "latest":
             streams = await call(client.latest, fields["prefix"], **VIEW)
             return [[it.name, it.meta, it.last] for it in streams]
         case "watch":
             view = views.setdefault(fields["prefix"], client.watch(fields["prefix"], **VIEW))
-            return [[it.name, it.meta, it.last] for it in await call(next if IS_PLAIN else anext, view)]
+            streams = await call(next if IS_PLAIN else anext, view)
+            return [[it.name, it.meta, it.last] for it in streams if it.name == fields.get("only", it.name)]
         case "fork":
             await call(client.fork, stream, **fields)
         case "erase":

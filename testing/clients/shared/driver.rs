@@ -146,7 +146,10 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
         "watch" => {
             let (mut views, prefix) = (VIEWS.lock().await, text(&command["prefix"]));
             let view = views.entry(prefix.into()).or_insert_with(|| client.watch(prefix, 2, VIEW));
-            rows(view.next().await.unwrap()?)
+            let mut streams = view.next().await.unwrap()?;
+            let only = command["only"].as_str();
+            streams.retain(|it| only.is_none_or(|name| it.listed.name.as_str() == name));
+            rows(streams)
         }
         "fork" => {
             stream()?.fork_from(&StreamName::new(text(&command["source"]))?, None).await?;

@@ -3,6 +3,7 @@
 import { once } from "node:events";
 import * as http from "node:http";
 import * as http2 from "node:http2";
+import * as net from "node:net";
 import { pipeline } from "node:stream";
 import { buffer } from "node:stream/consumers";
 
@@ -35,6 +36,17 @@ export async function startNetwork(test, cluster, speaksHttp2) {
     editMap: (map) => map,
     /** The sockets, or the streams of HTTP/2, with an open response to `/v1/watch`. */
     watches: new Set(),
+    /** Starts a balancer that gives each connection to the next proxy in turn, and returns its URL. */
+    async startBalancer() {
+      let connections = 0;
+      const balancer = net.createServer((near) => {
+        const { port, hostname } = new URL(network.urls[connections++ % network.urls.length]);
+        pipeline(near, net.connect(port, hostname), near, () => {});
+      });
+      await once(balancer.listen(0, "127.0.0.1"), "listening");
+      test.after(() => balancer.close());
+      return `http://127.0.0.1:${balancer.address().port}`;
+    },
     /** Ends these nodes' connections, and has their addresses answer 401. Returns the requests that get that. */
     async giveToStranger(nodes) {
       const heard = [];

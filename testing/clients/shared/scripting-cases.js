@@ -15,6 +15,29 @@ export const scriptingCases = {
     assert.deepEqual(offsets, (await direct.page(stream)).records.map((it) => it.nextOffset));
   },
 
+  async "a backward read from the snapshot keeps its start, though another snapshot is stored"({ connect, network, direct, stream }) {
+    const call = await connect();
+    for (const seq of range(6)) await direct.append(stream, ["x".repeat(600_000)], { create: true, snapshot: seq === 1 });
+    network.plan('"backwards"', faults.none, (forward) => direct.append(stream, [0], { snapshot: true }).then(forward));
+    assert.deepEqual(await call("backToSnapshot", { stream }), [5, 4, 3, 2, 1]);
+  },
+
+  async "a key matches its repeat in either client's spelling of a value"({ connect, cluster, stream }) {
+    const call = await connect();
+    const headers = { authorization: `Bearer ${cluster.token()}`, "content-type": "application/json", "freshet-create": "true" };
+    const spellings = [
+      String.raw`{"to":"Zürich 😀 \\u00fc \" 1e-7","sums":[0.00001,1.5e-7,0.25,3]}`,
+      String.raw`{"to":"Z\u00fcrich \ud83d\ude00 \\u00fc \" 1e-7","sums":[1e-05,1.5e-07,0.25,3]}`,
+    ];
+    for (const [seq, body] of spellings.entries()) {
+      const key = `key-${seq}`;
+      const init = { method: "POST", headers: { ...headers, "idempotency-key": key }, body };
+      assert.ok((await fetch(`${cluster.urls[0]}/v1/stream/${stream}`, init)).ok);
+      assert.deepEqual(await call("append", { stream, records: [JSON.parse(body)], key }), [seq, seq + 1]);
+      await assert.rejects(call("append", { stream, records: [{ to: "Köln" }], key }), { code: "key_reused" });
+    }
+  },
+
   async "a tail resumes by its offset, which a restored cluster can refuse"({ connect, network, direct, stream }) {
     const call = await connect();
     await direct.append(stream, [1], { create: true, close: true });

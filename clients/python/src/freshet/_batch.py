@@ -9,7 +9,7 @@ from time import monotonic
 from typing import Any
 
 from . import _timing
-from ._cluster import Cluster, Effect, Request
+from ._cluster import LARGE_UPLOAD_BYTES, Cluster, Effect, Request
 from ._error import FreshetError, TooLarge, foreign_answer, parse_error
 from ._records import check_name
 from ._retry import Backoff
@@ -17,8 +17,6 @@ from ._retry import Backoff
 # The items and the bytes at which a call is full. Several small calls use more of a node's cores.
 CALL_ITEMS = 1024
 CALL_BYTES = 1 << 20
-# The size from which a call that times out may have done so for sharing a narrow link.
-_LARGE_UPLOAD_BYTES = 64 << 10
 
 Result = dict[str, Any] | FreshetError
 
@@ -105,6 +103,8 @@ async def _send_with_retries(cluster: Cluster, items: Sequence[Item], owner: str
         route = router.route(owner)
         body = f"[{','.join([item.json for item in items])}]"
         request = Request("POST", "/v1/batch", body, route=route, has_small_answer=is_small)
+        if any(item.effect == "destructive" for item in items):
+            request.effect = "destructive"
         sent_at = monotonic()
         async with cluster.upload_turn if takes_turn else nullcontext():
             if takes_turn and backoff.is_stalled:
@@ -131,7 +131,7 @@ async def _send_with_retries(cluster: Cluster, items: Sequence[Item], owner: str
                 needs_pause = True
         if not (items := to_send):
             break
-        if not takes_turn and len(body) >= _LARGE_UPLOAD_BYTES:
+        if not takes_turn and len(body) >= LARGE_UPLOAD_BYTES:
             takes_turn = monotonic() - sent_at >= _timing.RESPONSE_TIMEOUT
             # A random pause would put a stream's appends out of order.
             if takes_turn and not backoff.has_run_out:

@@ -151,7 +151,7 @@ async def _enqueue(
 
 
 def _resolve(receipt: asyncio.Future[int], outcome: Outcome) -> None:
-    if receipt.cancelled():
+    if receipt.cancelled() or receipt.get_loop().is_closed():
         return
     if isinstance(outcome, FreshetError):
         receipt.set_exception(outcome)

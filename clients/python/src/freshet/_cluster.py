@@ -7,7 +7,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequen
 from contextlib import aclosing, nullcontext
 from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 import httpx
 
@@ -19,6 +19,8 @@ from ._process import ProcessLocal
 from ._retry import Backoff, RetryBudget
 from ._router import Route, Router
 
+T = TypeVar("T")
+
 Token = str | Callable[[], str | Awaitable[str]]
 
 # What a request or an item does, which decides what follows an attempt whose outcome is unknown. A
@@ -29,6 +31,9 @@ Effect = Literal["none", "idempotent", "destructive"]
 # later one, and says which. So an attempt that arrives late cannot bring a deleted stream back.
 NO_DELETION = "0.0"
 LAST_DELETION_HEADER = "freshet-last-deletion"
+
+# The size from which a call that is slow may be so for sharing a narrow link.
+LARGE_UPLOAD_BYTES = 64 << 10
 
 # The most new tokens for one request. A short-lived one can expire while a failover holds it up.
 _MAX_RENEWALS = 3
@@ -64,7 +69,6 @@ class Request:
     urgent_timeout: float | None = None
     """The timeout of a call that must be quick. It does not wait its turn behind others."""
     effect: Effect = "none"
-    """For `call_with_retries`."""
     route: Route | None = None
     """By default, to the node that the client stays with."""
     has_small_answer: bool = False
@@ -224,9 +228,11 @@ class Cluster:
         if request.has_small_answer:
             headers["accept-encoding"] = "identity"
         connections = self._connections.get()
+        unless_frozen = partial(self._unless_frozen, request, route)
         try:
             if request.has_small_answer and request.json and connections.can_post_to(url):
-                answer = await connections.post(route, request.path, headers, request.json.encode())
+                body = request.json.encode()
+                answer = await unless_frozen(connections.post(route, request.path, headers, body))
                 if 200 <= answer[0] < 300:
                     if request.on_response:
                         request.on_response(answer[1])
@@ -244,7 +250,7 @@ class Cluster:
                 timeout,
             )
             async with connections.shelter(begin, request.is_endless, bool(timeout)) as sent:
-                response = await sent.head()
+                response = await unless_frozen(sent.head())
                 if not response.is_success:
                     body = b"".join([piece async for piece in sent.pieces()])
                     raise _rejection(response.status_code, response.headers, body)
@@ -253,7 +259,10 @@ class Cluster:
                     raise foreign_answer()
                 if request.on_response:
                     request.on_response(response.headers)
-                async for piece in sent.pieces():
+                pieces = sent.pieces()
+                # Any other response than a tail's comes whole, so it may be long and not silent.
+                usual = _timing.PROBE_TAIL_AFTER if request.is_endless else _timing.RESPONSE_TIMEOUT
+                while (piece := await unless_frozen(anext(pieces, None), usual)) is not None:
                     yield piece
                 return
         except FreshetError as refusal:
@@ -264,6 +273,29 @@ class Cluster:
             error = FreshetError(code, f"{url} did not answer: {cause!r}")
         self.router.move_on_after(error, route)
         raise error
+
+    async def _unless_frozen(
+        self, request: Request, route: Route, step: Awaitable[T], usual: float = _timing.PROBE_AFTER
+    ) -> T:
+        """Awaits a part of a response, and raises if probes find a frozen node at its address.
+
+        That may be another node than the request's, so the request must be safe and cheap to repeat.
+        The map tells of an owner that is frozen.
+        """
+        is_small = len(request.json or "") < LARGE_UPLOAD_BYTES
+        is_repeatable = is_small and request.effect != "destructive"
+        if not is_repeatable or request.urgent_timeout or route.turn is None:
+            return await step
+        watch = self._connections.get().frozen_nodes.watch
+        try:
+            async with asyncio.timeout(None) as timeout:
+                end = watch(route, self.router.next_after, usual, lambda: timeout.reschedule(0))
+                try:
+                    return await step
+                finally:
+                    end()
+        except TimeoutError:
+            raise httpx.ReadTimeout("a node at this address is frozen") from None
 
 
 def _check_token(text: str | None) -> str | None:

@@ -11,6 +11,7 @@ import httpcore  # noqa: F401
 import httpx
 
 from . import _timing
+from ._frozen_nodes import FrozenNodeDetector
 from ._http1 import Http1Connection
 from ._names import NamesTransport
 from ._process import ProcessLocal, current_process
@@ -44,12 +45,14 @@ class Connections:
         self._room_for_requests = asyncio.Semaphore(_MAX_CALLS)
         self._requests: set[ShelteredRequest] = set()
         self._recognitions = Recognitions(self._ask_for_cluster)
+        self.frozen_nodes = FrozenNodeDetector(self._probe)
 
     async def aclose(self) -> None:
         for request in self._requests:
             request.abandon()
         if self._requests:
             await asyncio.wait([request.task for request in self._requests])
+        await self.frozen_nodes.aclose()
         await self._recognitions.aclose()
         for idle in self._idle.values():
             while idle:
@@ -61,13 +64,13 @@ class Connections:
         return not (self._needs_httpx or "@" in url or self.http.is_closed)
 
     async def post(
-        self, route: Route, path: str, headers: dict[str, str], body: bytes
+        self, route: Route, path: str, headers: dict[str, str], body: bytes, method: str = "POST"
     ) -> tuple[int, dict[str, str], bytes]:
         idle = self._idle.setdefault(route.url, [])
         while idle and not idle[-1].is_usable():
             idle.pop().close()
         connection = idle.pop() if idle else await self._open(route)
-        answer = await connection.post(path, headers, body)
+        answer = await connection.exchange(method, path, headers, body)
         if self.http.is_closed:
             connection.close()
         idle.append(connection)
@@ -132,6 +135,22 @@ class Connections:
         """Raises if only the map has named the address, and no node of its cluster is there now."""
         if route.cluster:
             await self._recognitions.check(route.url, route.cluster)
+
+    async def _probe(self, route: Route, closes_connection: bool) -> bool:
+        """Whether the address answers. If it can, a probe takes the connections that `post` uses."""
+        headers = {"connection": "close"} if closes_connection else {}
+        timeout = _timing.LONGEST_PROBE_PAUSE
+        if self.http.is_closed:
+            return False
+        try:
+            if self.can_post_to(route.url) and not route.cluster:
+                async with asyncio.timeout(timeout):
+                    await self.post(route, "/v1/map", headers, b"", "OPTIONS")
+            else:
+                await self.http.options(f"{route.url}/v1/map", headers=headers, timeout=timeout)
+        except (httpx.HTTPError, TimeoutError):
+            return False
+        return True
 
     async def _ask_for_cluster(self, url: str, cluster: str) -> int:
         headers, timeout = {"freshet-cluster": cluster}, _timing.MAP_TIMEOUT

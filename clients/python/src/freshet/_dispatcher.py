@@ -8,8 +8,10 @@ share a call and the more records share an append.
 import asyncio
 import secrets
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from json.encoder import encode_basestring_ascii as quote
 from time import monotonic
 from typing import Any
@@ -109,12 +111,25 @@ class Dispatcher:
         self.changing_loop = threading.RLock()
 
     def check_loop(self) -> None:
-        """Raises if another event loop is at work here."""
-        if self.loop is not asyncio.get_running_loop() and (self._tasks or self.unsettled):
-            raise RuntimeError(
-                "this producer has unsettled records in another event loop; "
-                "make a producer inside each job"
-            )
+        """Raises if another event loop is at work here. The work of a closed one has failed."""
+        if self.loop is asyncio.get_running_loop():
+            return
+        with self.changing_loop:
+            if self._has_work() and self.loop and self.loop.is_closed():
+                self._fail_all("its event loop was closed")
+            if self._has_work():
+                raise RuntimeError(
+                    "this producer has unsettled records in another event loop; "
+                    "make a producer inside each job"
+                )
+
+    def is_stranded(self) -> bool:
+        """Whether it has work in an event loop that has stopped, and may or may not run again."""
+        loop = self.loop
+        return self._has_work() and loop is not None and not loop.is_running()
+
+    def _has_work(self) -> bool:
+        return bool(self._tasks or self.unsettled)
 
     def try_reserve(self, record: QueuedRecord) -> bool:
         """Takes the record's share of the buffer for another thread, unless that is full."""
@@ -133,8 +148,7 @@ class Dispatcher:
 
     async def wait_for_room(self) -> None:
         while self.is_full():
-            self.check_loop()
-            await self._call_finished.wait()
+            await self._await_call(self.is_full)
 
     def refuse(self, record: QueuedRecord, error: FreshetError) -> None:
         """Fails a record that has its share of the buffer, and is in no queue."""
@@ -180,8 +194,12 @@ class Dispatcher:
         """Waits until those that are in `records` now are settled."""
         for record in list(records):
             while record in self.unsettled:
-                self.check_loop()
-                await self._call_finished.wait()
+                await self._await_call(partial(self.unsettled.__contains__, record))
+
+    async def _await_call(self, is_needed: Callable[[], bool]) -> None:
+        self.check_loop()
+        if is_needed():
+            await self._call_finished.wait()
 
     def _settle(self, record: QueuedRecord, outcome: Outcome) -> None:
         self._granted_bytes += record.size + _RECORD_OVERHEAD_BYTES
@@ -212,7 +230,8 @@ class Dispatcher:
         self._review(queue)
 
     def _wake_waiters(self) -> None:
-        self._call_finished.set()
+        with suppress(RuntimeError):  # The waiters' loop is closed.
+            self._call_finished.set()
         # An event belongs to the first loop that waits for it, and a later one may use the client.
         self._call_finished = asyncio.Event()
 
@@ -223,13 +242,23 @@ class Dispatcher:
 
     def _reap(self, task: asyncio.Task[None]) -> None:
         """Fails every record if a task has not run to its end, as when the event loop stops first."""
-        self._tasks.discard(task)
         cause = "it was not flushed" if task.cancelled() else task.exception()
-        if cause is None:
-            return
+        if task in self._tasks:
+            self._tasks.remove(task)
+            if cause is not None:
+                self._fail_all(cause)
+
+    def _fail_all(self, cause: object) -> None:
+        """Ends all work, and begins afresh. So nothing depends on how far each task had got."""
+        while self._tasks:
+            with suppress(RuntimeError):  # The task's loop is closed.
+                self._tasks.pop().cancel()
+        self._calls_in_flight = 0
+        self._lanes = Lanes(self._linger)
         error = FreshetError("unknown", f"the producer was interrupted: {cause!r}")
         while self._queues:
             queue = self._queues.popitem()[1]
+            queue.is_in_lane = False
             queue.fail_all(error)
             for record, _ in queue.after_deletion or []:
                 self._settle(record, error)
@@ -304,11 +333,9 @@ class Dispatcher:
 
     async def _send(self, lane: Lane, items: list[_CallItem]) -> None:
         sent_at = monotonic()
-        try:
-            await send_batch(self._cluster, [it[2] for it in items], lane.owner)
-        finally:
-            self._calls_in_flight -= 1
-            lane.calls_in_flight -= 1
+        await send_batch(self._cluster, [it[2] for it in items], lane.owner)
+        self._calls_in_flight -= 1
+        lane.calls_in_flight -= 1
         for queue, append, item in items:
             if append:
                 queue.finish(append, item)

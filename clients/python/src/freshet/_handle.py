@@ -39,7 +39,13 @@ class SharedProducerState:
         def dispatcher_for(_thread: int, /, **options: Unpack[ProducerOptions]) -> Dispatcher:
             return Dispatcher(cluster, options, self._busy)
 
-        self.dispatcher_for = dispatcher_for
+        self._kept_dispatcher = dispatcher_for
+
+    def dispatcher_for(self, thread: int, options: ProducerOptions) -> Dispatcher:
+        """The dispatcher that a thread's producers share. An earlier job's loop may have kept that."""
+        if self._kept_dispatcher(thread, **options).is_stranded():
+            self._kept_dispatcher.cache_clear()
+        return self._kept_dispatcher(thread, **options)
 
     def note_unreported(self, producer: object, error: FreshetError) -> None:
         if len(self.unreported) >= _MAX_UNREPORTED and producer not in self.unreported:
@@ -72,7 +78,7 @@ class ProducerHandle:
     """
 
     def __init__(self, shared: SharedProducerState, options: ProducerOptions, thread: int) -> None:
-        self.dispatcher = shared.dispatcher_for(thread, **options)
+        self.dispatcher = shared.dispatcher_for(thread, options)
         # For the holder of a claim: the queue that takes all of its records.
         self.claimed: StreamQueue | None = None
         self._shared = shared

@@ -58,12 +58,12 @@ class Http1Connection(asyncio.Protocol):
         if not self._loop.is_closed():
             self._transport.abort()
 
-    async def post(
-        self, path: str, headers: dict[str, str], body: bytes
+    async def exchange(
+        self, method: str, path: str, headers: dict[str, str], body: bytes
     ) -> tuple[int, dict[str, str], bytes]:
         """Returns the status, the headers and the body."""
         head = (
-            f"POST {self._url.raw_path.decode().rstrip('/')}{path} HTTP/1.1\r\n"
+            f"{method} {self._url.raw_path.decode().rstrip('/')}{path} HTTP/1.1\r\n"
             f"host: {self._url.netloc.decode()}\r\ncontent-length: {len(body)}\r\n"
         ) + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         self._answer = self._loop.create_future()

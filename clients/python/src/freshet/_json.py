@@ -2,13 +2,16 @@
 
 import json
 import re
+from collections import deque
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
 from ._error import FreshetError
 
 # The beginning of an array of records, a string, a bracket or a comma.
 _TOKEN = re.compile(rb'"records":\[|"(?:[^"\\]++|\\.)*+"?|[][{},]')
+_STRING_OR_NUMBER = re.compile(r'"(?:[^"\\]++|\\.)*+"|-?\d[\d.e+-]*')
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,21 +34,15 @@ def parse_json(text: bytes) -> Any:
 
 
 def _parse_records_apart(text: bytes) -> Any:
-    """Parses each record by itself, and the rest with a number in place of each array of records."""
-    arrays: list[list[Any]] = []
+    """Parses each record by itself. `NaN`, which no JSON has, stands in for each array of records."""
+    arrays: deque[list[Any]] = deque()
     rest = b""
     position = 0
     while start := _next_array(text, position):
-        rest += b"%b%d" % (text[position : start - 1], len(arrays))
-        values, position = _parse_array(text, start)
-        arrays.append(values)
-
-    def put_back(fields: dict[str, Any]) -> dict[str, Any]:
-        if isinstance(fields.get("records"), int):
-            fields["records"] = arrays[fields["records"]]
-        return fields
-
-    return json.loads(rest + text[position:], object_hook=put_back)
+        rest += text[position : start - 1] + b"NaN"
+        values, position = split_array(text, start)
+        arrays.append([_parse_value(value) for value in values])
+    return json.loads(rest + text[position:], parse_constant=lambda _: arrays.popleft())
 
 
 def _next_array(text: bytes, position: int) -> int | None:
@@ -54,14 +51,14 @@ def _next_array(text: bytes, position: int) -> int | None:
     return next((token.end() for token in tokens if token[0] == b'"records":['), None)
 
 
-def _parse_array(text: bytes, start: int) -> tuple[list[Any], int]:
-    """The values of the array that has them from `start` on, and where that array ends."""
+def split_array(text: bytes, start: int) -> tuple[list[bytes], int]:
+    """The texts of the values of the array that has them from `start` on, and where that ends."""
     values = []
     depth = 0
     for token in _TOKEN.finditer(text, start):
         if depth == 0 and token[0] in (b",", b"]"):
             if value := text[start : token.start()].strip():
-                values.append(_parse_value(value))
+                values.append(value)
             start = token.end()
             if token[0] == b"]":
                 return values, start
@@ -69,7 +66,26 @@ def _parse_array(text: bytes, start: int) -> tuple[list[Any], int]:
             depth += 1
         elif token[0] in (b"]", b"}"):
             depth -= 1
-    raise ValueError("an array of records has no end")
+    raise ValueError("an array has no end")
+
+
+def as_typescript_spells(text: str) -> str:
+    """The JSON of a value as the TypeScript client writes that: in UTF-8, and with its numbers."""
+
+    def respell(found: re.Match[str]) -> str:
+        token = found[0]
+        if token.startswith('"'):
+            unescaped = json.dumps(json.loads(token), ensure_ascii=False)
+            return unescaped.encode(errors="backslashreplace").decode()
+        if token.lstrip("-").isdigit():
+            return token
+        if float(token) == 0:
+            return "0"
+        if 1e-6 <= abs(float(token)) < 2**53:
+            return f"{Decimal(token):f}".removesuffix(".0")
+        return token.replace("e-0", "e-")
+
+    return _STRING_OR_NUMBER.sub(respell, text)
 
 
 def _parse_value(text: bytes) -> Any:

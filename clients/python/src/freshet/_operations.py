@@ -13,6 +13,7 @@ from typing import Any, Generic, Literal, TypeVar
 from ._batch import Item
 from ._cluster import NO_DELETION
 from ._error import DeletedSince, FreshetError
+from ._json import as_typescript_spells
 from ._records import (
     CreateOptions,
     Headers,
@@ -238,20 +239,25 @@ class AtomicAppend(Operation[Appended]):
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         values, headers = zip(*self.records)
         producer = f'"producer":{take_stamp(self.stream)},' if self._key is None else ""
-        head = (
-            f'{{"append":{{"stream":{quote(self.stream)},{producer}'
-            f"{join_records(values, headers, self._is_json)}{self._fields}"
-        )
+        records = own = join_records(values, headers, self._is_json)
+        is_respelt = False
 
-        def encode(last_deletion: str) -> str:
-            return f'{head},"last_deletion":{quote(last_deletion)}}}}}'
+        def encode() -> str:
+            return (
+                f'{{"append":{{"stream":{quote(self.stream)},{producer}{records}{self._fields}'
+                f',"last_deletion":{quote(last_deletion)}}}}}'
+            )
 
-        def correct(refusal: FreshetError, in_doubt: bool) -> str | None:
+        def correct(refusal: FreshetError, in_doubt: bool) -> str:
+            nonlocal last_deletion, records, is_respelt
             if isinstance(refusal, DeletedSince) and self.looks_up == "name" and not in_doubt:
-                return encode(refusal.last_deletion)
-            return None
+                last_deletion = refusal.last_deletion
+            # A node compares the bytes of a key's appends, and the first may be TypeScript's.
+            if refusal.code == "key_reused" and not is_respelt:
+                records, is_respelt = as_typescript_spells(own), True
+            return encode()
 
-        return Item(self.stream, "idempotent", encode(last_deletion), correct=correct)
+        return Item(self.stream, "idempotent", encode(), correct=correct)
 
     def decode(self, reply: dict[str, Any], last_deletion: str) -> Appended:
         return Appended(reply["first"], reply["next"], reply["next_offset"])

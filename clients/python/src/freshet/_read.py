@@ -90,6 +90,10 @@ async def read(
     check_options("a read", wanted, ReadRange.__optional_keys__)
     operation = ReadPage(stream, cast(PageRange, wanted))
     backwards = wanted.get("backwards")
+    # Each page of a backward read names the range's start, and a later snapshot would move that.
+    if backwards and operation.fields["from"] == "snapshot":
+        start = await executor.one(ReadPage(stream, {"from_offset": "snapshot", "limit": 1}))
+        operation.fields["from"] = start.first_offset
     limits = [wanted.get("limit"), wanted.get("last") if backwards else None]
     left = min((it for it in limits if it is not None), default=math.inf)
     stream_id = None

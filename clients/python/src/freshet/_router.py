@@ -106,6 +106,13 @@ class Router:
         nodes = self._nodes()
         return self._route_to(nodes[self._turn % len(nodes)], self._turn)
 
+    def next_after(self, route: Route) -> Route | None:
+        """The node that the client would stay with if it left this one, if it has another."""
+        nodes = self._nodes()
+        place = nodes.index(route.url) + 1 if route.url in nodes else 0
+        url = nodes[place % len(nodes)]
+        return None if url == route.url else self._route_to(url, route.turn)
+
     def note_call(self) -> None:
         """Keeps the map fresh for as long as the client makes calls that could go to owners."""
         self._calls += 1

@@ -156,14 +156,17 @@ async def tail(
 
 
 async def resuming_lines(
-    cluster: Cluster, request: Callable[[], Request], is_progress: Callable[[dict[str, Any]], bool]
+    cluster: Cluster,
+    request: Callable[[], Request],
+    is_progress: Callable[[dict[str, Any]], bool],
+    keeps_text: bool = False,
 ) -> AsyncGenerator[dict[str, Any], None]:
     """Yields the lines of a response that should not end.
 
     When it does end, or a line has a transient error, this asks again with a new `request()`. Its
     patience lasts from a failure until a line that `is_progress`, since a node may answer each request
     with what it has said before, and then fail. Once that has run out, a line's transient error is
-    yielded like any other, since it is only one stream's.
+    yielded like any other, since it is only one stream's. With `keeps_text`, a line's `text` is its JSON.
     """
     backoff = None
     while True:
@@ -181,7 +184,7 @@ async def resuming_lines(
                     if is_progress(line) and backoff:
                         backoff.succeed()
                         backoff = None
-                    yield line
+                    yield line | {"text": text} if keeps_text else line
             raise FreshetError("unavailable", "the node ended its response")
         except FreshetError as error:
             cluster.router.move_on_after(error, route)

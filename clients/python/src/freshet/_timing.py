@@ -35,6 +35,18 @@ KEEP_ALIVE = 5.0
 # The timeout for the head of a response, and for each later part of it. A node may hold a request
 # for 10 s, and sends something on a tail every 5 s.
 RESPONSE_TIMEOUT = 15
+# The silence after which a request is overdue, and its address is probed for a frozen node.
+PROBE_AFTER = 1.0
+# The same between two parts of a tail's response.
+PROBE_TAIL_AFTER = 5 + PROBE_AFTER
+# A probe that is unanswered for this long after another has been answered has met a frozen node.
+PROBE_LAG = 1.25
+# For how long an address then counts as having a frozen node. It outlasts a balancer's own checks.
+FROZEN_VERDICT_STANDS = 10.0
+# The pause after a first round of probes that has found none. It doubles with each further one.
+FIRST_PROBE_PAUSE = 0.25
+# The cap on that pause, and the timeout of a probe.
+LONGEST_PROBE_PAUSE = 4.0
 # The pause before a call's first retry, which doubles with each further one.
 FIRST_RETRY_PAUSE = 0.02
 # The cap on that pause, so that a call goes through soon after a failover has ended.
@@ -51,6 +63,10 @@ CALLBACK_PATIENCE_AT_EXIT = 10.0
 TICK = 0.5
 # A longer time between two readings of the clock shows that the program was not running.
 LONGEST_TICK = 3 * TICK
+# A live view's line that comes within this of the last is part of a backlog, which is read first.
+VIEW_LINES_APART = 0.002
+# The longest that a copy of the view waits for that.
+LONGEST_VIEW_CATCH_UP = 0.1
 # How often a worker saves its position. Its successor repeats about this much of its work.
 COMMIT_EVERY = 1.0
 # How long a worker that has died keeps its streams by default. It outlasts a failover.
