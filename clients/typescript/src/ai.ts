@@ -100,17 +100,23 @@ export class FreshetChatTransport<
   }
 
   /**
-   * Shows the transport the SDK's chat that uses it, in place of any earlier chat with that ID. A resumption
+   * Shows the transport the SDK's chat that uses it, in place of any earlier chat with that ID, which stops
+   * reading and following as if its tab had been reloaded. A resumption
    * needs this, since the SDK tells a transport nothing of the page then. Call it again after giving the chat
    * messages that this transport has not loaded.
    */
   attach(chat: PageChat<Message>): void {
-    const state = this.#stateOf(chat.id);
+    let state = this.#stateOf(chat.id);
     if (state.page !== chat) {
-      limitAutomaticPosts(chat, (messages) => state.mayGoOnFrom(messages));
-      state.turnsRead.clear();
+      // A chat may have posted before it is attached.
+      if (state.page || !state.posting)
+        this.#chats.set(chat.id, (state = state.handOver(chat.messages)));
+      state.page = chat;
+      limitAutomaticPosts(chat, (messages) => {
+        const current = this.#stateOf(chat.id);
+        return current.page === chat && current.mayGoOnFrom(messages);
+      });
     }
-    state.page = chat;
     state.seen.noteMessages(chat.messages);
   }
 
@@ -128,7 +134,9 @@ export class FreshetChatTransport<
     const ending = new AbortController();
     const [stream, state] = [this.#streamOf(chat.id), this.#stateOf(chat.id)];
     const follower = new ChatFollower(this.#client, stream, state, chat, ending.signal);
-    follower.run().catch((error) => ending.signal.aborted || onError(error));
+    const { signal } = ending;
+    state.replaced.signal.addEventListener("abort", () => ending.abort(), { signal });
+    follower.run().catch((error) => signal.aborted || onError(error));
     return () => ending.abort();
   }
 
@@ -142,14 +150,15 @@ export class FreshetChatTransport<
     checkOptions("loadPage", options);
     const { size = DEFAULT_PAGE_MESSAGES } = options;
     if (!(size >= 1 && Math.floor(size) === size)) throw new RangeError("give a size of 1 or more");
-    const chat = this.#stateOf(chatId);
     const history = new ChatHistory<Message>(this.#client, this.#streamOf(chatId));
     const newest = await history.messagesBefore(new Set(), size);
-    chat.reset(history, newest.messages, newest.turns);
-    chat.hasAllMessages = false;
-    chat.reloaded = undefined;
+    // The state may pass to another of the SDK's chats between two pages.
+    const chat = () => this.#stateOf(chatId);
+    chat().reset(history, newest.messages, newest.turns);
+    chat().hasAllMessages = false;
+    chat().reloaded = undefined;
     const toPage = ({ messages, hasOlder, turns }: typeof newest, later: Message[]) => {
-      chat.noteLoaded(messages, turns);
+      chat().noteLoaded(messages, turns);
       if (!hasOlder) return { messages };
       const given = [...messages, ...later];
       // Calls take turns, since they share what has been read.
@@ -158,12 +167,12 @@ export class FreshetChatTransport<
       return { messages, older };
     };
     const loadBefore = async (given: Message[]): Promise<ChatPage<Message>> => {
-      while (!chat.hasAllMessages) {
+      while (!chat().hasAllMessages) {
         // If a follower has loaded the page again since, the older messages must be as new as the page's.
-        const { reloaded } = chat;
+        const { reloaded } = chat();
         const ids = new Set([...given, ...(reloaded?.messages ?? [])].map(({ id }) => id));
         const page = await (reloaded?.history ?? history).messagesBefore(ids, size);
-        if (chat.reloaded === reloaded) return toPage(page, given);
+        if (chat().reloaded === reloaded) return toPage(page, given);
       }
       return { messages: [] };
     };
@@ -382,6 +391,11 @@ export class FreshetChatTransport<
     }
     let end: () => void;
     const ended = new Promise<void>((resolve) => (end = resolve));
+    const leave = () => cancelled.abort();
+    const { signal: replaced } = chat.replaced;
+    if (replaced.aborted) leave();
+    replaced.addEventListener("abort", leave);
+    void ended.then(() => replaced.removeEventListener("abort", leave));
     const source: UnderlyingDefaultSource<UIMessageChunk> = {
       async pull(output) {
         const { done, value } = await chunks.next().catch((error) => {

@@ -1,4 +1,4 @@
-// What a transport remembers of a chat: how its page's messages differ from the stored ones.
+// What a transport remembers of one page of a chat: how the page's messages differ from the stored ones.
 //
 // The transport notes what it has loaded and read, and marks each posted message with whatever else the chat
 // needs in order to agree with the page.
@@ -37,6 +37,8 @@ export type FollowedTurn<Message> = Pick<Turn<Message>, "number" | "tokens" | "p
 export class ChatState<Message extends UIMessage> {
   /** The SDK's chat, once it has been attached. */
   page: PageChat<Message> | undefined;
+  /** Is aborted once another of the SDK's chats has taken the page's place. */
+  readonly replaced = new AbortController();
   seen = new SeenHistory();
   /** The turn whose answer the page has not read to its end, or that a load has left out. It may have finished since. */
   unread: FollowedTurn<Message> | undefined;
@@ -64,13 +66,13 @@ export class ChatState<Message extends UIMessage> {
   #newestTurn: number | null = null;
   /** While the page's latest answer is one that another tab has asked for: its `#additions` when it began to read that. */
   #addedBeforeWatching: string[] | undefined;
-  /** Where the chat ended at its latest load, and the last message of that load. */
-  #loaded: { end: ChatPosition; last: Message | undefined } | undefined;
+  /** The latest load: its history, and what each of its pages has brought, with the newest first. */
+  #loaded: { history: ChatHistory<Message>; pages: [Message[], Turn<Message>[]][] } | undefined;
 
   /** Begins again, for a page that has loaded the newest `messages`, which `turns` have made. */
   reset(history: ChatHistory<Message>, messages: Message[], turns: Turn<Message>[]): void {
     const newest = turns.at(-1);
-    this.#loaded = { end: history.end, last: messages.at(-1) };
+    this.#loaded = { history, pages: [] };
     this.turnsRead.clear();
     this.openingQuestion = undefined;
     this.#addedBeforeWatching = undefined;
@@ -85,11 +87,25 @@ export class ChatState<Message extends UIMessage> {
     this.seen = new SeenHistory();
   }
 
+  /** Ends this page, and returns the state of a new one with the messages `shown`. That has seen the latest load only if it shows that. */
+  handOver(shown: Message[]): ChatState<Message> {
+    this.replaced.abort();
+    const heir = new ChatState<Message>();
+    [heir.posting, heir.stopping] = [this.posting, this.stopping];
+    const [newest] = this.#loaded?.pages ?? [];
+    const last = newest?.[0].at(-1);
+    if (!newest || !(last ? isSameMessage(last, shown.at(-1)) : shown.length === 0)) return heir;
+    heir.reset(this.#loaded!.history, ...newest);
+    for (const page of this.#loaded!.pages) heir.noteLoaded(...page);
+    [heir.reloaded, heir.hasAllMessages] = [this.reloaded, this.hasAllMessages];
+    return heir;
+  }
+
   /** The position up to which a page with the messages `shown` has the chat, if these come from the latest load. */
   positionOf(shown: Message[]): ChatPosition | undefined {
-    const last = this.#loaded?.last;
+    const last = this.#loaded?.pages[0]?.[0].at(-1);
     const hasLoad = !last || shown.some((it) => isSameMessage(last, it));
-    return hasLoad ? this.#loaded?.end : undefined;
+    return hasLoad ? this.#loaded?.history.end : undefined;
   }
 
   /** Notes that a page with the messages `shown` resumes an answer, which may be `isOwn` to its tab. */
@@ -115,6 +131,8 @@ export class ChatState<Message extends UIMessage> {
   }
 
   noteLoaded(messages: Message[], turns: Turn<Message>[]): void {
+    // The SDK adds to a page's list of messages in place.
+    this.#loaded?.pages.push([[...messages], turns]);
     for (const message of messages) this.noteStored(message);
     this.seen.noteMessages(messages);
     for (const turn of turns) this.seen.noteTurn(turn, turn.isDone);

@@ -205,6 +205,36 @@ test("a page that follows its chat", { timeout: 120_000, concurrency: true }, as
       await shows(phone, "first", "ok", "important", "ok");
     }),
 
+    it("is opened again in mid-answer, and then with messages from a cache", async ({
+      app,
+      openPhone,
+    }) => {
+      const first = await openPhone();
+      const { transport } = first;
+      const said = gate();
+      app.script.push(held(said));
+      const asked = first.sendMessage({ text: "one" });
+      await until(() => app.prompts.length === 1);
+      const second = new Chat({
+        id: app.id,
+        transport,
+        messages: await transport.loadMessages(app.id),
+      });
+      const resumed = second.resumeStream();
+      await until(() => second.status !== "ready");
+      said.open();
+      await Promise.all([asked, resumed]);
+      await shows(second, "one", "held");
+
+      const cached = structuredClone(second.messages);
+      await second.sendMessage({ text: "two" });
+      const third = new Chat({ id: app.id, transport, messages: cached });
+      await third.regenerate();
+      assert.match(`${third.error}`, /Load the chat again/);
+      const stopFollowing = transport.follow(third, { onError: assert.ifError });
+      await until(() => `${third.texts}` === "one,held,two,ok").finally(stopFollowing);
+    }),
+
     it("posts the next step of another device's answer only after its own user's decision", async (rig) => {
       await rig.laptop.sendMessage({ text: "first" });
       let posts = 0;
