@@ -98,9 +98,13 @@ impl<'a> WriteHeaders<'a> {
     }
 
     pub fn meta(&self) -> Result<Option<Meta>, ApiError> {
-        let parse = |text| str::from_utf8(text).or(Err(BadMeta::NotAnObject))?.parse();
-        let refuse = |bad| ApiError::bad_request(format_args!("Freshet-Meta: {bad}"));
-        self.meta.map(parse).transpose().map_err(refuse)
+        let Some(text) = self.meta else { return Ok(None) };
+        // `fetch` writes a header in Latin-1.
+        let text = str::from_utf8(text).map_err(|_| {
+            ApiError::bad_request(r"send Freshet-Meta as UTF-8, or in ASCII with \u escapes")
+        })?;
+        let refuse = |bad: BadMeta| ApiError::bad_request(format_args!("Freshet-Meta: {bad}"));
+        text.parse().map(Some).map_err(refuse)
     }
 
     /// What the request asks of its stream's annotations, if its token may.

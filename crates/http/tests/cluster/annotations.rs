@@ -165,6 +165,18 @@ async fn a_second_close_is_refused_if_its_metadata_would_be_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn metadata_in_latin_1_is_refused_for_its_encoding() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let request =
+        hyper::Request::put("/v1/stream/c").header("freshet-meta", &b"{\"a\":\"Caf\xe9\"}"[..]);
+    let response = crate::http::send(node, request.body(String::new()).unwrap()).await;
+    assert_eq!(response.status(), 400);
+    let advice = http_body_util::BodyExt::collect(response).await.unwrap().to_bytes();
+    assert!(advice.starts_with(b"send Freshet-Meta as UTF-8"), "{advice:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn metadata_that_is_malformed_or_too_large_stores_nothing() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
