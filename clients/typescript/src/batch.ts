@@ -11,6 +11,7 @@ import {
 } from "./error.js";
 import { checkName } from "./records.js";
 import type { Backoff } from "./retry.js";
+import { resendsRequests } from "./runtime.js";
 import { awakeNow, RESPONSE_TIMEOUT_MS } from "./timing.js";
 
 export interface Item {
@@ -93,7 +94,20 @@ export async function sendBatch<Reply>(
     rejected.set(stream, [...(rejected.get(stream) ?? []), place]);
   });
   if (rejected.size > 1) await Promise.all(Array.from(rejected.values(), send));
+  // The runtime may have sent a copy of its own, and the refusal may be of the change's second arrival.
+  if (resendsRequests()) {
+    results.forEach((result, place) => {
+      result.inDoubt ||= items[place]!.effect !== "none" && mayRefuseARepeat(result.last);
+    });
+  }
   return results;
+}
+
+/** Whether a change that has been done can get this outcome when it comes again. A node knows a repeat before it tests anything else. */
+function mayRefuseARepeat(outcome: unknown): boolean {
+  return (
+    isTransient(outcome) || hasCode(outcome, "not_found", "gone", "deleted_since", "stale_producer")
+  );
 }
 
 /** Sends the items at the places in `open`, and notes each attempt in `results`. */

@@ -20,7 +20,7 @@ import {
   type TurnAddress,
 } from "./chat-records.js";
 import type { Freshet } from "./client.js";
-import { FreshetError, hasCode, streamDeleted } from "./error.js";
+import { type ErrorCode, FreshetError, hasCode, streamDeleted } from "./error.js";
 import { checkOptions } from "./options.js";
 import type { Producer } from "./producer.js";
 import type { RecordSequence } from "./stream-queue.js";
@@ -311,7 +311,7 @@ class TurnWriter {
       await this.#storeAnswer(turn);
     } catch (error) {
       // The tokens of a chat that has been deleted must not wait for their TTL.
-      if (hasCode(error, "not_found", "gone"))
+      if (isCausedBy(error, "not_found", "gone"))
         await this.#client.delete(this.#tokenStream).catch(() => {});
       throw error;
     }
@@ -346,9 +346,16 @@ function iteratorOf(chunks: Chunks) {
     : chunks[Symbol.iterator]();
 }
 
-/** Whether the token stream has been closed. After an attempt in doubt that is only the error's cause. */
+/** Whether the token stream has been closed. */
 function isStop(error: unknown): boolean {
-  return hasCode(error, "closed") || (error instanceof FreshetError && isStop(error.cause));
+  return isCausedBy(error, "closed");
+}
+
+/** After an attempt in doubt, a refusal is only the error's cause. */
+function isCausedBy(error: unknown, ...codes: ErrorCode[]): boolean {
+  return (
+    hasCode(error, ...codes) || (error instanceof FreshetError && isCausedBy(error.cause, ...codes))
+  );
 }
 
 /** What the SDK's own transport would deliver. A `NaN` in a tool's result must not end the answer. */

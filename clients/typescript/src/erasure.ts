@@ -3,6 +3,7 @@
 import type { Cluster, Effect } from "./cluster.js";
 import { afterDoubt, foreignAnswer, FreshetError } from "./error.js";
 import { checkName } from "./records.js";
+import { resendsRequests } from "./runtime.js";
 
 export interface Erased {
   /** How many streams were deleted, forks included. An attempt whose answer was lost is not counted. */
@@ -25,6 +26,7 @@ interface ErasurePlan {
  *
  * A restore may replace the stream just before its deletion, which then deletes nothing, and the name is
  * looked up again. That is right only if no earlier attempt has deleted it, so none in doubt is repeated.
+ * Where the runtime resends requests by itself, every attempt is in doubt.
  */
 export async function erase(cluster: Cluster, stream: string): Promise<Erased> {
   checkName(stream);
@@ -32,6 +34,10 @@ export async function erase(cluster: Cluster, stream: string): Promise<Erased> {
   for (let missed = ""; erased.deleted === 0;) {
     const plan = await getPlan(cluster, { stream });
     if (plan.streams.length === 0 || JSON.stringify(plan.streams) === missed) break;
+    if (missed !== "" && resendsRequests()) {
+      const message = "the stream may have been erased, and another has its name now";
+      throw new FreshetError({ code: "unknown", message });
+    }
     missed = JSON.stringify(plan.streams);
     erased = await erasePlanned(cluster, plan, "destructive");
   }

@@ -4,7 +4,7 @@
 // deletion of its stream's name, and reaches no later stream.
 
 import type { Item } from "./batch.js";
-import { laterDeletion, NO_DELETION } from "./cluster.js";
+import { laterDeletion } from "./cluster.js";
 import { FreshetError, hasCode } from "./error.js";
 import { type Description, type Meta, type StreamInfo, toInfo } from "./info.js";
 import { asPythonSpells, parseExactly, stringifyExactly } from "./json.js";
@@ -102,13 +102,21 @@ export function create(
   const meta = exactly(settings.meta);
   const encode = (last_deletion: string) =>
     stringifyExactly({ create: { stream, ...encodeSettings(settings), meta, last_deletion } })!;
-  const correct = (refusal: FreshetError) => {
-    const later = laterDeletion(refusal, undefined);
+  const correct = (refusal: FreshetError, inDoubt: boolean) => {
+    // A creation that may have been done must not bring its metadata back after a deletion.
+    const mayOpenAgain = !meta || (!inDoubt && !resendsRequests());
+    const later = mayOpenAgain ? laterDeletion(refusal, undefined) : undefined;
     return later && encode(later);
   };
   return {
     stream,
-    item: () => ({ stream, effect: "idempotent", json: encode(NO_DELETION), correct }),
+    looksUp: meta && "name",
+    item: ({ lastDeletion }) => ({
+      stream,
+      effect: "idempotent",
+      json: encode(lastDeletion),
+      correct,
+    }),
     decode: (reply) => toInfo(stream, reply),
   };
 }
@@ -134,7 +142,10 @@ export const trim = (stream: string, before: Position) => destructive("trim", st
 
 export function remove(stream: string): Operation<void, unknown> {
   const tolerates = (error: FreshetError) => hasCode(error, "not_found", "gone");
-  return { ...destructive("delete", stream), deletes: true, tolerates };
+  // Where every refusal leaves a doubt, a stream that is gone is as good as deleted, by whichever copy.
+  const endsDoubt = (refusal: FreshetError) =>
+    resendsRequests() && (tolerates(refusal) || refusal.code === "deleted_since");
+  return { ...destructive("delete", stream), deletes: true, tolerates, endsDoubt };
 }
 
 export function configure(

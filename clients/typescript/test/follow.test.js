@@ -28,6 +28,23 @@ test("followers", { timeout: 180_000 }, async (t) => {
     return { client: new Freshet({ url: cluster.urls, token, fetch: watching }), tailed };
   }
 
+  await t.test("followers of one stream each get their own copy of a deep record", async () => {
+    await writer.create("deep");
+    const { client, tailed } = watched();
+    const firsts = range(2).map(async () => {
+      for await (const { value } of client.follow("deep")) return value;
+    });
+    await until(() => tailed() === "deep");
+    const headers = {
+      authorization: `Bearer ${cluster.token()}`,
+      "content-type": "application/json",
+    };
+    const body = "[".repeat(20_000) + "]".repeat(20_000);
+    await fetch(`${cluster.urls[0]}/v1/stream/deep`, { method: "POST", headers, body });
+    const [one, other] = await Promise.all(firsts);
+    assert.ok(one[0] !== other[0] && one[0].length === 1);
+  });
+
   await t.test("streams are added to one tail and removed from it", async () => {
     const { client, tailed } = watched();
     await Promise.all(["a", "b"].map((name) => writer.create(name)));
@@ -76,23 +93,6 @@ test("followers", { timeout: 180_000 }, async (t) => {
     }
     await Promise.all(names.map((name) => writer.close(name)));
     for (const got of await Promise.all(followers)) assert.deepEqual(got, range(30));
-  });
-
-  await t.test("followers of one stream each get their own copy of a deep record", async () => {
-    await writer.create("deep");
-    const { client, tailed } = watched();
-    const firsts = range(2).map(async () => {
-      for await (const { value } of client.follow("deep")) return value;
-    });
-    await until(() => tailed() === "deep");
-    const headers = {
-      authorization: `Bearer ${cluster.token()}`,
-      "content-type": "application/json",
-    };
-    const body = "[".repeat(20_000) + "]".repeat(20_000);
-    await fetch(`${cluster.urls[0]}/v1/stream/deep`, { method: "POST", headers, body });
-    const [one, other] = await Promise.all(firsts);
-    assert.ok(one[0] !== other[0] && one[0].length === 1);
   });
 
   await t.test("a tail gives its start to a stream that has none of its own", async () => {

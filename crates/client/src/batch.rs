@@ -270,7 +270,9 @@ impl<'a> BatchEntry<'a> {
     fn answer(&mut self, outcome: Outcome) {
         let in_doubt = matches!(outcome, Err(Refusal::Unknown));
         self.in_doubt &= !settles_doubt(&self.item.op, &outcome);
-        let may_be_in_deleted_stream = self.in_doubt && is_stamped_append(&self.item.op);
+        let has_meta = self.annotate.as_ref().is_some_and(|it| it.meta.is_some());
+        let may_be_in_deleted_stream =
+            self.in_doubt && (has_meta || is_stamped_append(&self.item.op));
         match outcome {
             Err(Refusal::DeletedSince { .. }) if self.is_pinned || may_be_in_deleted_stream => {
                 self.note(Err(Refusal::NotFound.into()), false);

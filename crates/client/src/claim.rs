@@ -1,7 +1,7 @@
 //! Claiming a stream, and appending as its holder.
 
 use freshet_core::batch::{ConditionalItem, Item};
-use freshet_core::stream::{Ack, Answer, Append, Info, Op, ProducerId, Refusal, Stamp};
+use freshet_core::stream::{Ack, Answer, Append, BadKey, Info, Op, ProducerId, Refusal, Stamp};
 use freshet_core::{LogicalTime, StreamName};
 
 use crate::cluster::ClusterHandle;
@@ -69,8 +69,11 @@ impl ClaimHolder {
     /// Appends once, through any failover. After a later claim it fails with [`Refusal::StaleProducer`].
     ///
     /// After [`Error::UNKNOWN`], or if the future is dropped, every further append fails. Claim the stream
-    /// again, and read what it holds.
+    /// again, and read what it holds. The claim is the append's producer, so an append with a key is refused.
     pub async fn append(&mut self, append: Append) -> Result<Ack, Error> {
+        if append.stamp.as_ref().is_some_and(Stamp::is_key) {
+            return Err(BadKey::WithProducer.into());
+        }
         if std::mem::replace(&mut self.in_doubt, true) {
             return Err(Error::Halted(Box::new(Error::UNKNOWN)));
         }

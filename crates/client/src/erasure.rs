@@ -1,18 +1,19 @@
 //! Showing a stream's source and forks, erasing streams together with their forks, and undoing deletions.
 
 use bytes::Bytes;
-use freshet_core::batch::Routes;
+use freshet_core::batch::{ConditionalItem, Item, Routes};
 use freshet_core::erasure::{ErasedPage, ErasurePlan, ForksPage, RestoredFork};
 use freshet_core::listing::MAX_LIMIT;
+use freshet_core::stream::Op;
 use freshet_core::undo::{DeletedPage, Deletion, UndeletedPage};
-use freshet_core::{StreamName, Timestamp, rfc3339};
+use freshet_core::{LogicalTime, StreamName, Timestamp, rfc3339};
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
-use crate::Error;
 use crate::cluster::{ClusterHandle, Resend};
 use crate::deletions::DeletedNames;
+use crate::{Error, batch};
 
 /// Fetches every page, and returns them as one.
 pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPage, Error> {
@@ -33,9 +34,23 @@ pub async fn forks(cluster: &ClusterHandle, name: &StreamName) -> Result<ForksPa
 ///
 /// A restore may replace the stream just before its deletion, which then deletes nothing, and the name is
 /// looked up again. That is right only if no earlier attempt has deleted it, so none in doubt is repeated.
-pub async fn erase_stream(cluster: &ClusterHandle, name: &StreamName) -> Result<ErasedPage, Error> {
+///
+/// With a `pin`, a plan counts only if the stream that followed that deletion has outlasted the planning.
+pub async fn erase_stream(
+    cluster: &ClusterHandle,
+    name: &StreamName,
+    pin: Option<LogicalTime>,
+) -> Result<ErasedPage, Error> {
     let query = [("stream", name.as_str())];
-    let get_plan = || get::<ErasurePlan>(cluster, "/v1/erase", &query);
+    let get_plan = || async {
+        let plan = get::<ErasurePlan>(cluster, "/v1/erase", &query).await?;
+        if pin.is_some() {
+            let item = Item { name: name.clone(), op: Op::LookUp };
+            let look_up = ConditionalItem { last_deletion: pin, ..item.into() };
+            batch::send(cluster, [look_up]).await.remove(0)?;
+        }
+        Ok::<_, Error>(plan)
+    };
     let mut erased = fence(cluster, get_plan().await?).await?;
     let mut missed = Vec::new();
     while erased.deleted == 0 {

@@ -31,14 +31,14 @@ impl Stream {
         Self { cluster, name, last_deletion: None, annotate: Annotate::default() }
     }
 
-    /// A handle whose appends, claims, trims, closing, deletion and changes of settings are only for the stream
+    /// A handle whose appends, claims, trims, closing, deletion, erasure and changes of settings are only for the stream
     /// that followed `last_deletion`, which an [`Op::LookUp`] has given. They fail with `NotFound` once that is gone.
     pub fn pinned_to(self, last_deletion: LogicalTime) -> Self {
         Self { last_deletion: Some(last_deletion), ..self }
     }
 
     /// A handle whose creates, appends and changes of settings also merge this patch into the stream's metadata, in the
-    /// same commit.
+    /// same commit. A fork has its source's metadata instead.
     pub fn with_meta(&self, patch: Meta) -> Self {
         Self { annotate: Annotate { meta: Some(patch), ..self.annotate }, ..self.clone() }
     }
@@ -158,7 +158,7 @@ impl Stream {
     /// more. It is no error if there is none. After [`Error::UNKNOWN`] it may be unfinished. Calling
     /// this again finishes it, but would also erase a later stream of the name.
     pub async fn erase(&self) -> Result<ErasedPage, Error> {
-        erasure::erase_stream(&self.cluster, &self.name).await
+        erasure::erase_stream(&self.cluster, &self.name, self.last_deletion).await
     }
 
     /// Deletes the stream. Its forks keep the records that they have inherited. It is no error if there

@@ -59,32 +59,6 @@ export const cases = {
     await caughtUp;
   },
 
-  async "a live view shows a slow reader the latest copy, and not each that it has missed"({ connect, direct, prefix, stream }) {
-    const call = await connect();
-    assert.deepEqual(await call("watch", { prefix }), []);
-    let copies = 0;
-    for (let value = 0; value < 20; value++) {
-      await direct.append(stream, [value], { create: true });
-      for await (const [latest] of direct.watch(prefix, { last: true })) if (latest?.last === value) break;
-    }
-    while ((await call("watch", { prefix }))[0][2] !== 19) copies++;
-    assert.ok(copies < 10, `${copies} copies were out of date`);
-  },
-
-  async "no value of one stream upsets the others in a view"({ connect, cluster, direct, prefix }) {
-    const call = await connect();
-    const deep = (depth) => "[".repeat(depth) + "]".repeat(depth);
-    const odd = [["1e999", "{}"], [deep(7000), "{}"], ["9".repeat(5000), "{}"], ['"\\"],{"', `{"a":${deep(500)},"b":1e999}`]];
-    for (const [place, [last, meta]] of odd.entries()) {
-      const own = `${prefix}${place}/`;
-      const headers = { authorization: `Bearer ${cluster.token()}`, "content-type": "application/json", "freshet-meta": meta };
-      const created = await fetch(`${cluster.urls[0]}/v1/stream/${own}odd`, { method: "PUT", headers, body: `[${last}]` });
-      assert.equal(created.status, 201);
-      await direct.append(`${own}plain`, [1], { create: true, meta: { records: 0 } });
-      assert.deepEqual(await call("watch", { prefix: own, only: `${own}plain` }), [[`${own}plain`, { records: 0 }, 1]]);
-    }
-  },
-
   async "a live view of a prefix without its slash is refused"({ connect, prefix }) {
     const call = await connect();
     await assert.rejects(call("watch", { prefix: prefix.slice(0, -1) }), { code: "invalid" });
@@ -560,6 +534,15 @@ export const cases = {
     assert.deepEqual(await Promise.all([first, produce("b", "x".repeat(100_000))]), [0, 0]);
   },
 
+  async "a creation whose answer is lost brings no erased metadata back"({ connect, network, direct, stream }) {
+    const call = await connect();
+    network.plan("diagnosis", loseAnswerWhile(() => direct.erase(stream)));
+    await assert.rejects(call("create", { stream, meta: { title: "diagnosis" } }), { code: "unknown" });
+    await assert.rejects(direct.info(stream), { code: "not_found" });
+    await call("create", { stream, meta: { title: "anew" } });
+    assert.deepEqual(await call("meta", { stream }), { title: "anew" });
+  },
+
   async "a fork whose answer is lost is made once, and not again after its erasure"({ connect, network, direct, stream: source, prefix }) {
     const call = await connect();
     const [kept, erased] = [`${prefix}kept`, `${prefix}erased`];
@@ -591,23 +574,6 @@ export const cases = {
 
 /** For the clients that try an owner before they use it. The Rust client pings its connections instead. */
 export const probingCases = {
-  async "a call leaves a frozen node for the next, and stays with one that is only slow"({ connect, network, stream }) {
-    const call = await connect({ urls: network.urls.slice(0, 2) });
-    network.plan('"slow"', (forward) => until(() => network.requests.some((it) => it.path === "/v1/map")).then(forward));
-    assert.equal(await call("produce", { stream, value: "slow", create: true }), 0);
-    assert.deepEqual(network.calls('"slow"').map((it) => it.node), [0]);
-    network.broken.set(0, () => new Promise(() => {}));
-    assert.equal(await beforeItsTimeout(call("produce", { stream, value: "next", create: true })), 1);
-  },
-
-  async "a call leaves a frozen node behind a balancer of connections"({ connect, network, direct, stream }) {
-    const call = await connect({ urls: [await network.startBalancer()] });
-    // The balancer's first connection goes to this node.
-    network.broken.set(0, () => new Promise(() => {}));
-    assert.equal(await beforeItsTimeout(call("produce", { stream, value: 1, create: true })), 0);
-    assert.deepEqual(await values(direct.read(stream)), [1]);
-  },
-
   async "a call leaves a silent owner once the map no longer has that"(rig) {
     const { network, cluster, prefix } = rig;
     const call = await rig.connect({ direct: true });
@@ -624,14 +590,6 @@ export const probingCases = {
     assert.ok(performance.now() - began < 14_000);
   },
 };
-
-/** A call's result, which must come before a request's own timeout of 15 s has ended it. */
-async function beforeItsTimeout(result) {
-  const began = performance.now();
-  await result;
-  assert.ok(performance.now() - began < 15_000);
-  return result;
-}
 
 /** Appends to new streams until the calls for all that these `nodes` own have gone straight to them. */
 async function untilCallsGoToOwners(call, { cluster, network, prefix }, nodes = [0, 1, 2]) {

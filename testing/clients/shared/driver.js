@@ -52,6 +52,7 @@ const commands = {
     for await (const { value } of client.tail(streams, { onEnd })) seen.push(value);
     return seen;
   },
+  create: async (client, { stream, meta }) => void (await client.create(stream, { meta })),
   mergeMeta: async (client, { stream, meta }) => void (await client.configure(stream, { meta })),
   meta: async (client, { stream }) => (await client.info(stream)).meta,
   fromSnapshot: (client, { stream }) => client.page(stream, { from: "snapshot" }).then(toPage),

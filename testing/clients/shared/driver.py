@@ -95,6 +95,8 @@ async def perform(command, client, **fields):
             return [result.next_offset for result in await call(client.batch, items)]
         case "tail":
             return await tail(client, fields["streams"])
+        case "create":
+            await call(client.create, stream, **fields)
         case "mergeMeta":
             await call(client.configure, stream, **fields)
         case "meta":

@@ -136,6 +136,10 @@ async fn perform(client: Client, holders: Holders, command: Value) -> Outcome {
                 Err(error) => json!(code(&error)),
             }))
         }
+        "create" => {
+            stream()?.with_meta(meta().unwrap()).create(ContentType::JSON).await?;
+            Value::Null
+        }
         "mergeMeta" => json!(stream()?.merge_meta(meta().unwrap()).await?),
         "meta" => value(stream()?.meta().await?.as_str().as_bytes()),
         "fromSnapshot" => {

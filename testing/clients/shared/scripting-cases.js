@@ -17,9 +17,10 @@ export const scriptingCases = {
 
   async "a backward read from the snapshot keeps its start, though another snapshot is stored"({ connect, network, direct, stream }) {
     const call = await connect();
-    for (const seq of range(6)) await direct.append(stream, ["x".repeat(600_000)], { create: true, snapshot: seq === 1 });
-    network.plan('"backwards"', faults.none, (forward) => direct.append(stream, [0], { snapshot: true }).then(forward));
-    assert.deepEqual(await call("backToSnapshot", { stream }), [5, 4, 3, 2, 1]);
+    for (const seq of range(14)) await direct.append(stream, ["x".repeat(900_000)], { create: true, snapshot: seq === 1 });
+    const planned = network.plan('"backwards"', faults.none, (forward) => direct.append(stream, [0], { snapshot: true }).then(forward));
+    assert.deepEqual(await call("backToSnapshot", { stream }), range(14).slice(1).reverse());
+    assert.equal(planned.length, 0, "the read has had a second page");
   },
 
   async "a key matches its repeat in either client's spelling of a value"({ connect, cluster, stream }) {

@@ -11,7 +11,6 @@ from json.encoder import encode_basestring_ascii as quote
 from typing import Any, Generic, Literal, TypeVar
 
 from ._batch import Item
-from ._cluster import NO_DELETION
 from ._error import DeletedSince, FreshetError
 from ._json import as_typescript_spells
 from ._records import (
@@ -113,15 +112,19 @@ class Create(Inspect):
         super().__init__(stream)
         # The node rejects a misspelt setting, so that is passed on as it is.
         self._fields = {**settings, **encode_settings(settings), **encode_meta(settings)}
+        self.looks_up = "name" if self._fields.get("meta") is not None else None
 
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         def encode(last_deletion: str) -> str:
             return self._encode("create", **self._fields, last_deletion=last_deletion)
 
-        def correct(refusal: FreshetError, _: bool) -> str | None:
-            return encode(refusal.last_deletion) if isinstance(refusal, DeletedSince) else None
+        def correct(refusal: FreshetError, in_doubt: bool) -> str | None:
+            # A creation that may have been done must not bring its metadata back after a deletion.
+            if isinstance(refusal, DeletedSince) and not (self.looks_up and in_doubt):
+                return encode(refusal.last_deletion)
+            return None
 
-        return Item(self.stream, "idempotent", encode(NO_DELETION), correct=correct)
+        return Item(self.stream, "idempotent", encode(last_deletion), correct=correct)
 
 
 class Configure(Inspect):

@@ -309,6 +309,31 @@ async fn no_claim_fences_a_later_holder() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_handle_drops_neither_a_key_nor_its_pin() -> Result<()> {
+    let (cluster, _, client) = CopyingProxy::start().await?;
+    let stream = client.stream("s")?;
+    stream.create(ContentType::JSON).await?;
+    let keyed = stream.claim().await?.append(json_record("1").with_key("pay")?).await;
+    assert!(matches!(keyed, Err(freshet_client::Error::Invalid(_))), "{keyed:?}");
+
+    let pin = async || {
+        let look_up = Item { name: stream.name().clone(), op: Op::LookUp };
+        match client.batch([look_up]).await.remove(0) {
+            Ok(freshet_client::Answer::LookedUp { last_deletion }) => {
+                stream.clone().pinned_to(last_deletion)
+            }
+            other => panic!("{other:?}"),
+        }
+    };
+    let earlier = pin().await;
+    stream.delete().await?;
+    stream.create(ContentType::JSON).await?;
+    assert_eq!(earlier.erase().await.err(), Some(Refusal::NotFound.into()));
+    assert_eq!(pin().await.erase().await?.deleted, 1);
+    cluster.stop().await
+}
+
+#[tokio::test]
 async fn no_change_of_settings_or_trimming_append_shortens_a_later_stream() -> Result<()> {
     let (cluster, proxy, client) = CopyingProxy::start().await?;
     let stream = client.stream("s")?;
