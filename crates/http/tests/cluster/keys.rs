@@ -12,7 +12,7 @@ use freshet_rig::{Rig, name, owns, plan_shard};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::http::{ask, batch, get, json_of};
+use crate::http::{ask, batch, get, json_of, post};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const STREAM: &str = "streams/0";
@@ -63,8 +63,10 @@ async fn a_repeat_gets_the_first_numbers_whatever_its_condition_and_any_other_ap
     assert_eq!(results[1]["error"]["code"], "key_reused");
     assert_eq!(records(&nodes[0], STREAM).await, json!([0, 1, 2, 3]));
 
-    let producer = [("producer-id", "p"), ("producer-epoch", "0"), ("producer-seq", "0")];
-    assert_eq!(append(&nodes[0], "both", &producer, "4").await, (400, None));
+    let producer = json!({"id": "p", "epoch": 0, "seq": 0});
+    let both =
+        json!([{"append": {"stream": STREAM, "records": [4], "key": "k", "producer": producer}}]);
+    assert_eq!(post(&nodes[0], "/v1/batch", both).await.status(), 400);
     assert_eq!(append(&nodes[0], &"k".repeat(257), &[], "4").await, (400, None));
 }
 
