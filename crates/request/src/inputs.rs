@@ -208,6 +208,8 @@ impl RouteInputs {
             "if-match" | "if-none-match" | "if-unmodified-since" => {
                 "make an append conditional with Freshet-If-Next; a PUT answers 201 only if it creates"
             }
+            // A browser may add it to every POST. A batch call refuses it if it would have mattered.
+            "idempotency-key" if method == Method::POST => return Ok(()),
             "idempotency-key" if !method.is_safe() && !self.takes_header(name) => {
                 "an append takes it, and each append in a batch takes a `key`; \
                  Freshet-Last-Deletion keeps the repeat of any change from a later stream"

@@ -44,7 +44,7 @@ const MAX_FEED_REQUEST_BYTES: usize = 1 << 20;
 /// A request to one of the batch routes, without its body.
 pub enum BatchCall {
     /// `POST /v1/batch`: many operations on many streams.
-    Batch(BatchEncoding, ContentCoding),
+    Batch { encoding: BatchEncoding, coding: ContentCoding, has_key_header: bool },
     /// `POST /v1/tail`: a live read of many streams, with its `Freshet-As-Of`.
     Tail(BatchEncoding, Option<Moment>),
     /// `POST /v1/watch`: live views, and tails beside them. It is always in JSON.
@@ -65,8 +65,11 @@ impl BatchCall {
     /// Parses a request. Returns `None` if its path is not that of a batch call.
     pub fn parse(head: &Head) -> Option<Result<Self, ApiError>> {
         Some(match (head.path(), head.method()) {
-            ("/v1/batch", &Method::POST) => BatchEncoding::of(head)
-                .map(|encoding| Self::Batch(encoding, ContentCoding::accepted(head))),
+            ("/v1/batch", &Method::POST) => BatchEncoding::of(head).map(|encoding| Self::Batch {
+                encoding,
+                coding: ContentCoding::accepted(head),
+                has_key_header: head.contains(Name::IdempotencyKey),
+            }),
             ("/v1/tail", &Method::POST) => Self::parse_tail(head),
             ("/v1/watch", &Method::POST) => Self::parse_watch(head),
             ("/v1/feed", &Method::POST) => Self::parse_feed(head),
@@ -111,7 +114,7 @@ impl BatchCall {
 
     /// Whether the call can renew TTLs.
     pub fn uses_streams(&self) -> bool {
-        matches!(self, Self::Batch(..) | Self::Tail(..) | Self::LiveViews(_))
+        matches!(self, Self::Batch { .. } | Self::Tail(..) | Self::LiveViews(_))
     }
 
     /// If the call is refused once its body has been read, `used` gets its streams.
@@ -160,7 +163,7 @@ impl BatchCall {
         };
         context.acquire_cpu(cost::REQUEST + cost::of_storing(body.len())).await;
         let names = match self {
-            Self::Batch(encoding, _) => {
+            Self::Batch { encoding, .. } => {
                 let (mut items, _) = encoding.items(&body.bytes).unwrap_or_default();
                 items.retain(|item| access.may_perform(&item.name, &item.op).is_ok());
                 Vec::from_iter(used_by(&items))
@@ -204,7 +207,7 @@ impl BatchCall {
             response.static_header(Name::ContentType, media_type)
         };
         Ok(match self {
-            Self::Batch(encoding, coding) => {
+            Self::Batch { encoding, coding, has_key_header } => {
                 // A call waits for its turn before it is decoded, and so takes a third of the memory meanwhile.
                 let mut work = context.begin_long_work(cost::of_batch(body.len()))?;
                 work.acquire_cpu(cost::of_reading(body.len())).await;
@@ -214,6 +217,9 @@ impl BatchCall {
                 }
                 drop(body);
                 check_each(&items, |item| access.may_perform(&item.name, &item.op))?;
+                if has_key_header {
+                    check_each(&items, check_is_stored_once)?;
+                }
                 for (index, (item, terms)) in items.iter().zip(&terms).enumerate() {
                     if let Some(annotate) = &terms.annotate {
                         access
@@ -365,4 +371,15 @@ fn used_by(items: &[Item]) -> impl Iterator<Item = StreamName> {
 fn check_each<T>(items: &[T], check: impl Fn(&T) -> Result<(), ApiError>) -> Result<(), ApiError> {
     let check = |(index, item)| check(item).map_err(|error| error.at_item(index));
     items.iter().enumerate().try_for_each(check)
+}
+
+/// A batch call ignores `Idempotency-Key`, which a browser may add to every POST. So each of its appends must be one that no
+/// repeat stores again.
+fn check_is_stored_once(item: &Item) -> Result<(), ApiError> {
+    match &item.op {
+        Op::Append(it) if it.stamp.is_none() && it.if_next.is_none() && !it.bodies.is_empty() => {
+            Err(ApiError::bad_request("Idempotency-Key covers no batch; give each append a `key`"))
+        }
+        _ => Ok(()),
+    }
 }

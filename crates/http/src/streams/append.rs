@@ -55,7 +55,8 @@ impl AppendRequest {
             close: fields.closes(),
             trim: fields.trims()?,
         };
-        if let Some(key) = fields.key()? {
+        // A browser may add a key to every POST, and a producer's append is stored once without it.
+        if let Some(key) = fields.key()?.filter(|_| append.stamp.is_none()) {
             append = append.with_key(key).map_err(ApiError::bad_request)?;
         }
         access.may_append_with(name, &append)?;

@@ -158,3 +158,28 @@ async fn the_only_append_with_a_key_is_no_repeat_though_its_owner_dies() {
     assert_eq!([stored.await.unwrap(), lost.await.unwrap()], [(200, Some(0)), (200, Some(1))]);
     assert_eq!(append(&relay, "stored", &[], "1").await, (204, Some(0)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_key_on_every_post_is_refused_only_where_a_repeat_would_be_stored() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    ask(node, "PUT", STREAM, &[], "0").await;
+    let status = async |path: &str, body: Value| {
+        let request = hyper::Request::post(path).header("idempotency-key", "\"a browser's\"");
+        let request = request.header("content-type", "application/json").body(body.to_string());
+        crate::http::send(node, request.unwrap()).await.status()
+    };
+    let producer = json!({"id": "p", "epoch": 0, "seq": 0});
+    let stamped = json!({"append": {"stream": STREAM, "records": [1], "producer": producer}});
+    assert_eq!(status("/v1/batch", json!([stamped, {"read": {"stream": STREAM}}])).await, 200);
+    assert_eq!(status("/v1/tail", json!([{"stream": STREAM}])).await, 200);
+    let plain = json!([{"append": {"stream": STREAM, "records": [9]}}]);
+    assert_eq!(status("/v1/batch", plain).await, 400);
+
+    for (key, expected) in [("first", 200), ("second", 204)] {
+        let producer = [("producer-id", "q"), ("producer-epoch", "0"), ("producer-seq", "0")];
+        let headers = [&[("idempotency-key", key)], &producer[..]].concat();
+        assert_eq!(ask(node, "POST", STREAM, &headers, "2").await.status(), expected);
+    }
+    assert_eq!(records(node, STREAM).await, json!([0, 1, 2]));
+}
