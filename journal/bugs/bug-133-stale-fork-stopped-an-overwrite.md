@@ -6,7 +6,7 @@
 
 **The fix.** The refusal queues checks of the stream's references, as a refused fork or creation does. The message says to run the command again.
 
-**The test** is `forks_that_were_deleted_just_before_a_crash_stop_only_one_overwrite`.
+**The test** is `forks_that_were_deleted_just_before_a_crash_stop_no_overwrite`. Since [bug 620](bug-620-source-without-forks-was-not-kept.md), the first overwrite waits for those checks.
 
 **The cost.** The first run still fails that stream, and leaves it as it is. Each refusal costs a call for each fork, in the background.
 

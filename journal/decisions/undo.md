@@ -14,7 +14,7 @@ The runs store the extents and the producers of every stream that the name's new
 A checkpoint or a compaction writes a kept stream's extents to rows of their own, and otherwise treats it as any stream: it trims it, spills it and packs it.
 A read looks for such rows only when it finds a record in no other, so other reads pay nothing. A producer's row has a state for each stream of the name that knows that producer.
 
-**Only the log releases a kept stream.** If a compaction dropped it by its own clock, an undeletion that is still in the WAL would bring back a stream without records.
+**Only the log releases a kept stream,** or a run that makes up for a loss while the shard takes no changes. If a compaction dropped it by its own clock, an undeletion that is still in the WAL would bring back a stream without records.
 The end of its time is the table's expiry, as a TTL's is. So a compaction finds it, and has the owner log the release. That entry counts as being as old as the end of the time, which makes the second compaction due at once.
 With the longest time, half of `--reclaim-within`, a sixth is left for the two compactions, or a twelfth if the first has to wait for its turn. A shard with steady deletions is rewritten twice as often as before.
 
@@ -32,11 +32,11 @@ A checkpoint at once would be quicker, but would let any tenant multiply a node'
 | The clients' filters of repeats, parked changes and subscriptions | Tell [the stream's lives](lives-of-a-stream.md) apart. |
 | Exports | Ask the cluster about a change of a stream in `_deletions`, and rewrite those files. |
 | Erasure | Lists kept streams as roots, in the same step as the live one. By their IDs it finds them whether they have gone or come back since. |
-| Purge | Releases all, in its walk for fork references. |
-| Expiry, and a restore's own deletions | Keep nothing: only a client's plain deletion has the term that keeps. |
+| Purge | Releases those that were deleted before its request, in its walk for fork references. |
+| Expiry, and a restore's withdrawal of an erased copy | Keep nothing. [The owner decides that by the op](what-is-kept.md). |
 | Forks, and restored copies with ancestors | Are not kept. Their deletion drops the references that hold their records, and by which an erasure finds them. A source with forks is soft-deleted as before. |
 | Compaction, packs, sweeps, backups, `verify` | Count a kept stream's extents as in use. |
-| Losses, rebuilds, moves and whole restores | End the undo. They skip numbers, end eras and apply erasures only for live streams, and a loss may have taken a release. |
+| Losses in the stream's shard, rebuilds, moves and whole restores | End the undo. They skip numbers, end eras and apply erasures only for live streams, and a loss may have taken a release. |
 | Salvage, and bridges over a lost WAL | Bring a kept stream back if later rows go on with it. |
 
 `backups/whole_lives` follows kept streams through crashes, purges, losses and eras. `streams/undo_model` does so through tiny tables and packs, with a follower.

@@ -91,7 +91,7 @@ pub async fn send_to_owner(
         }
         most_items = most_items.saturating_mul(2);
         entries.iter().for_each(|entry| doubted.note(entry));
-        for entry in entries.iter().filter(|it| matches!(it.result, Ok(Answer::Deleted))) {
+        for entry in entries.iter().filter(|it| it.result.as_ref().is_ok_and(Answer::is_deletion)) {
             cluster.deletions.tell(&DeletedNames::One(entry.item.name.clone()));
         }
         results.extend(entries.into_iter().map(BatchEntry::finish));
@@ -201,7 +201,7 @@ async fn exchange(
     let mut request = Vec::with_capacity(items.iter().map(|it| 96 + it.item.op.bytes()).sum());
     batch::encode_items(items, &mut request);
     let headers =
-        [("content-type", batch::SALTED_MEDIA_TYPE), ("accept", batch::TAGGED_MEDIA_TYPE)];
+        [("content-type", batch::SALTED_MEDIA_TYPE), ("accept", batch::UNKEPT_MEDIA_TYPE)];
     let (headers, body) =
         node.send(Method::POST, "/v1/batch", &headers, request.into(), Some(backoff)).await?;
     let response = node.read_to_end(body).await?;

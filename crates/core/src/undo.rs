@@ -43,6 +43,10 @@ impl DeletedStream {
 pub struct DeletedPage {
     /// In the order of their names, and then oldest first.
     pub streams: Vec<DeletedStream>,
+    /// The free names whose last stream has gone since that time, and cannot be brought back. Such a name is
+    /// remembered for five minutes at least, by default, or until a purge.
+    #[serde(default)]
+    pub not_kept: Vec<StreamName>,
     /// The page is complete up to this name. It is null at the end.
     pub next_after: Option<StreamName>,
 }

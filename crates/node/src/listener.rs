@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use freshet_core::cluster::ClusterMap;
 use freshet_core::{NodeEpoch, codec};
 use freshet_host::{Backoff, Connection, Network, Newcomers, ThreadPool, map_in_parallel, watch};
 use freshet_membership::timing::control::WITNESS_TIMEOUT;
@@ -226,9 +227,11 @@ async fn serve_until_closed(
     let caller = Caller::Remote(link.send_buffer.clone());
     let stems = WatchedStems::default();
     let (reader, writer) = tokio::io::split(connection);
+    // An upgrade can be finalised beside a node that has been sealed, and goes on relaying by its own release's rules.
+    let is_outdated = |map: &ClusterMap| version < map.version();
     let on_packets = |packets: Vec<Vec<PeerRequest>>, threads| {
         let _taking = link.taking_calls.lock();
-        if caller.is_gone() {
+        if caller.is_gone() || owner.context.map_watcher.peek(is_outdated) {
             return;
         }
         // In this order, a pause between the two readings only makes the calls look older.
@@ -312,6 +315,9 @@ async fn serve_until_closed(
     };
     let ended = tokio::select! {
         biased;
+        _ = owner.context.map_watcher.wait_for(is_outdated) => {
+            Err(io::Error::other("the caller's release is older than the cluster's version"))
+        }
         read = receiver.read_packets(reader, on_bytes, on_packets) => read,
         written = link.send_buffer.drain(host, version, writer, gather, trailer, give_up) => written,
         () = until_silent_for(LINK_IDLE_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),

@@ -130,6 +130,10 @@ impl Owner {
             shards: self.shards.clone(),
             run_task,
         });
+        let settle = {
+            let walker = walker.clone();
+            move |check| (walker.run_task)(ForkRefTask::Settle(check))
+        };
         let ref_repairer = RefRepairer { epoch: self.epoch, walker: walker.clone() };
         let purger = Purger {
             context: context.clone(),
@@ -163,6 +167,7 @@ impl Owner {
             host.spawn(Requests, ProgressReporter::new(context, wal, checkpointer).run()),
             host.spawn(Requests, self.barrier.clone().run()),
             host.spawn(Requests, serve::run_reorder_timeouts(server.clone())),
+            host.spawn(Requests, server.fork_searches.clone().run(settle)),
             host.spawn(Requests, adopter.clone().run_prefetching()),
             host.spawn(Requests, adopter.clone().run()),
             host.spawn(Requests, self.refuser.clone().until_retired()),

@@ -97,6 +97,7 @@ fn bulk_bytes(answer: &Answer) -> usize {
         | Answer::Found(_)
         | Answer::Appended(_)
         | Answer::Deleted
+        | Answer::DeletedForGood(_)
         | Answer::Claimed { .. }
         | Answer::LookedUp { .. } => 0,
     }

@@ -6,7 +6,7 @@
 //!
 //! Each end also names the newest cluster's version that its release supports, and the connection then speaks
 //! the protocol of the lower of the two. Nothing that is sent is stored as it is, so a link need not wait for
-//! an upgrade to be finalised. The handshake itself is the same in every release, and must never change.
+//! an upgrade to be finalised. Once it is, owners end the links of an older version. The handshake itself is the same in every release, and must never change.
 
 use std::io;
 use std::sync::Arc;

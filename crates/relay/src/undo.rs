@@ -23,9 +23,14 @@ pub async fn list_deleted(
     let scope = ListScope::View(View { since, of_deleted: true, ..View::default() });
     let gathering = lists.gather(requester, &names, MAX_LIMIT, scope);
     let mut gathered = lists.until_deadline(requester, gathering).await?;
-    let details = gathered.page.streams.iter().filter_map(|it| gathered.details.remove(&it.name));
-    let streams = details.flat_map(|it| it.deleted).collect();
-    Ok(DeletedPage { streams, next_after: gathered.page.next_after.take() })
+    let mut page = DeletedPage { next_after: gathered.page.next_after.take(), ..<_>::default() };
+    for name in gathered.page.streams.iter().map(|it| &it.name) {
+        match gathered.details.remove(name).map(|it| it.deleted).unwrap_or_default() {
+            none if none.is_empty() => page.not_kept.push(name.clone()),
+            kept => page.streams.extend(kept),
+        }
+    }
+    Ok(page)
 }
 
 /// After an error some of the streams may be back, and it is safe to call this again.

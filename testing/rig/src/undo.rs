@@ -2,17 +2,22 @@
 
 use freshet_admission::Tenant;
 use freshet_core::listing::NameRange;
-use freshet_core::stream::{Answer, Append, OffsetTerm, Op, Terms};
+use freshet_core::stream::{Answer, Append, NotKept, OffsetTerm, Op, Terms};
 use freshet_core::undo::{DeletedStream, UndeletedPage};
 use freshet_core::{Bodies, StreamName, Timestamp};
 use freshet_node::Node;
 
-pub async fn delete_and_keep(node: &Node, name: &StreamName) {
+/// Returns why nothing is kept, if the answer says so.
+pub async fn delete_and_keep(node: &Node, name: &StreamName) -> Option<NotKept> {
     let by = Some(Box::new(OffsetTerm::DeletedBy(Some("tester".to_owned()))));
     let terms = Terms { offsets: by, ..Terms::default() };
     let deleted =
         node.streams(Tenant::DEFAULT).call_conditional(name.clone(), Op::Delete, terms).await;
-    assert_eq!(deleted, Ok(Answer::Deleted), "{name}");
+    match deleted {
+        Ok(Answer::Deleted) => None,
+        Ok(Answer::DeletedForGood(why)) => Some(why),
+        other => panic!("{name}: {other:?}"),
+    }
 }
 
 pub async fn list_deleted(node: &Node) -> Vec<DeletedStream> {

@@ -15,7 +15,8 @@ pub use self::check::{
     Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_annotate, check_op, check_record,
 };
 pub use self::results::{
-    TAGGED_MEDIA_TYPE, decode_results, encode_salted_results, encode_tagged_results,
+    TAGGED_MEDIA_TYPE, UNKEPT_MEDIA_TYPE, decode_results, encode_salted_results,
+    encode_tagged_results, without_unkept,
 };
 pub use self::routes::{Routes, ShardRoute};
 use crate::codec::{self, DecodeError};

@@ -1,5 +1,7 @@
 //! The binary answer to a batch: its outcomes, and for a client that asks, the tags of the acknowledgements.
 
+use std::borrow::Cow;
+
 use super::decode;
 use crate::codec::{self, DecodeError};
 use crate::stream::{Annotations, Answer, Outcome};
@@ -7,12 +9,26 @@ use crate::{Salted, Salts, StreamTag};
 
 /// The `Accept` of a client that wants the tags. Release 0.2.0's clients send none, and its nodes ignore it.
 pub const TAGGED_MEDIA_TYPE: &str = "application/vnd.freshet.batch;version=3";
+/// The `Accept` of a client that also knows [`Answer::DeletedForGood`]. Release 0.4.0's nodes take it for neither, but
+/// give the tags to every client that [wants salts](super::SALTED_MEDIA_TYPE).
+pub const UNKEPT_MEDIA_TYPE: &str = "application/vnd.freshet.batch;version=3;unkept=true";
 /// The version of a list of outcomes that is followed by a list with the tag of each acknowledgement.
 const TAGGED_VERSION: u8 = 3;
 /// The version in which a third list follows, with the salts of each outcome that can have some.
 const SALTED_VERSION: u8 = 4;
 /// The version in which a fourth list follows, with the annotations that each inspection has found.
 const ANNOTATED_VERSION: u8 = 5;
+
+/// The outcomes as a client can decode them that has not asked for [`UNKEPT_MEDIA_TYPE`].
+pub fn without_unkept(outcomes: &[Outcome]) -> Cow<'_, [Outcome]> {
+    let mut plain = Cow::Borrowed(outcomes);
+    for (index, outcome) in outcomes.iter().enumerate() {
+        if let Ok(Answer::DeletedForGood(_)) = outcome {
+            plain.to_mut()[index] = Ok(Answer::Deleted);
+        }
+    }
+    plain
+}
 
 /// Adds the answer to the end of `bytes`.
 pub fn encode_tagged_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {

@@ -19,6 +19,7 @@ use super::shard_table::ShardTable;
 use super::time::TimeSetting;
 use super::wal_audit::{FailedAudit, WalAudits};
 use crate::codec::{self, DecodeError, Versioned};
+use crate::stream::UndoHorizon;
 use crate::version::ClusterVersion;
 use crate::{
     BatchNo, Era, HashRange, LogPosition, LogicalTime, NameHash, NodeEpoch, StreamEpoch, Timestamp,
@@ -224,6 +225,16 @@ impl ClusterMap {
     /// The position from which on no loss has undone any change, if one may have before.
     pub fn last_loss(&self) -> Option<LogPosition> {
         self.last_loss
+    }
+
+    pub fn undo_horizon(&self) -> UndoHorizon {
+        UndoHorizon {
+            position: self.position,
+            version: self.version,
+            last_loss: self.last_loss,
+            purge: self.purges.latest_request(),
+            rebuilt: self.prefix_fences.time_of_rebuild(),
+        }
     }
 
     pub fn has_repaired_all_refs(&self) -> bool {

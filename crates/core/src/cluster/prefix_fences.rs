@@ -18,7 +18,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::erasure_log::ErasureMark;
-use crate::{HashSeed, LogicalTime, NameHash, StreamName};
+use crate::{BatchNo, HashSeed, LogicalTime, NameHash, StreamName};
 
 /// The most times that the recent fences hold together. Each takes about 14 bytes in a snapshot of the map.
 const MOST_TIMES: usize = 4096;
@@ -77,6 +77,13 @@ impl PrefixFences {
     /// Stands in for fences that have been lost, and were all before `time`.
     pub(super) fn lost_before(time: LogicalTime) -> Self {
         Self { of_all_names: ShardTimes(vec![(NameHash(0), time)]), ..Self::default() }
+    }
+
+    /// The time of the fence that [stands in](Self::lost_before) for those that a rebuild has lost, until a group is merged
+    /// into it. No erasure's own fence is at the very beginning of an epoch, since the erasure has been logged before.
+    pub fn time_of_rebuild(&self) -> Option<LogicalTime> {
+        let [(_, time)] = self.of_all_names.0[..] else { return None };
+        (time.batch == BatchNo(0)).then_some(time)
     }
 
     pub(super) fn add(&mut self, fence: PrefixFence) {

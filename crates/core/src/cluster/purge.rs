@@ -64,11 +64,22 @@ impl Purge {
 }
 
 impl Purges {
+    /// Whether a purge waits for any work of the nodes.
+    pub fn is_deleting(&self) -> bool {
+        self.running.as_ref().is_some_and(|purge| purge.stage != PurgeStage::OldVersions)
+    }
+
+    /// The position of the latest request, whether or not its purge has begun or ended.
+    pub fn latest_request(&self) -> Option<LogPosition> {
+        let running = self.running.as_ref().map(|purge| purge.request);
+        self.queued.or(running).or(self.completed).map(|request| request.id)
+    }
+
     pub(super) fn request(&mut self, request: PurgeRequest) {
         // Old versions may stay for days, which must not keep a later purge from deleting.
-        match &self.running {
-            Some(purge) if purge.stage != PurgeStage::OldVersions => self.queued = Some(request),
-            _ => self.running = Some(Purge::new(request, PurgeStage::Checkpoint)),
+        match self.is_deleting() {
+            true => self.queued = Some(request),
+            false => self.running = Some(Purge::new(request, PurgeStage::Checkpoint)),
         }
     }
 

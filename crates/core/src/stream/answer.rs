@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
-use super::{Annotations, BadMeta, ContentType, Info, Meta};
+use super::{Annotations, BadMeta, ContentType, Info, Meta, NotKept};
 use crate::{
     LogicalTime, Offset, Record, Salted, Salts, Seq, Span, StreamEpoch, StreamId, StreamTag,
     Timestamp,
@@ -37,9 +37,17 @@ pub enum Answer {
         epoch: u64,
         info: Info,
     },
+    /// Like `Deleted`, for a [`Delete`](super::Op::Delete) that cannot be undone. Before the cluster's version 4, and to a
+    /// client that does not [ask for it](crate::batch::UNKEPT_MEDIA_TYPE), the answer is `Deleted` all the same.
+    DeletedForGood(NotKept),
 }
 
 impl Answer {
+    /// Whether a stream has been deleted, kept or not.
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Self::Deleted | Self::DeletedForGood(_))
+    }
+
     /// The records of a read, with or without paging.
     pub fn chunk(&self) -> Option<&Chunk> {
         match self {
@@ -84,7 +92,7 @@ macro_rules! salts_in {
                 }
                 _ => None,
             },
-            Answer::Deleted | Answer::LookedUp { .. } => None,
+            Answer::Deleted | Answer::DeletedForGood(_) | Answer::LookedUp { .. } => None,
         }
     };
 }

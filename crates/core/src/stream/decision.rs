@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     AgeBound, Answer, Append, Change, ClockSteps, Info, OffsetTerm, Outcome, ProducerState, Read,
-    Refusal, StreamHead,
+    Refusal, StreamHead, UndoHorizon,
 };
 use crate::{BatchNo, Era, LogPosition, LogicalTime, Offset, Salt, StreamId, Timestamp};
 
@@ -29,8 +29,10 @@ pub struct Context<'a> {
     pub fenced: LogicalTime,
     /// For a step of a fork: where the range of the log ends that is in the shard's runs.
     pub stored: LogicalTime,
-    /// For a step of a fork, and for a deletion: the [last loss](crate::cluster::ClusterMap::last_loss) in the owner's map.
+    /// For a step of a fork: the [last loss](crate::cluster::ClusterMap::last_loss) in the owner's map.
     pub last_loss: Option<LogPosition>,
+    /// For a step of a fork, and for a deletion.
+    pub undo: UndoHorizon,
     /// The call's ID, which becomes the ID of any stream that the call creates. A resent op has the
     /// same ID, so a resent create recognizes the stream that its first attempt made.
     pub call: StreamId,

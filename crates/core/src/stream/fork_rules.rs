@@ -9,7 +9,7 @@ use super::fork::{
 use super::rules::{
     check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
 };
-use super::undo_rules::{release, undelete};
+use super::undo_rules::{keeps_copy, release_erased, release_purged, undelete};
 use super::{
     Answer, Change, CohortChoice, ContentType, Context, CopyChange, Create, Creation, Decision,
     Info, Op, Read, Refusal, Settings, Start, StreamHead, Write,
@@ -31,24 +31,12 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
             answer_with(ForkReply::Originals(ends.unwrap_or_default()))
         }
         ForkStep::Undelete { id, deleted } => undelete(head, id, deleted, context),
-        ForkStep::ReleaseKept if head.kept_streams().is_empty() => {
-            answer_with(ForkReply::KeptReleased)
-        }
-        ForkStep::ReleaseKept => Decision::Log(
-            head.id,
-            release(head, context.now, |_| true),
-            ForkReply::KeptReleased.into(),
-        ),
+        ForkStep::ReleaseKept => release_purged(head, context),
         ForkStep::FindRoot if !head.kept_streams().is_empty() => answer_with(ForkReply::Roots {
             stored: (!head.is_free()).then_some(head.id),
             kept: head.kept_streams().iter().map(|it| it.id).collect(),
         }),
-        ForkStep::Erase { id, .. } if head.kept_stream(id).is_some() => {
-            let (lineage, fork_refs) = (None, Vec::new());
-            let gone = Relatives { id, is_soft_deleted: true, lineage, fork_refs, has_more: false };
-            let change = release(head, context.now, |it| it.id == id);
-            Decision::Log(head.id, change, ForkReply::Relatives(gone).into())
-        }
+        ForkStep::Erase { id, .. } if keeps_copy(head, id) => release_erased(head, id, context),
         ForkStep::Erase { id, .. } if !head.is_fork(id) => refuse(Refusal::NotFound),
         ForkStep::AddRef { source, .. }
         | ForkStep::RestoreRef { source, .. }
@@ -220,6 +208,9 @@ fn create_fork(
 fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Context) -> Decision {
     if head.is_fork(id) {
         answer_with(needed_by_forks(head).map_or(ForkReply::Alive, ForkReply::NeedsOnly))
+    } else if keeps_copy(head, id) {
+        // It may come back, so an erasure of its ancestor must still find it.
+        answer_with(ForkReply::Alive)
     } else if since >= context.after {
         // The probe was answered by a later owner than this one.
         refuse(Refusal::Unavailable)

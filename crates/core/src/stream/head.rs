@@ -42,8 +42,8 @@ pub struct StreamHead {
     pub appended_bytes: u64,
     /// The time of the latest use. It never decreases, and so neither do records' timestamps.
     pub touched: Timestamp,
-    /// The time of the latest write, trim or deletion, or 0 if the delta has none. It never decreases
-    /// either, even from one stream of this name to the next.
+    /// The time of the latest write, trim or deletion, or 0 if the delta has none. A stream that is brought back has
+    /// the time that it had, so feeds go by [`last_event`](Self::last_event).
     pub changed: Timestamp,
     /// Whether the delta has a write to a JSON stream. Only the delta with the creation has the settings.
     pub is_json: bool,
@@ -501,6 +501,11 @@ impl StreamHead {
         self.undo.as_ref()?.undeleted
     }
 
+    /// The time of the latest change or undeletion. It never decreases, even from one stream of this name to the next.
+    pub fn last_event(&self) -> Timestamp {
+        self.changed.max(self.undeleted().unwrap_or_default())
+    }
+
     /// Whether the records and producers of the stream with this ID stay stored, whichever runs they are in.
     pub fn stores(&self, id: StreamId) -> bool {
         self.id == id && !matches!(self.origin, Origin::Deleted { .. })
@@ -510,6 +515,12 @@ impl StreamHead {
     /// Whether the delta only releases kept streams. Its ID may then be a tombstone's.
     pub fn only_releases(&self) -> bool {
         self.undo.is_some() && !self.is_fresh_start() && self.touched == Timestamp(0)
+    }
+
+    /// Releases the kept streams, because changes to the name may have been lost. Those may have erased a kept stream,
+    /// or brought it back and given out further numbers.
+    pub fn release_kept(&mut self) {
+        self.replace_kept(Vec::new());
     }
 
     fn replace_kept(&mut self, kept: Vec<KeptStream>) {
@@ -547,7 +558,7 @@ impl StreamHead {
         let origin =
             Origin::Created { settings: head.settings().cloned().unwrap_or_default(), cleared };
         let undo = Some(Box::new(UndoState { kept: Vec::new(), undeleted: Some(at) }));
-        Self { origin, touched, changed, tailed: TailState::No, undo, ..head }
+        Self { origin, touched, tailed: TailState::No, undo, ..head }
     }
 
     /// The delta that stands in for a lost one, if that must have brought a kept stream back: `later` goes on with it.
@@ -555,7 +566,7 @@ impl StreamHead {
         let goes_on = !later.is_fresh_start() && !later.only_releases();
         let kept = self.kept_stream(later.id).filter(|_| goes_on)?;
         let cleared = later.cleared().max(self.cleared()).unwrap_or_default();
-        Some(Self::undeleted_from(kept, cleared, self.changed))
+        Some(Self::undeleted_from(kept, cleared, self.last_event()))
     }
 }
 
@@ -792,7 +803,7 @@ impl StreamHead {
         fork_refs.map(|(&fork, fork_ref)| (fork, fork_ref))
     }
 
-    pub(super) fn fork_ref(&self, fork: StreamId) -> Option<&ForkRef> {
+    pub fn fork_ref(&self, fork: StreamId) -> Option<&ForkRef> {
         self.fork_links.as_ref()?.fork_refs.get(&fork)
     }
 

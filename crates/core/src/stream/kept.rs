@@ -1,13 +1,13 @@
-//! Deleted streams that can still be brought back. Only a cluster of version 3 or later has any.
+//! Deleted streams that can still be brought back.
 //!
 //! A deletion leaves an ordinary tombstone, so the name is free at once. The name's head also lists the deleted stream,
 //! and passes that list on to each later stream and tombstone. The runs store the records and producers of every
-//! stream in the list. Only an entry of the WAL takes a stream off it, so no compaction depends on a clock.
+//! stream in the list. [The rules](super::undo_rules) say what puts a stream on the list, and what takes it off.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Era, LogPosition, LogicalTime, StreamId, Timestamp};
+use crate::{LogPosition, LogicalTime, StreamId, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptStream {
@@ -16,12 +16,13 @@ pub struct KeptStream {
     pub deleted: Timestamp,
     /// The first logical time after the deletion.
     pub cleared: LogicalTime,
-    /// When it is due to be released.
+    /// When it is due to be released, unless a step of the clock has skipped some of its time.
     pub until: Timestamp,
     /// The subject of the token that has deleted it.
     pub by: Option<String>,
-    /// The cluster's [last loss](crate::cluster::ClusterMap::last_loss) before the deletion.
-    pub last_loss: Option<LogPosition>,
+    /// A [`DeletionPlace`], in the form that release 0.4.0 can decode.
+    #[serde(rename = "last_loss")]
+    pub(super) place: Option<LogPosition>,
     /// Its [head](super::StreamHead::of_kept), encoded. Each creation under the name logs the list again.
     pub head: Bytes,
 }
@@ -31,15 +32,70 @@ impl KeptStream {
     pub const MAX_PER_NAME: usize = 4;
     pub const MAX_SUBJECT_BYTES: usize = 256;
 
-    /// A loss may have undone its erasure, or taken later records whose numbers only live streams skip. A new era has
-    /// changed only the live streams' offsets, and its restore has applied erasures to no others.
-    pub fn can_return(&self, now: Timestamp, era: Era, last_loss: Option<LogPosition>) -> bool {
-        now < self.until && self.cleared.epoch.era() == era && self.last_loss == last_loss
+    pub(super) fn place(&self) -> DeletionPlace {
+        match self.place {
+            Some(LogPosition(marked)) if marked & DeletionPlace::MARK != 0 => {
+                DeletionPlace::At(LogPosition(marked & !DeletionPlace::MARK))
+            }
+            last_loss => DeletionPlace::AfterLoss(last_loss),
+        }
     }
 
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + self.head.len() + self.by.as_ref().map_or(0, String::len)
+    }
+}
+
+/// What is known of a deletion's place among the cluster's commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeletionPlace {
+    /// The position of its owner's map. Every command up to that came before the deletion.
+    At(LogPosition),
+    /// Before the cluster's version 4, only the [last loss](crate::cluster::ClusterMap::last_loss) was noted.
+    AfterLoss(Option<LogPosition>),
+}
+
+impl DeletionPlace {
+    /// No position has this bit.
+    const MARK: u64 = 1 << 63;
+
+    pub(super) fn encoded(self) -> Option<LogPosition> {
+        match self {
+            Self::At(position) => Some(LogPosition(position.0 | Self::MARK)),
+            Self::AfterLoss(last_loss) => last_loss,
+        }
+    }
+}
+
+/// Why a deletion that a user has asked for keeps nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NotKept {
+    #[error("it was a fork")]
+    Fork,
+    #[error("it has forks")]
+    Source,
+    #[error("it was a restore's copy of another stream, or its restore was unfinished")]
+    Copy,
+    #[error("it was one of the cluster's own streams")]
+    Internal,
+    #[error("the disk is nearly full")]
+    DiskFull,
+    #[error("--keep-deleted is zero, or its fixed expiry had passed")]
+    NoTime,
+}
+
+impl NotKept {
+    /// The reason's name in responses.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Fork => "fork",
+            Self::Source => "has_forks",
+            Self::Copy => "copy",
+            Self::Internal => "internal",
+            Self::DiskFull => "disk_full",
+            Self::NoTime => "no_time",
+        }
     }
 }
 

@@ -42,6 +42,7 @@ mod skipped_time;
 pub mod skips;
 mod terms;
 mod ttl;
+mod undo_horizon;
 mod undo_rules;
 
 pub use annotation_rules::annotate;
@@ -55,7 +56,7 @@ pub use fence::{FencePage, ProducerFence};
 pub use fork_rules::decide_fork_step;
 pub use head::{Origin, StreamHead};
 pub use info::{Activity, Info};
-pub use kept::{KeptStream, UndoState};
+pub use kept::{DeletionPlace, KeptStream, NotKept, UndoState};
 pub use key::{BadKey, KeyUse, keys_expired_before};
 pub use late_rules::{KnownPast, LateRule};
 pub use meta::{BadMeta, Meta};
@@ -71,6 +72,7 @@ pub use settings::{BadContentType, ContentType, Expiry, ExpiryKind, Settings};
 pub use skipped_time::{ClockJump, ClockSteps, ClusterStop, SkippedTime};
 pub use terms::{OffsetTerm, Terms};
 pub use ttl::{TailState, Ttl};
-pub use undo_rules::{due_release, keep, keep_beyond};
+pub use undo_horizon::UndoHorizon;
+pub use undo_rules::{KeepTerms, due_release, end_of_undo, keep, keep_beyond, keep_expired};
 
 pub use crate::producer_id::{BadProducerId, ProducerId};

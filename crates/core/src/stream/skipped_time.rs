@@ -77,6 +77,13 @@ impl ClockSteps<'_> {
         discounted
     }
 
+    /// A time by which the stop had ended whose step may have skipped this `deadline`, if there is such a stop.
+    pub(super) fn end_of_stop_over(self, deadline: Timestamp) -> Option<Timestamp> {
+        let earlier_stops = self.stops.partition_point(|it| it.began < deadline);
+        let steps = self.groups().nth(earlier_stops).filter(|_| earlier_stops > 0)?;
+        (deadline <= steps.until).then_some(steps.until)
+    }
+
     /// When a stream with this fixed `deadline` expires.
     ///
     /// A jump over the deadline may be wrong, so the stream keeps the time that it had left. A jump may also

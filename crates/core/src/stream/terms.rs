@@ -24,8 +24,8 @@ pub enum OffsetTerm {
     CopyOf(#[serde(deserialize_with = "originals")] Vec<Offset>),
     /// The op is an import, and the stream that it creates takes over this head. The cluster must have version 3.
     Restores(SavedHead),
-    /// The op is a client's deletion, which may be [undone](super::KeptStream). Only the node that has checked the client's
-    /// token adds this, with the token's subject. The cluster must have version 3.
+    /// The op is a client's deletion, and its [kept stream](super::KeptStream) is to name the token's subject. Only the node
+    /// that has checked the token adds this. The cluster must have version 3.
     DeletedBy(Option<String>),
 }
 
@@ -45,7 +45,7 @@ impl Terms {
         }
     }
 
-    /// The subject, if any, of a deletion that may be undone.
+    /// The subject, if any, of a client's deletion.
     pub fn deleted_by(&self) -> Option<Option<&str>> {
         if let Some(OffsetTerm::DeletedBy(subject)) = self.offsets.as_deref() {
             Some(subject.as_deref())

@@ -132,6 +132,7 @@ impl Owner {
             last_deletion: self.last_deletion,
             stored: LogicalTime::default(),
             last_loss: None,
+            undo: <_>::default(),
             offsets: None,
             clock_lag: Default::default(),
             inline_producers: INLINE_PRODUCERS,

@@ -89,6 +89,7 @@ names! {
     FreshetLastDeletion = "freshet-last-deletion",
     FreshetMeta = "freshet-meta",
     FreshetMore = "freshet-more",
+    FreshetNotKept = "freshet-not-kept",
     FreshetOutcome = "freshet-outcome",
     FreshetPageOffset = "freshet-page-offset",
     FreshetRecordCount = "freshet-record-count",

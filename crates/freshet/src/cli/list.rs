@@ -65,7 +65,7 @@ pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
     if flags.deleted {
         let pages =
             deleted_pages(&client, &flags.prefix, flags.after, flags.since.unwrap_or_default());
-        let streams = pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
+        let streams = pages.map_ok(|page| stream::iter(page.streams).map(Ok)).try_flatten();
         let mut streams = pin!(streams.take(flags.limit.unwrap_or(usize::MAX)));
         while let Some(deleted) =
             streams.try_next().await.map_err(|it: Error| CommandFailure::from(it))?

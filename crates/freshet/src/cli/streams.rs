@@ -314,18 +314,23 @@ pub async fn remove(
         }
     }
     let bar = progress("{wide_bar} {human_pos} of {human_len} streams", Some(names.len() as u64));
-    let mut kept = Vec::new();
+    let (mut kept, mut not_kept) = (Vec::new(), Vec::new());
     for (earlier, chunk) in names.chunks(DELETES_AT_ONCE).enumerate() {
-        check_deletions(&names, earlier * DELETES_AT_ONCE, ask(chunk, Op::Delete).await)?;
+        let results = ask(chunk, Op::Delete).await;
+        not_kept.extend(chunk.iter().zip(&results).filter_map(|(name, result)| match result {
+            Ok(Answer::DeletedForGood(why)) => Some((name, *why)),
+            _ => None,
+        }));
+        check_deletions(&names, earlier * DELETES_AT_ONCE, results)?;
         let found = chunk.iter().zip(ask(chunk, Op::Inspect).await);
         let gone = found.filter(|(_, found)| matches!(found, Err(Error::Refused(Refusal::Gone))));
         kept.extend(gone.map(|(name, _)| name));
         bar.inc(chunk.len() as u64);
     }
     drop(bar);
-    let text = match (&names[..], &kept[..]) {
-        ([name], []) => format!("{name} is gone"),
-        (all, []) => format!("{} streams are gone", all.len()),
+    let mut lines = match (&names[..], &kept[..]) {
+        ([name], []) => vec![format!("{name} is gone")],
+        (all, []) => vec![format!("{} streams are gone", all.len())],
         (_, kept) => {
             let warn = |name| {
                 format!(
@@ -333,14 +338,19 @@ pub async fn remove(
                      `freshet erase {name}` deletes those too"
                 )
             };
-            Vec::from_iter(kept.iter().map(warn)).join("\n")
+            Vec::from_iter(kept.iter().map(warn))
         }
     };
+    lines
+        .extend(not_kept.iter().map(|(name, why)| format!("{name} cannot be brought back: {why}")));
     let mut json = json!({ "deleted": names });
     if !kept.is_empty() {
         json["kept"] = json!(kept);
     }
-    format.print(json, text)
+    if !not_kept.is_empty() {
+        json["not_kept"] = not_kept.iter().map(|(name, why)| (name.as_str(), why.name())).collect();
+    }
+    format.print(json, lines.join("\n"))
 }
 
 /// Fails if a deletion has. `results` are those of the names from `first` on. Unless nothing can have been

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use freshet_client::{Client, DeletedStream, Error, StreamName, Timestamp, UndeletedPage};
+use freshet_client::{
+    Client, DeletedPage, DeletedStream, Error, StreamName, Timestamp, UndeletedPage,
+};
 use freshet_core::stream::KeptStream;
 use futures::{Stream, TryStreamExt, stream};
 use serde_json::json;
@@ -20,7 +22,7 @@ const PARALLEL_CALLS: usize = 8;
 
 #[derive(Args)]
 pub struct UndeleteFlags {
-    /// The beginning of the names, such as orders/
+    /// A name, or a prefix such as orders/. One that ends in a letter or a digit is whole segments, so orders/1 does not cover orders/10
     prefix: String,
     /// Undo the deletions at this time or later, such as 2030-01-31T12:00:00Z, or 15m for that long ago. Of several under one name, the first is undone
     #[arg(long, value_name = "WHEN", value_parser = since)]
@@ -36,11 +38,12 @@ pub fn deleted_pages(
     prefix: &str,
     after: Option<StreamName>,
     since: Timestamp,
-) -> impl Stream<Item = Result<Vec<DeletedStream>, Error>> {
+) -> impl Stream<Item = Result<DeletedPage, Error>> {
     stream::try_unfold(Some(after), move |after| async move {
         let Some(after) = after else { return Ok(None) };
         let page = client.deleted(prefix, after, since).await?;
-        Ok(Some((page.streams, page.next_after.map(Some))))
+        let next = page.next_after.clone().map(Some);
+        Ok(Some((page, next)))
     })
 }
 
@@ -64,6 +67,32 @@ pub fn print_deleted(stream: &DeletedStream, format: OutputFormat) -> Result<()>
     )
 }
 
+fn is_whole_segments(prefix: &str) -> bool {
+    prefix.ends_with(char::is_alphanumeric)
+}
+
+/// Whether the command is to take this name, which begins with the `prefix`.
+fn covers(prefix: &str, name: &StreamName) -> bool {
+    !is_whole_segments(prefix) || name.is_within(prefix)
+}
+
+/// Whether the `prefix` covers any live stream.
+async fn has_stream(client: &Client, prefix: &str) -> Result<bool, Error> {
+    let first_with = async |prefix: &str| {
+        let mut page = client.list(prefix, None, 1).await?;
+        while page.streams.is_empty() && page.next_after.is_some() {
+            page = client.list(prefix, page.next_after, 1).await?;
+        }
+        Ok::<_, Error>(page.streams.pop())
+    };
+    Ok(match first_with(prefix).await? {
+        Some(first) if !covers(prefix, &first.name) => {
+            first_with(&format!("{prefix}/")).await?.is_some()
+        }
+        first => first.is_some(),
+    })
+}
+
 pub async fn undelete(
     UndeleteFlags { prefix, since, format, connection }: UndeleteFlags,
 ) -> Result<()> {
@@ -71,7 +100,10 @@ pub async fn undelete(
     // The bar grows while the listing goes on.
     let bar = progress("{wide_bar} {human_pos} of {human_len} streams", Some(0));
     let full_names = RefCell::new(BTreeSet::new());
-    let undo = async |mut streams: Vec<DeletedStream>| {
+    let not_kept = RefCell::new(BTreeSet::new());
+    let undo = async |DeletedPage { mut streams, not_kept: names, .. }| {
+        not_kept.borrow_mut().extend(names.into_iter().filter(|name| covers(&prefix, name)));
+        streams.retain(|it| covers(&prefix, &it.name));
         // An earlier run has undone the first of these names' deletions.
         streams.retain(|it| it.other_undeleted_ms < Some(since));
         let names = streams.chunk_by(|a, b| a.name == b.name);
@@ -105,7 +137,21 @@ pub async fn undelete(
             .map(|name| format!("{name} is in use again, so both streams are left alone")),
     );
     lines.extend(all.gone.iter().map(|name| format!("{name} is no longer kept")));
-    format.print(json!(all), lines.join("\n"))?;
+    let not_kept = not_kept.take();
+    lines.extend(not_kept.iter().map(|name| format!("{name} is not kept")));
+    let mut json = json!(all);
+    json["not_kept"] = json!(not_kept);
+    format.print(json, lines.join("\n"))?;
+    // After an earlier run the streams are live, and that is no failure.
+    if all.undeleted == 0
+        && all.in_use.is_empty()
+        && !has_stream(&client, &prefix).await.map_err(CommandFailure::from)?
+    {
+        return Err(FailureCode::NotFound.because(format!(
+            "{prefix:?} covers no stream, and none that has been kept since {}; see `freshet ls --deleted`",
+            time(since)
+        )).into());
+    }
     if all.in_use.is_empty() {
         return Ok(());
     }

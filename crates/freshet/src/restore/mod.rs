@@ -91,7 +91,7 @@ struct StreamSelectionFlags {
     // Brings a spoiled stream back under its own name; that was not measured. Off because it
     // destroys what was appended since the backup. Give it when that is what you want undone. See
     // `journal/bugs/bug-19-prefix-restore.md`.
-    /// Delete a live stream that has the name of a restored one. Otherwise it is left as it is
+    /// Delete a live stream that has the name of a restored one, as `freshet rm` would. Otherwise it is left as it is
     #[arg(long, requires = "prefix")]
     overwrite: bool,
 }
@@ -352,7 +352,9 @@ impl OutcomeTally {
         if self.has_skipped() {
             eprintln!(
                 "Use --as to restore the skipped streams beside the live ones, or run this again with \
-                 --overwrite --at {time}"
+                 --overwrite --at {time}\n\
+                 An overwrite deletes the live streams. `freshet ls --deleted` then shows those that can be \
+                 brought back, which forks and restores' copies of other streams cannot."
             );
         }
         ensure!(

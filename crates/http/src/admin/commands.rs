@@ -130,7 +130,7 @@ fn nodes_without(map: &ClusterMap, version: ClusterVersion) -> Vec<String> {
 
 /// The error for a command whose proposal got no answer. It is no 503, after which a caller would take
 /// the command for undone, or give it to another node while this copy can still be appended.
-fn in_doubt(error: impl Display) -> ApiError {
+pub(super) fn in_doubt(error: impl Display) -> ApiError {
     ApiError::new(
         StatusCode::GATEWAY_TIMEOUT,
         format_args!("{error}; the order may yet be carried out"),

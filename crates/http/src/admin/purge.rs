@@ -5,13 +5,14 @@ use axum::extract::State;
 use freshet_core::cluster::{ClusterMap, Purge, PurgeRequest, PurgeStage};
 use serde_json::{Value, json};
 
+use super::commands::in_doubt;
 use super::state::AdminState;
 use crate::error::ApiError;
 use crate::notation;
 
 /// `POST /purge`: asks for a purge of all that has been deleted so far.
 pub async fn request(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
-    let id = admin.node()?.request_purge().await.map_err(ApiError::unavailable)?;
+    let id = admin.node()?.request_purge().await.map_err(in_doubt)?;
     Ok(Json(json!({ "id": id })))
 }
 

@@ -30,6 +30,8 @@ pub enum BatchEncoding {
     Binary {
         tagged: bool,
         salted: bool,
+        /// Whether it knows the answer to a deletion that has kept nothing.
+        unkept: bool,
     },
 }
 
@@ -42,6 +44,7 @@ impl BatchEncoding {
             Ok(Self::Binary {
                 tagged: accepted.is_some_and(|it| it == batch::TAGGED_MEDIA_TYPE.as_bytes()),
                 salted: given == Some(batch::SALTED_MEDIA_TYPE),
+                unkept: accepted.is_some_and(|it| it == batch::UNKEPT_MEDIA_TYPE.as_bytes()),
             })
         } else if essence.eq_ignore_ascii_case(json::MEDIA_TYPE) {
             Ok(Self::Json)
@@ -108,6 +111,10 @@ impl BatchEncoding {
 
     pub fn results(self, outcomes: &[Outcome]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(16 * outcomes.len());
+        let outcomes = &*match self {
+            Self::Binary { unkept: false, .. } => batch::without_unkept(outcomes),
+            _ => outcomes.into(),
+        };
         match self {
             Self::Json => json::write_results(outcomes, &mut bytes),
             Self::Binary { salted: true, .. } => batch::encode_salted_results(outcomes, &mut bytes),
@@ -201,7 +208,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_records_add_more_to_a_result_than_they_are_charged(mut chunk in awkward_chunk()) {
-            for encoding in [BatchEncoding::Json, BatchEncoding::Binary { tagged: true, salted: false }] {
+            for encoding in [BatchEncoding::Json, BatchEncoding::Binary { tagged: true, salted: false, unkept: false }] {
                 let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))]).len();
                 let (charged, bare) = (encoding.fit(&mut chunk), Chunk { spans: vec![], ..chunk.clone() });
                 prop_assert!(size(bare.clone()) <= RESULT_BYTES);

@@ -161,7 +161,11 @@ fn configure() -> Operation {
 
 fn delete() -> Operation {
     Operation::new("delete", "Delete a stream, or trim it", &["before Freshet-Last-Deletion"])
-        .answers(204, "Done. A trim is answered with the stream's state.", &[STATE])
+        .answers(
+            204,
+            "Done. A trim is answered with the stream's state.",
+            &[STATE, "Freshet-Not-Kept"],
+        )
         .fails(&[404, 410, 412])
 }
 

@@ -130,6 +130,7 @@ const RESPONSE_HEADERS: &[Definition] = &[
     ("Freshet-First-Offset", Offset, "The oldest record that is kept."),
     ("Freshet-Last-Deletion", Text, "The name has had no later deletion than this."),
     ("Freshet-Bytes", Number, "The size of all records that were appended, even if trimmed."),
+    ("Freshet-Not-Kept", Text, "Why the deletion cannot be undone, if it cannot."),
     ("Freshet-Changed-At", Time, "When a client last wrote, trimmed or changed the metadata."),
     ("Freshet-Meta", Text, "The metadata, as a JSON object, if there is any."),
     ("Freshet-Snapshot-Offset", Offset, "Where the latest snapshot begins, if there has been one."),

@@ -174,6 +174,9 @@ impl OrdinaryRequest {
                 .number(Name::ProducerEpoch, epoch)),
             Answer::Found(info) => Ok(describe::describe(status, &info)),
             Answer::Deleted => Ok(ResponseBuilder::new(status)),
+            Answer::DeletedForGood(why) => {
+                Ok(ResponseBuilder::new(status).text(Name::FreshetNotKept, why.name()))
+            }
             _ => Err(ApiError::unexpected_answer()),
         }
     }

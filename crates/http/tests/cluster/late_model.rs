@@ -192,7 +192,7 @@ impl Case {
             match event {
                 Event::Create => create(node, name).await,
                 Event::Append => drop(node.call(name.clone(), stamped(0, "own")).await.unwrap()),
-                Event::Delete => delete_and_keep(node, name).await,
+                Event::Delete => assert_eq!(delete_and_keep(node, name).await, None),
                 Event::Undo => {
                     let kept = list_deleted(node).await.into_iter().rfind(|it| it.name == *name);
                     assert_eq!(undelete(node, &kept.unwrap()).await.undeleted, 1);

@@ -30,7 +30,7 @@ impl Packed {
     /// About ten lasting streams fill a pack.
     async fn new(nodes: usize, expiry: Expiry) -> Self {
         let mut rig = Rig::new();
-        rig.config.reclaim_within = RECLAIM_WITHIN;
+        (rig.config.reclaim_within, rig.config.keep_deleted) = (RECLAIM_WITHIN, Duration::ZERO);
         rig.config.stream_object_bytes = 11_000;
         let mut this = Self { nodes: rig.start(nodes).await, rig, streams: Vec::new() };
         let mut names = Vec::from_iter(this.names_in_the_shard().take(STREAMS));

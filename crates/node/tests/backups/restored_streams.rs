@@ -476,7 +476,7 @@ async fn a_stream_that_is_created_whenever_it_is_missing_can_be_overwritten() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn forks_that_were_deleted_just_before_a_crash_stop_only_one_overwrite() {
+async fn forks_that_were_deleted_just_before_a_crash_stop_no_overwrite() {
     let rig = Rig::new();
     let (node, vault, backup) = spoiled_stream(&rig).await;
     let forks = [1, 2, 3].map(name);
@@ -488,10 +488,8 @@ async fn forks_that_were_deleted_just_before_a_crash_stop_only_one_overwrite() {
     drop(node);
 
     let node = &rig.start(1).await[0];
-    let overwrite = async || restore(node, (&vault, &backup), select("streams/", true)).await;
-    assert!(matches!(overwrite().await[&name(0)], StreamOutcome::Failed(_)));
-    rig.host.sleep(Duration::from_secs(1)).await;
-    assert_eq!(overwrite().await[&name(0)], StreamOutcome::Restored);
+    let outcomes = restore(node, (&vault, &backup), select("streams/", true)).await;
+    assert_eq!(outcomes[&name(0)], StreamOutcome::Restored);
 }
 
 /// Runs an overwrite that has a spool in place of a hold, and kills it at the append that replaces the live stream.

@@ -85,7 +85,7 @@ impl Scene {
 
     async fn delete(&self, stream: usize) {
         let deleted = self.node.call(self.names[stream].clone(), Op::Delete).await;
-        assert_eq!(deleted, Ok(Answer::Deleted));
+        assert!(deleted.unwrap().is_deletion());
     }
 
     async fn fork(&self, stream: usize, source: usize) {

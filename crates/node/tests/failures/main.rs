@@ -7,6 +7,7 @@ mod failover_floors;
 mod handoffs;
 mod in_doubt_writes;
 mod joining;
+mod kept_through_wal_losses;
 mod late_failovers;
 mod links;
 mod liveness;

@@ -25,7 +25,7 @@ async fn delete_a_neighbour(rig: &Rig, node: &Node) {
     let shard = |name: &_| node.map().shard_of(node.seed().hash(name)).id();
     let neighbour = (1..).map(name).find(|other| shard(other) == shard(&name(0))).unwrap();
     create(node, &neighbour).await;
-    node.call(neighbour, Op::Delete).await.unwrap();
+    node.call(neighbour, Op::DeleteUnlessForked).await.unwrap();
     rig.host.sleep(RECLAIM_WITHIN).await;
 }
 

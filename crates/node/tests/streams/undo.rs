@@ -3,14 +3,23 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
+use freshet_core::erasure::RestoredFork;
 use freshet_core::feed::FeedStart;
-use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Refusal, Settings, Start};
-use freshet_core::{Bodies, StreamName};
+use freshet_core::listing::NameRange;
+use freshet_core::stream::fork::{Fork, copy_id};
+use freshet_core::stream::{
+    Annotate, Answer, Append, Create, Expiry, NotKept, OffsetTerm, Op, ProducerId, Refusal,
+    Settings, SnapshotMark, Stamp, Start, Terms,
+};
+use freshet_core::{Bodies, Seq, StreamId, StreamName, StreamTag, Timestamp};
 use freshet_node::Node;
+use freshet_rig::backups::Vault;
+use freshet_rig::clocks::{DAY_MS, rig_with_one_clock};
+use freshet_rig::erasure::{has_completed, purge};
 use freshet_rig::feed::open;
+use freshet_rig::restored_streams::{restore, select};
 use freshet_rig::undo::{delete_and_keep, list_deleted, undelete};
-use freshet_rig::{Rig, append, create, name, read_all, soon};
+use freshet_rig::{Rig, append, create, name, read_all, soon, stamped};
 use futures::future::join_all;
 
 async fn create_with_record(node: &Node, name: &StreamName, body: &str) {
@@ -90,10 +99,12 @@ async fn expiry_keeps_nothing_and_nor_does_the_deletion_of_a_fork_or_its_source(
     }
     create_with_record(node, &name(2), "x").await;
     node.fork(name(3), Fork::of(name(2))).await.unwrap();
-    for number in 1..4 {
-        delete_and_keep(node, &name(number)).await;
+    for (number, answer) in (1..).zip([None, Some(NotKept::Source), Some(NotKept::Fork)]) {
+        assert_eq!(delete_and_keep(node, &name(number)).await, answer);
     }
     assert_eq!(list_deleted(node).await.len(), 1);
+    let page = node.streams(Tenant::DEFAULT).deleted(NameRange::default(), Timestamp(0)).await;
+    assert_eq!(page.unwrap().not_kept, [name(2), name(3)]);
     rig.host.sleep(Duration::from_secs(30)).await;
     assert_eq!(read_all(node, &name(0)).await, Err(Refusal::NotFound));
     assert_eq!(list_deleted(node).await, []);
@@ -112,7 +123,7 @@ async fn kept_records_leave_the_bucket_in_the_time_for_deleted_ones() {
         create(node, &other).await;
         delete_and_keep(node, &name(0)).await;
         rig.host.sleep(Duration::from_secs(other_deletion_s)).await;
-        node.call(other, Op::Delete).await.unwrap();
+        node.call(other, Op::DeleteUnlessForked).await.unwrap();
         rig.host.sleep(Duration::from_secs(295 - other_deletion_s)).await;
         assert_eq!((list_deleted(node).await.len(), rig.keys("streams/").await.len()), (1, 1));
         rig.host.sleep(Duration::from_secs(305)).await;
@@ -171,4 +182,208 @@ async fn neither_an_undo_nor_its_follower_waits_for_a_rare_checkpoint() {
     append(node, &name(0), 1, "b").await;
     rig.host.sleep(Duration::from_secs(20)).await;
     assert!(rig.keys("runs/").await.iter().all(|it| runs.contains(it)));
+}
+
+async fn bring_back_only(node: &Node) {
+    let [deleted] = &list_deleted(node).await[..] else { panic!("no single stream is kept") };
+    assert_eq!(undelete(node, deleted).await.undeleted, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_is_kept_whatever_its_relay_has_added() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create_with_record(node, &name(0), "a").await;
+    assert_eq!(node.call(name(0), Op::Delete).await, Ok(Answer::Deleted));
+    bring_back_only(node).await;
+    node.call(name(0), Op::DeleteUnlessForked).await.unwrap();
+    assert_eq!(list_deleted(node).await, []);
+}
+
+fn short_lived_fork_of(source: &StreamName) -> Fork {
+    Fork { expiry: Some(Expiry::Idle { seconds: 1 }), ..Fork::of(source.clone()) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_forks_are_gone_is_kept_and_the_calls_behind_its_deletion_find_its_name_free()
+ {
+    let rig = Rig::new();
+    let node = &rig.start(2).await[0];
+    create_with_record(node, &name(0), "a").await;
+    // They take three rounds of checks.
+    for fork in
+        join_all((1..600).map(|it| node.fork(name(it), short_lived_fork_of(&name(0))))).await
+    {
+        fork.unwrap();
+    }
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let ordered = node.ordered_calls();
+    let calls = [Op::Delete, Op::Inspect].map(|op| ordered.call(name(0), op));
+    assert_eq!(join_all(calls).await, [Ok(Answer::Deleted), Err(Refusal::NotFound)]);
+    bring_back_only(node).await;
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jump_of_the_clock_takes_no_time_from_an_undo() {
+    let (mut rig, machine) = rig_with_one_clock();
+    rig.config.keep_deleted = Duration::from_secs(120);
+    let node = &machine.in_boot(0).start(&mut rig).await;
+    for name in [name(0), name(1)] {
+        create_with_record(node, &name, "a").await;
+        delete_and_keep(node, &name).await;
+    }
+    machine.wall.set(DAY_MS);
+    rig.host.sleep(Duration::from_secs(100)).await;
+    let deleted = list_deleted(node).await;
+    assert_eq!(deleted.len(), 2);
+    assert!(deleted[0].kept_until_ms > node.host().wall());
+    assert_eq!(undelete(node, &deleted[0]).await.undeleted, 1);
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert_eq!(list_deleted(node).await, []);
+    assert_eq!(undelete(node, &deleted[1]).await.gone, [name(1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_spares_what_is_deleted_after_its_request_even_across_a_failover() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    for name in [name(0), name(1)] {
+        create_with_record(&node, &name, "a").await;
+    }
+    delete_and_keep(&node, &name(0)).await;
+    let _no_checkpoint = faults.hold("put runs/");
+    let id = node.request_purge().await.unwrap();
+    rig.until("the news", async || node.map().position >= id).await;
+    delete_and_keep(&node, &name(1)).await;
+    drop(node);
+    let node = &rig.start(1).await[0];
+    rig.until("the purge", async || has_completed(node, id)).await;
+    assert_eq!(Vec::from_iter(list_deleted(node).await.into_iter().map(|it| it.name)), [name(1)]);
+    purge(&rig, node).await;
+    assert_eq!(list_deleted(node).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_does_not_wait_for_rare_checkpoints() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(300);
+    let node = &rig.start(2).await[0];
+    create_with_record(node, &name(0), "a").await;
+    delete_and_keep(node, &name(0)).await;
+    let start = rig.host.now();
+    purge(&rig, node).await;
+    assert!(rig.host.now() - start < Duration::from_secs(60), "{:?}", rig.host.now() - start);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_stream_that_a_restore_overwrites_is_kept() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create_with_record(node, &name(0), "placed").await;
+    let snapshot = Annotate { meta: None, snapshot: Some(SnapshotMark::FirstRecord) };
+    let terms = Terms { annotate: Some(Box::new(snapshot)), ..Terms::default() };
+    let streams = node.streams(Tenant::DEFAULT);
+    streams.call_conditional(name(0), stamped(1, "packed"), terms).await.unwrap();
+    let annotations =
+        async || node.call(name(0), Op::Inspect).await.unwrap().annotations().cloned();
+    let (vault, saved) = (Vault::of(&rig), annotations().await);
+    let backup = vault.take().await;
+    append(node, &name(0), 2, "paid").await;
+    restore(node, (&vault, &backup), select("streams/", true)).await;
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["placed", "packed"]);
+    assert_eq!(annotations().await, saved);
+    node.call(name(0), Op::DeleteUnlessForked).await.unwrap();
+    bring_back_only(node).await;
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["placed", "packed", "paid"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_names_no_ancestors_is_kept_until_the_erasure_of_one_that_refers_to_it() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let streams = node.streams(Tenant::DEFAULT);
+    // A restore before version 3 has imported a stream, and linked the copy to its original's name.
+    let original = StreamTag::of(StreamId::default());
+    let stamp = Stamp { producer: ProducerId::new("restore").unwrap(), epoch: 0, counter: 0 };
+    let import = Append {
+        bodies: Bodies::one(b"a").unwrap(),
+        stamp: Some(stamp),
+        if_next: Some(Seq(0)),
+        or_create: Some(Expiry::Never),
+        ..Append::default()
+    };
+    let offsets = Some(Box::new(OffsetTerm::CopyOf(vec![original.at(Seq(1))])));
+    let terms = Terms { offsets, ..Terms::default() };
+    streams.call_conditional(name(1), Op::Import(import), terms).await.unwrap();
+    let id = copy_id(original, &name(1), None);
+    let link = RestoredFork { name: name(1), id, ancestor: name(0) };
+    streams.link_restored_forks(vec![link]).await.unwrap();
+
+    assert_eq!(delete_and_keep(node, &name(1)).await, None);
+    bring_back_only(node).await;
+    // The purge checks the link while the copy is kept.
+    let id = node.request_purge().await.unwrap();
+    rig.until("the news", async || node.map().position >= id).await;
+    assert_eq!(delete_and_keep(node, &name(1)).await, None);
+    rig.until("the purge", async || has_completed(node, id)).await;
+    assert_eq!(list_deleted(node).await.len(), 1);
+    streams.erase(name(0), &|_| true).await.unwrap();
+    assert_eq!(list_deleted(node).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_comes_back_with_the_time_of_its_last_change() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let changed = async |node: &Node| {
+        let Ok(Answer::Found(info)) = node.call(name(0), Op::Inspect).await else { panic!() };
+        let listed = node.streams(Tenant::DEFAULT).list("", None, 1).await.unwrap().streams;
+        (info.activity.unwrap().changed, listed[0].changed_ms)
+    };
+    create_with_record(&node, &name(0), "a").await;
+    let before = changed(&node).await;
+    delete_and_keep(&node, &name(0)).await;
+    bring_back_only(&node).await;
+    assert_eq!(changed(&node).await, before);
+    rig.until_trimmed().await;
+    drop(node);
+    assert_eq!(changed(&rig.start(1).await[0]).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_neighbour_neither_blocks_an_erasure_nor_goes_with_it() {
+    let rig = Rig::new();
+    let node = &rig.start(2).await[0];
+    let [own, neighbour] = ["users/4/chat", "users/42/chat"].map(|it| StreamName::new(it).unwrap());
+    for name in [&own, &neighbour] {
+        create(node, name).await;
+        delete_and_keep(node, name).await;
+    }
+    node.streams(Tenant::DEFAULT).erase_prefix("users/4", None, &|_| true).await.unwrap();
+    assert_eq!(Vec::from_iter(list_deleted(node).await.into_iter().map(|it| it.name)), [neighbour]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_a_boot_with_a_wrong_clock_has_expired_comes_back_once_the_clock_is_right() {
+    let (mut rig, machine) = rig_with_one_clock();
+    let node = machine.in_boot(0).start(&mut rig).await;
+    let expiry = Expiry::At(node.host().wall() + Duration::from_secs(3600));
+    let bodies = Bodies::one(b"a").unwrap();
+    let first = Append { bodies, or_create: Some(expiry), ..Append::default() };
+    node.call(name(0), Op::Append(first)).await.unwrap();
+    drop(node);
+
+    machine.wall.set(DAY_MS);
+    let node = machine.in_boot(1).start(&mut rig).await;
+    rig.until("the expiry", async || read_all(&node, &name(0)).await == Err(Refusal::NotFound))
+        .await;
+    drop(node);
+
+    machine.wall.set(0);
+    let node = &machine.in_boot(2).start(&mut rig).await;
+    let is_right = async || node.host().wall() < rig.host.wall() + Duration::from_secs(60);
+    rig.until("the right time", is_right).await;
+    bring_back_only(node).await;
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["a"]);
 }

@@ -1,16 +1,23 @@
 //! Streams that share a few names are deleted and brought back, while tiny tables, packs and stream objects are compacted,
 //! shards split and nodes die. A model says what each must hold, and a follower of the feed must agree.
+//!
+//! With [`SideDoor`]s, the model also meets all that might release a kept stream, and releases only what the rules list.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::cluster::Plan;
 use freshet_core::feed::{FeedStart, StreamChange};
-use freshet_core::stream::{Answer, Create, KeptStream, Op};
-use freshet_core::{Seq, StreamId, StreamName};
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Answer, Create, Expiry, KeptStream, NotKept, Op, Refusal};
+use freshet_core::{Seq, StreamId, StreamName, erasure_log};
 use freshet_node::Node;
-use freshet_rig::erasure::purge;
+use freshet_rig::backups::Vault;
+use freshet_rig::clocks::{DAY_MS, Skewed, rig_with_one_clock};
+use freshet_rig::erasure::{has_completed, purge};
 use freshet_rig::feed::catch_up;
+use freshet_rig::restored_streams::{restore, select};
 use freshet_rig::seeded::run_with_seed;
 use freshet_rig::undo::{delete_and_keep, keyed, list_deleted, undelete};
 use freshet_rig::{Rig, name, plan_shard, read_all};
@@ -20,7 +27,7 @@ const FIRST_SEED: u64 = 1_799_100_000_000_000_000;
 const NAMES: usize = 6;
 const ROUNDS: usize = 60;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct ModelLife {
     id: StreamId,
     first: usize,
@@ -39,13 +46,19 @@ fn below(node: &Node, end: usize) -> usize {
 }
 
 impl ModelName {
+    fn keep_live(&mut self) {
+        self.kept.extend(self.live.take());
+        self.kept.drain(..self.kept.len().saturating_sub(KeptStream::MAX_PER_NAME));
+    }
+
+    async fn delete(&mut self, node: &Node, name: &StreamName) {
+        assert_eq!(delete_and_keep(node, name).await, None, "{name}");
+        self.keep_live();
+    }
+
     async fn change(&mut self, node: &Node, name: &StreamName) {
         match (self.live.as_mut(), below(node, 10)) {
-            (Some(_), 0..3) => {
-                delete_and_keep(node, name).await;
-                self.kept.extend(self.live.take());
-                self.kept.drain(..self.kept.len().saturating_sub(KeptStream::MAX_PER_NAME));
-            }
+            (Some(_), 0..3) => self.delete(node, name).await,
             (Some(life), 3) => {
                 life.first += below(node, life.records.len() - life.first + 1) / 2;
                 node.call(name.clone(), Op::Trim { before: Seq(life.first as u64) }).await.unwrap();
@@ -132,8 +145,109 @@ impl Follower {
     }
 }
 
-async fn delete_and_undo_at_random() {
-    let mut rig = Rig::new();
+/// Something that happens to a cluster, and that must end no undo beyond what the rules say.
+#[derive(Clone, Copy, Debug)]
+enum SideDoor {
+    ExpiredFork,
+    DeletedForks,
+    LiveFork,
+    ClockJump,
+    Overwrite,
+    DeletionsDuringPurge,
+    Erasure,
+}
+
+impl SideDoor {
+    const ALL: [Self; 7] = [
+        Self::ExpiredFork,
+        Self::DeletedForks,
+        Self::LiveFork,
+        Self::ClockJump,
+        Self::Overwrite,
+        Self::DeletionsDuringPurge,
+        Self::Erasure,
+    ];
+
+    async fn open(self, rig: &Rig, machine: &Skewed, nodes: &[Node], model: &mut [ModelName]) {
+        let node = &nodes[0];
+        let number = below(node, NAMES);
+        let (own, source) = (&mut model[number], name(number));
+        let fork = async |expiry| {
+            let fork = StreamName::new(&format!("forks/{:x}", node.host().random())).unwrap();
+            let request = Fork { expiry, ..Fork::of(source.clone()) };
+            node.fork(fork.clone(), request).await.unwrap();
+            fork
+        };
+        match self {
+            Self::ExpiredFork | Self::DeletedForks | Self::LiveFork if own.live.is_none() => {}
+            Self::ExpiredFork => {
+                fork(Some(Expiry::Idle { seconds: 0 })).await;
+                own.delete(node, &source).await;
+            }
+            Self::DeletedForks => {
+                let forks = join_all((0..=below(node, 5)).map(|_| fork(None))).await;
+                let answers = join_all(forks.iter().map(|it| delete_and_keep(node, it))).await;
+                assert!(answers.iter().all(|&it| it == Some(NotKept::Fork)), "{answers:?}");
+                own.delete(node, &source).await;
+            }
+            Self::LiveFork => {
+                let live = fork(None).await;
+                fork(Some(Expiry::Idle { seconds: 0 })).await;
+                assert_eq!(delete_and_keep(node, &source).await, Some(NotKept::Source));
+                delete_and_keep(node, &live).await;
+                let is_free = async || read_all(node, &source).await == Err(Refusal::NotFound);
+                rig.until("a free name", is_free).await;
+                own.live = None;
+            }
+            Self::ClockJump => {
+                let later = node.host().wall() + Duration::from_millis(DAY_MS as u64 / 2);
+                machine.wall.set(machine.wall.apply(0) as i64 + DAY_MS);
+                rig.until("the step", async || nodes.iter().all(|it| it.host().wall() > later))
+                    .await;
+            }
+            Self::Overwrite => {
+                let vault = Vault::of(rig);
+                let backup = vault.take().await;
+                restore(node, (&vault, &backup), select("streams/", true)).await;
+                for (own, name) in model.iter_mut().zip((0..).map(name)) {
+                    let Some(life) = own.live.clone() else { continue };
+                    let Ok(Answer::Found(copy)) = node.call(name, Op::Inspect).await else {
+                        panic!()
+                    };
+                    own.keep_live();
+                    own.live = Some(ModelLife { id: copy.id, ..life });
+                }
+            }
+            Self::DeletionsDuringPurge => {
+                // The second purge begins only after the deletions.
+                node.request_purge().await.unwrap();
+                let id = node.request_purge().await.unwrap();
+                rig.until("the news", async || nodes.iter().all(|it| it.map().position >= id))
+                    .await;
+                for (own, name) in model.iter_mut().zip((0..).map(name)) {
+                    own.kept.clear();
+                    if own.live.is_some() {
+                        own.delete(node, &name).await;
+                    }
+                }
+                rig.until("the purge", async || has_completed(node, id)).await;
+            }
+            Self::Erasure => {
+                node.streams(Tenant::DEFAULT).erase(source, &|_| true).await.unwrap();
+                *own = ModelName::default();
+            }
+        }
+    }
+}
+
+async fn delete_and_undo_at_random(has_side_doors: bool) {
+    let (mut rig, machine) = match has_side_doors {
+        true => {
+            let (rig, machine) = rig_with_one_clock();
+            (rig, Some(machine))
+        }
+        false => (Rig::new(), None),
+    };
     let pick = |choices: &[usize]| choices[rig.host.random() as usize % choices.len()];
     let (object_bytes, spilled_bytes, fan_in) =
         (pick(&[2 << 10, 16 << 10, 1 << 20]), pick(&[0, 2000, 100_000]), pick(&[2, 3, 20]));
@@ -144,7 +258,17 @@ async fn delete_and_undo_at_random() {
     (rig.config.tuning.lowest_tier_bytes, rig.config.tuning.cached_producers) = (1000, 2);
     (rig.config.idle_after, rig.config.sweep_every) =
         (Duration::from_millis(100), Duration::from_secs(5));
-    let (mut nodes, mut follower) = (rig.start(2).await, Follower::default());
+    let start = async |rig: &mut Rig, count| match &machine {
+        None => rig.start(count).await,
+        Some(machine) => {
+            let mut nodes = Vec::new();
+            while nodes.len() < count {
+                nodes.push(machine.in_boot(0).start(rig).await);
+            }
+            nodes
+        }
+    };
+    let (mut nodes, mut follower) = (start(&mut rig, 2).await, Follower::default());
     let mut model = Vec::from_iter((0..NAMES).map(|_| ModelName::default()));
     for _ in 0..ROUNDS {
         let node = &nodes[0];
@@ -157,7 +281,7 @@ async fn delete_and_undo_at_random() {
         match below(node, 20) {
             0 | 1 => {
                 nodes.remove(below(node, 2));
-                nodes.extend(rig.start(1).await);
+                nodes.extend(start(&mut rig, 1).await);
             }
             2 => plan_shard(node, &name(below(node, NAMES)), Plan::Split).await,
             3 => {
@@ -165,6 +289,11 @@ async fn delete_and_undo_at_random() {
                 model.iter_mut().for_each(|own| own.kept.clear());
             }
             4..10 => rig.host.sleep(Duration::from_secs(3)).await,
+            _ if let Some(machine) = &machine => {
+                let side_door = SideDoor::ALL[below(node, SideDoor::ALL.len())];
+                println!("{side_door:?}");
+                side_door.open(&rig, machine, &nodes, &mut model).await;
+            }
             _ => {}
         }
         let node = &nodes[0];
@@ -184,15 +313,26 @@ async fn delete_and_undo_at_random() {
     for (_, name) in model.iter().zip((0..).map(name)).filter(|(own, _)| own.live.is_some()) {
         delete_and_keep(&nodes[0], &name).await;
     }
+    // Only the log of any erasures would have records left.
+    _ = nodes[0].call(erasure_log::name(), Op::Delete).await;
     purge(&rig, &nodes[0]).await;
     assert_eq!([rig.keys("streams/").await, rig.keys("packs/").await].concat(), [""; 0]);
 }
 
 /// `FRESHET_TEST_SEED` gives it another seed in place of these.
-#[test]
-fn kept_streams_outlast_every_compaction_and_a_follower_gets_them_back() {
+fn run_seeds(has_side_doors: bool) {
     let given = std::env::var("FRESHET_TEST_SEED").map(|it| it.parse().unwrap());
     for seed in given.map_or(FIRST_SEED..=FIRST_SEED + 3, |seed| seed..=seed) {
-        run_with_seed(seed, Box::pin(delete_and_undo_at_random()));
+        run_with_seed(seed, Box::pin(delete_and_undo_at_random(has_side_doors)));
     }
+}
+
+#[test]
+fn kept_streams_outlast_every_compaction_and_a_follower_gets_them_back() {
+    run_seeds(false);
+}
+
+#[test]
+fn every_deletion_is_kept_or_says_why_not_and_only_what_the_rules_list_releases_it() {
+    run_seeds(true);
 }

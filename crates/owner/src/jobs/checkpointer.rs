@@ -115,9 +115,10 @@ impl Checkpointer {
         interval * 3 / 4 + self.context.host.part_of(interval / 2)
     }
 
-    /// Cuts a long `interval` down to the default's longest while a caller waits for a checkpoint.
+    /// Cuts a long `interval` down to the default's longest while a caller or a purge waits for a checkpoint.
     pub(super) fn hurried(&self, interval: Duration) -> Duration {
-        let is_awaited = self.shards.current().checkpointed < self.wal.awaited_end();
+        let is_awaited = self.shards.current().checkpointed < self.wal.awaited_end()
+            || self.context.map_watcher.peek(|map| map.purges().is_deleting());
         if is_awaited { interval.min(DEFAULT_CHECKPOINT_INTERVAL * 5 / 4) } else { interval }
     }
 

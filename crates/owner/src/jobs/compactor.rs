@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use freshet_core::cluster::{Command, Job};
 use freshet_core::{BatchNo, HashRange, LogicalTime, StreamEpoch};
 use freshet_membership::context::NodeContext;
+use freshet_membership::timing::control::DEFAULT_CHECKPOINT_INTERVAL;
 use freshet_membership::timing::owner::{COMPACTOR_MAX_SLEEP, RECLAIM_WITHIN_WHEN_FULL};
 use freshet_storage::lsm::compaction::{DueCompaction, Tiers};
 use freshet_storage::lsm::{Run, Table};
@@ -104,7 +105,11 @@ impl Compactor {
             self.compactions_due.store(due.len() + reserved.len(), Relaxed);
 
             stagger.retain(|id| set.find(id).is_some());
-            let spread = set.checkpoint_lag.max(context.config.checkpoint_every);
+            let mut interval = context.config.checkpoint_every;
+            if context.map_watcher.peek(|map| map.purges().is_deleting()) {
+                interval = interval.min(DEFAULT_CHECKPOINT_INTERVAL);
+            }
+            let spread = set.checkpoint_lag.max(interval);
             let mut sleep = (self.tiers().reclaim_within / 24).min(COMPACTOR_MAX_SLEEP);
             due.retain(|(shard, candidates)| {
                 // Clients' changes are waiting for a salvage, so it starts at once.

@@ -29,7 +29,7 @@ pub enum ForkRefTask {
     Link(StreamName, StreamId, AncestorNames),
     /// Makes the stream with this name and ID name the ancestor whose stand-in refers to it.
     NameAncestor(StreamName, StreamId, StreamName),
-    /// Releases the kept streams of this name.
+    /// Releases the kept streams of this name that a purge covers.
     ReleaseKept(StreamName),
 }
 

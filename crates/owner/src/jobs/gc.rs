@@ -11,6 +11,7 @@ use freshet_core::{BatchNo, HashRange, LogPosition, NodeEpoch, ObjectId, StreamE
 use freshet_host::Event;
 use freshet_membership::context::NodeContext;
 use freshet_membership::sweep_schedule::SweepSchedule;
+use freshet_membership::timing::control::DEFAULT_CHECKPOINT_INTERVAL;
 use freshet_membership::timing::owner::{
     HANDOVER_CHECK_DELAY, LAPSE_CHECK_INTERVAL, LONGEST_HANDOVER_CHECK_DELAY,
 };
@@ -138,9 +139,27 @@ impl GarbageCollector {
             } else {
                 retries -= 1;
             }
-            let interval = self.context.host.sleep(self.context.config.checkpoint_every);
+            let interval = self.next_interval();
             held = self.collect(held).await;
             interval.await;
+        }
+    }
+
+    /// Ends one checkpoint interval from now. While a purge waits for the rounds, that is at most the default.
+    fn next_interval(&self) -> impl Future<Output = ()> {
+        let NodeContext { host, config, map_watcher, .. } = &*self.context;
+        let (whole, default) =
+            (host.sleep(config.checkpoint_every), host.sleep(DEFAULT_CHECKPOINT_INTERVAL));
+        let hurried = async {
+            default.await;
+            map_watcher.wait_for(|map| map.purges().is_deleting()).await;
+        };
+        async {
+            tokio::select! {
+                biased;
+                () = whole => {}
+                () = hurried => {}
+            }
         }
     }
 

@@ -81,7 +81,7 @@ impl Purger {
         work_and_report(&self.context.host, shards, settle, report).await;
     }
 
-    /// Settles each fork reference that keeps records in the shard's committed runs, releases its kept streams, and has the copies that its stand-ins
+    /// Settles each fork reference that keeps records in the shard's committed runs, releases the streams that it had kept before the purge, and has the copies that its stand-ins
     /// refer to name their ancestors. Gives `None` if the shard has moved, or a scan or a check has failed.
     async fn settle_fork_refs(&self, shard: &OwnedShard) -> Option<()> {
         let manifest = self.shards.current().committed().find_same(shard)?.manifest.clone();
@@ -89,6 +89,7 @@ impl Purger {
             return Some(());
         }
         drop(manifest);
+        let undo = self.context.map_watcher.peek(ClusterMap::undo_horizon);
         let find = |name: &StreamName, head: &StreamHead| {
             let ancestor = head
                 .stored_settings()
@@ -100,8 +101,8 @@ impl Purger {
                 })
             });
             let checks = head.costly_fork_refs().map(|(id, it)| it.ref_check(name, id));
-            let release =
-                head.kept_streams().first().map(|_| ForkRefTask::ReleaseKept(name.clone()));
+            let is_purged = head.kept_streams().iter().any(|kept| undo.purges(kept));
+            let release = is_purged.then(|| ForkRefTask::ReleaseKept(name.clone()));
             checks.map(ForkRefTask::Settle).chain(namings).chain(release).collect()
         };
         self.walker.walk(shard, find).await

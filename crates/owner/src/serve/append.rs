@@ -12,10 +12,11 @@ use freshet_core::cluster::{ClusterMap, ClusterVersion};
 use freshet_core::erasure_log;
 use freshet_core::stream::fork::{ForkReply, ForkStep};
 use freshet_core::stream::{
-    self, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info, KnownPast, LateRule,
-    Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp, StreamHead, TailState,
+    self, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info, KeepTerms, KnownPast,
+    LateRule, Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp, StreamHead, TailState,
+    UndoHorizon,
 };
-use freshet_core::{LogicalTime, StreamId, StreamName, StreamTag, Timestamp};
+use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_peer::admission::{FEW_TO_A_CALL_BYTES, SPECULATIVE, SPECULATIVE_BATCH};
@@ -25,7 +26,7 @@ use freshet_storage::lsm::Run;
 use parking_lot::Mutex;
 
 use super::fork_ref_memory::ForkRefMemory;
-use super::fork_refs::{check_all_fork_refs, check_first_fork_ref, check_sample_of_fork_refs};
+use super::fork_refs::{check_first_fork_ref, check_sample_of_fork_refs};
 use super::name_events::{NameEvent, NameEvents};
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, RelayOutage, usage};
@@ -66,7 +67,8 @@ struct CallTraits {
     is_inspect: bool,
     configures: bool,
     is_subscribe: bool,
-    wants_no_forks: bool,
+    /// Whether the call is a user's deletion, which can be undone.
+    keeps_deleted: bool,
     /// The step itself, if the call reads a fork's source.
     read_source: Option<Box<ForkStep>>,
 }
@@ -84,7 +86,7 @@ impl CallTraits {
                 CallKind::Do(Op::Configure(_) | Op::ConfigureOnly(..) | Op::Annotate { .. })
             ),
             is_subscribe: matches!(kind, CallKind::Subscribe(..)),
-            wants_no_forks: matches!(kind, CallKind::Do(Op::DeleteUnlessForked | Op::Replace(_))),
+            keeps_deleted: matches!(kind, CallKind::Do(Op::Delete | Op::Replace(_))),
             read_source: match kind {
                 CallKind::Fork(step) if matches!(**step, ForkStep::ReadSource(_)) => {
                     Some(step.clone())
@@ -151,11 +153,11 @@ impl Sequencer {
         if wanted.is_some() || context.offsets.is_some() {
             (decision, annotation) =
                 stream::annotate(&stream.head, decision, traits.configures, wanted, &context);
-            if let (Some(by), &Decision::Log(id, Change::Delete { .. }, _)) =
-                (pending.call.terms.deleted_by(), &decision)
-            {
-                annotation = self.keep(stream, by, &context).map(|change| (id, change));
-            }
+        }
+        let mut kept = None;
+        if traits.keeps_deleted {
+            let by = pending.call.terms.deleted_by().flatten();
+            kept = self.keep(stream, &mut decision, by, &context);
         }
         pending.responder.tag =
             StreamTag::in_era(decision.stream(&stream.head, context.call), context.era());
@@ -183,7 +185,8 @@ impl Sequencer {
                 (bytes + self.add_to_wal(stream, batch, id, *other), appended)
             }
             Decision::Replace(id, deletion, append) => {
-                self.replace(stream, batch, (id, deletion), append, call, &context)
+                let deletion = [(id, deletion)].into_iter().chain(kept.take());
+                self.replace(stream, batch, deletion, append, call, &context)
             }
             Decision::Answer(outcome) => {
                 self.answer(turn, stream, pending.responder, outcome, &traits);
@@ -198,7 +201,7 @@ impl Sequencer {
                 return None;
             }
         };
-        if let Some((id, change)) = annotation {
+        for (id, change) in kept.into_iter().chain(annotation) {
             entry_bytes += self.add_to_wal(stream, batch, id, change);
         }
         batch.charge(pending.tenant(), &stream.name, entry_bytes, traits.cost);
@@ -258,6 +261,7 @@ impl Sequencer {
             fenced: LogicalTime::default(),
             stored: LogicalTime::default(),
             last_loss: None,
+            undo: UndoHorizon::default(),
             call: call.id,
             first_sent: call.first_sent,
             last_deletion: call.terms.last_deletion,
@@ -295,7 +299,7 @@ impl Sequencer {
                 stream::decide(&stream.head, op, &Context { producer_row, ..*context })
             }
             CallKind::Subscribe(_, Some(as_of))
-                if !self.context.clock.can_count_from(as_of, stream.head.changed) =>
+                if !self.context.clock.can_count_from(as_of, stream.head.last_event()) =>
             {
                 Decision::Answer(Err(Refusal::TimeStepped))
             }
@@ -308,28 +312,48 @@ impl Sequencer {
                 if matches!(*step, ForkStep::Undelete { .. }) {
                     self.wal.await_checkpoint(context.after.batch);
                 }
-                let last_loss = self.context.map_watcher.peek(ClusterMap::last_loss);
+                let (last_loss, undo) =
+                    self.context.map_watcher.peek(|map| (map.last_loss(), map.undo_horizon()));
                 let stored = shard.manifest.runs.last().map(Run::rank).unwrap_or_default();
                 stream::decide_fork_step(
                     &stream.head,
                     *step,
-                    &Context { stored, last_loss, ..*context },
+                    &Context { stored, last_loss, undo, ..*context },
                 )
             }
             CallKind::Unsubscribe => unreachable!("it needs no decision"),
         }
     }
 
-    /// The change that keeps the stream, which is about to be deleted. On a full disk a deletion must make room.
-    fn keep(&self, stream: &ResidentStream, by: Option<&str>, context: &Context) -> Option<Change> {
-        if self.context.bucket.space().is_low
-            || stream.name.as_str().starts_with(StreamName::SYSTEM_PREFIX)
-        {
-            return None;
+    /// The change that keeps the stream, if the `decision` deletes it. If nothing can be kept, the decision's answer says so.
+    fn keep(
+        &self,
+        stream: &ResidentStream,
+        decision: &mut Decision,
+        by: Option<&str>,
+        context: &Context,
+    ) -> Option<(StreamId, Change)> {
+        let answer = match decision {
+            Decision::Log(_, _, answer @ Answer::Deleted) => Some(answer),
+            Decision::Replace(..) => None,
+            _ => return None,
+        };
+        let (terms, undo) = self.terms_of_keeping(stream, by);
+        let kept = stream::keep(&stream.head, &terms, &Context { undo, ..*context });
+        if let (&Err(reason), Some(answer)) = (&kept, answer.filter(|_| undo.is_finalised())) {
+            *answer = Answer::DeletedForGood(reason);
         }
-        let last_loss = self.context.map_watcher.peek(ClusterMap::last_loss);
-        let time = self.context.config.time_to_undelete();
-        stream::keep(&stream.head, by, time, &Context { last_loss, ..*context })
+        Some((stream.head.id, kept.ok()?))
+    }
+
+    fn terms_of_keeping<'a>(
+        &self,
+        stream: &'a ResidentStream,
+        by: Option<&'a str>,
+    ) -> (KeepTerms<'a>, UndoHorizon) {
+        let (time, space) = (self.context.config.time_to_undelete(), self.context.bucket.space());
+        let terms = KeepTerms { name: &stream.name, by, time, is_disk_full: space.is_low };
+        (terms, self.context.map_watcher.peek(ClusterMap::undo_horizon))
     }
 
     /// Whether the disk is too full for a write. An erasure must work on a full disk, and writes its log first.
@@ -343,12 +367,13 @@ impl Sequencer {
         &self,
         stream: &mut ResidentStream,
         batch: &mut OpenBatch,
-        (id, deletion): (StreamId, Change),
+        deletion: impl Iterator<Item = (StreamId, Change)>,
         append: Append,
         call: &Call,
         context: &Context,
     ) -> (usize, Answer) {
-        let bytes = self.add_for_call(stream, batch, id, deletion, call);
+        let bytes: usize =
+            deletion.map(|(id, it)| self.add_for_call(stream, batch, id, it, call)).sum();
         let (id, creation, copy, imported) = match stream::import(&stream.head, append, context) {
             Decision::Log(id, creation, imported) => (id, creation, None, imported),
             Decision::LogBoth(id, creation, copy, imported) => {
@@ -392,7 +417,6 @@ impl Sequencer {
             }
             Err(Refusal::Gone) => check_first_fork_ref(&self.context, stream),
             Err(Refusal::TooManyForks) => check_sample_of_fork_refs(&self.context, stream),
-            Ok(_) if traits.wants_no_forks => check_all_fork_refs(&self.context, stream),
             _ => {}
         }
         let batch = turn.batch(stream.key.hash);
@@ -622,6 +646,7 @@ impl Sequencer {
                 usage.tailed = TailState::Until(context.now);
             }
             if let Some(change) = stream::due_expiry_change(&stream.head, usage, context) {
+                let mut kept = None;
                 if matches!(change, Change::Delete { .. } | Change::SoftDelete { .. }) {
                     let host = &self.context.host;
                     host.note(Event::StreamExpired);
@@ -631,11 +656,16 @@ impl Sequencer {
                     )));
                     let (key, time, is_creation) = (stream.key, context.after, false);
                     self.name_events.note(NameEvent { key, is_creation, time, at, cause: None });
+                    let (terms, undo) = self.terms_of_keeping(stream, None);
+                    kept =
+                        stream::keep_expired(&stream.head, &terms, &Context { undo, ..*context });
                 }
                 // One reader's return does not end the grace of others.
                 let tailed_until = stream.head.last_use().max(context.now);
                 let grace_end = stream.grace_end();
-                self.add_to_wal(stream, batch, stream.head.id, change);
+                for change in [change].into_iter().chain(kept) {
+                    self.add_to_wal(stream, batch, stream.head.id, change);
+                }
                 self.presence_timers.track(stream, tailed_until, grace_end, &self.context.host);
             }
         }

@@ -20,6 +20,7 @@ use futures::future::join_all;
 use tokio::sync::Semaphore;
 
 use super::fork_ref_memory::{ForkRefMemory, ForkRefPermit};
+use super::fork_search::RoundOutcome;
 use super::record_ages::AgeLookup;
 use crate::shards::{OwnedShard, OwnedShards, ShardSet};
 
@@ -54,6 +55,8 @@ pub(super) enum Loaded {
     UnreadableHead(Refusal),
     /// For the first of the calls. `None` if the manifest was outdated, so that the next round must ask again.
     Ages(Result<Option<Box<[AgeBound]>>, Refusal>),
+    /// For the first of the calls: a round of its [search for a live fork](super::fork_search).
+    Forks(RoundOutcome),
     Producers {
         /// The rows that were looked up, with `None` for a producer that has none.
         rows: BTreeMap<ProducerId, Option<ProducerState>>,

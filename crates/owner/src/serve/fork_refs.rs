@@ -32,16 +32,3 @@ pub(super) fn check_sample_of_fork_refs(context: &NodeContext, stream: &Resident
         }
     }
 }
-
-/// Queues checks of the references that have kept a stream from being replaced, so that the next
-/// attempt succeeds if a crash has left them and their forks are gone.
-///
-/// It stops at a check that an earlier call has queued, or else each of many calls would go through them all.
-pub(super) fn check_all_fork_refs(context: &NodeContext, stream: &ResidentStream) {
-    let queue = &context.ref_checks;
-    let checks = stream.head.fork_refs().map(|(id, fork_ref)| fork_ref.ref_check(&stream.name, id));
-    for check in checks.take_while(|check| queue.is_mostly_free() && !queue.contains(check)) {
-        queue.push(check);
-    }
-    check_first_fork_ref(context, stream);
-}

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
-use freshet_core::stream::{KeptStream, StreamHead};
+use freshet_core::stream::{ClockSteps, Context, Origin, StreamHead, end_of_undo};
 use freshet_core::undo::DeletedStream;
 use freshet_core::view::{MAX_ORDERED, StreamDetails, View, keep_newest};
 use freshet_core::{HashRange, StreamName, Timestamp};
+use freshet_membership::context::NodeContext;
 use freshet_peer::waits::CallWaits;
 use freshet_peer::wire::{ListRequest, ListResponse, ViewDetails};
 use freshet_storage::lsm::ListScan;
@@ -53,21 +53,27 @@ impl PageBuilder {
     pub fn add(
         &mut self,
         ListScan { heads, through }: ListScan,
-        now: Timestamp,
-        map: &ClusterMap,
+        context: &NodeContext,
     ) -> Option<StreamName> {
+        let (now, skipped) = context.clock.now_and_skipped();
+        let (stops, jumps) = (context.clock.stops(), context.clock.jumps());
+        let moment = Context {
+            now,
+            steps: ClockSteps { skipped, stops: &stops, jumps: &jumps },
+            clock_lag: context.clock.largest_lag(),
+            undo: context.map_watcher.peek(|map| map.undo_horizon()),
+            ..Context::default()
+        };
         let mut streams = Vec::new();
         for (name, mut head) in heads {
             if let Some(view) = self.view.filter(|view| view.of_deleted) {
-                let is_shown = |it: &KeptStream| {
-                    it.deleted >= view.since
-                        && it.can_return(now, map.position.era(), map.last_loss())
-                };
-                streams.extend(self.add_deleted(name, &head, is_shown));
+                streams.extend(self.add_deleted(name, &head, view.since, &moment));
                 continue;
             }
+            // An erasure takes whole segments, and no deleted stream beside those stands in its way.
             if self.with_soft_deleted
                 && head.is_free()
+                && name.is_within(&self.prefix)
                 && let Some(kept) = head.kept_streams().last()
             {
                 head = StreamHead::of_kept(kept).unwrap_or_default();
@@ -102,36 +108,43 @@ impl PageBuilder {
         through.filter(|_| self.count <= MAX_ORDERED)
     }
 
-    /// Notes the details of the name's kept streams, and gives its place in the page if any of them is shown.
+    /// Notes the name's streams that were deleted `since` then and can be brought back, and gives the name's place in the
+    /// page. A name is also listed, without such a stream, if its last deletion was since then and has left nothing.
     fn add_deleted(
         &mut self,
         name: StreamName,
         head: &StreamHead,
-        is_shown: impl Fn(&KeptStream) -> bool,
+        since: Timestamp,
+        moment: &Context,
     ) -> Option<ListedStream> {
-        let (mut deleted, mut listed) = (Vec::new(), None);
-        for kept in head.kept_streams().iter().filter(|it| is_shown(it)) {
-            let own = StreamHead::of_kept(kept).ok()?;
-            deleted.push(DeletedStream {
-                name: name.clone(),
-                id: kept.id.to_string(),
-                deleted_ms: kept.deleted,
-                kept_until_ms: kept.until,
-                by: kept.by.clone(),
-                first: own.first,
-                next: own.next,
-                in_use: !head.is_free(),
-                other_undeleted_ms: head.undeleted(),
-            });
-            listed = Some(ListedStream::new(
-                name.clone(),
-                own.info(Default::default())?,
-                own.activity(),
-            ));
+        let mut deleted = Vec::new();
+        for kept in head.kept_streams().iter().filter(|it| it.deleted >= since) {
+            let end = end_of_undo(kept, moment);
+            if moment.now < end
+                && moment.undo.lets_return(kept)
+                && let Ok(own) = StreamHead::of_kept(kept)
+            {
+                deleted.push(DeletedStream {
+                    name: name.clone(),
+                    id: kept.id.to_string(),
+                    deleted_ms: kept.deleted,
+                    kept_until_ms: end,
+                    by: kept.by.clone(),
+                    first: own.first,
+                    next: own.next,
+                    in_use: !head.is_free(),
+                    other_undeleted_ms: head.undeleted(),
+                });
+            }
         }
-        let listed = listed?;
-        self.details.insert(name, StreamDetails { id: head.id, meta: None, deleted });
-        Some(listed)
+        if deleted.is_empty() && !(head.is_deleted() && head.changed >= since) {
+            return None;
+        }
+        self.details.insert(name.clone(), StreamDetails { id: head.id, meta: None, deleted });
+        // Nothing but the name is used of this.
+        let origin = Origin::Created { settings: <_>::default(), cleared: <_>::default() };
+        let blank = StreamHead { origin, ..StreamHead::default() };
+        Some(ListedStream::new(name, blank.info(Default::default())?, blank.activity()))
     }
 
     /// The response, and about the memory that it takes.

@@ -126,7 +126,7 @@ impl Lister {
             view.is_some_and(|it| it.with_last) && request.names.after.is_some();
         loop {
             let scan = self.scan(&request, scanned, prefetches_records, &mut memory).await?;
-            match part.add(scan, self.context.host.wall(), &self.context.map()) {
+            match part.add(scan, &self.context) {
                 Some(last) => request.names.after = Some(last),
                 None => break,
             }

@@ -12,6 +12,7 @@ mod eviction;
 mod feed;
 mod fork_ref_memory;
 mod fork_refs;
+mod fork_search;
 mod last_records;
 mod list_page;
 mod lister;

@@ -11,6 +11,7 @@ use freshet_host::Host;
 use freshet_membership::table_hash::StreamKey;
 use freshet_peer::wire::{Call, CallKind, OwnerTime};
 
+use super::fork_search::ForkSearch;
 use crate::responder::Responder;
 
 pub(crate) struct PendingCall {
@@ -25,6 +26,7 @@ pub(crate) struct PendingCall {
     pub has_prefetched: bool,
     /// The ages of the stream's records, once they have been looked up for this call.
     pub ages: Option<Box<[AgeBound]>>,
+    pub fork_search: ForkSearch,
 }
 
 impl PendingCall {
@@ -54,6 +56,15 @@ impl PendingCall {
             }
             _ => None,
         }
+    }
+
+    /// Readies the next round of the search, if the call is a deletion that has yet to learn whether any of the stream's
+    /// forks exists. Returns whether it must wait for that.
+    pub fn must_search_forks(&mut self, head: &StreamHead, now: OwnerTime) -> bool {
+        let round = self.fork_search.next_round(&self.call.kind, head);
+        let round = round.filter(|_| !self.is_abandoned(now));
+        self.fork_search = round.unwrap_or(self.fork_search);
+        round.is_some()
     }
 
     /// Takes out what the call asks for, which the rules consume. An inspection is left in its place.

@@ -131,6 +131,7 @@ impl StreamReader {
             reorder_waits_left: 0,
             has_prefetched: false,
             ages: None,
+            fork_search: <_>::default(),
         };
         let host = &self.context.host;
         Some(RunRead {

@@ -27,6 +27,7 @@ use smallvec::SmallVec;
 
 use super::append::Sequencer;
 use super::cold_load::{ColdLoader, ColdStream, Loaded};
+use super::fork_search::{ForkSearch, ForkSearchQueue};
 use super::name_events::NameEvents;
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, RelayOutage};
@@ -60,6 +61,7 @@ pub struct StreamServer {
     pub waiting_memory: Arc<MemoryPool>,
     pub(super) sequencer: Sequencer,
     loader: ColdLoader,
+    pub(crate) fork_searches: Arc<ForkSearchQueue>,
 }
 
 impl StreamServer {
@@ -98,6 +100,7 @@ impl StreamServer {
             shards: shards.clone(),
             barrier: barrier.clone(),
             loader: ColdLoader::new(context, shards, &streams.fork_ref_memory),
+            fork_searches: Arc::default(),
             streams,
             waiting_memory,
             sequencer,
@@ -175,6 +178,7 @@ impl StreamServer {
             reorder_waits_left: MAX_WAITS_PER_APPEND,
             has_prefetched: false,
             ages: None,
+            fork_search: ForkSearch::NotBegun,
         }
     }
 
@@ -315,7 +319,15 @@ impl StreamServer {
         let StripeEntry { last_used, stream, .. } = entry.get_mut();
         *last_used = now;
         if let Some(waiting) = &mut stream.awaiting_load {
-            return waiting.extend(self.begin_wait_for_load(turn, pending));
+            let is_searching =
+                matches!(waiting.front().map(|it| it.fork_search), Some(ForkSearch::Checking(_)));
+            if !(is_searching && ForkSearch::may_need(&pending.call.kind)) {
+                return waiting.extend(self.begin_wait_for_load(turn, pending));
+            }
+            *bytes -= stream.bytes();
+            let no_read = self.sequencer.decide(turn, shard, stream, pending);
+            debug_assert!(no_read.is_none());
+            return *bytes += stream.bytes();
         }
         *bytes -= stream.bytes();
         self.decide_in_order(turn, shard, stream, pending);
@@ -358,7 +370,7 @@ impl StreamServer {
     ) {
         let run_reader = &self.context.run_reader;
         let mut next = Some(pending);
-        while let Some(pending) = next {
+        while let Some(mut pending) = next {
             let stored = StreamRef { name: &stream.name, hash: pending.hash(), id: stream.head.id };
             let needs_load = |producer: &ProducerId| {
                 stream.lacks_producer(producer)
@@ -368,6 +380,7 @@ impl StreamServer {
                 pending.producer().filter(|_| !stream.reorder_buffer.is_empty()).cloned();
             if !pending.producer().is_some_and(needs_load)
                 && pending.lacks_ages_for(&stream.head).is_none()
+                && !pending.must_search_forks(&stream.head, turn.uptime)
             {
                 if let Some(read) = self.sequencer.decide(turn, shard, stream, pending) {
                     self.start_run_read(read);
@@ -431,7 +444,7 @@ impl StreamServer {
         self.context.admission.run_reads.spawn(tenant, resume);
     }
 
-    /// If calls are waiting on the stream, loads the ages that the first of them needs, or else the producer rows that the
+    /// If calls are waiting on the stream, searches the forks or loads the ages that the first of them needs, or else the producer rows that the
     /// next round needs. No other load of the stream may be in progress.
     fn start_next_round(self: &Arc<Self>, shard: &OwnedShard, stream: &ResidentStream) {
         let Some(waiting) = &stream.awaiting_load else { return };
@@ -446,6 +459,12 @@ impl StreamServer {
         let name = stream.name.clone();
         let key = stream.key;
         let id = stream.head.id;
+        if let Some(ForkSearch::Checking(count)) = waiting.front().map(|it| it.fork_search) {
+            let round = self.fork_searches.push(count, &name, &stream.head);
+            let stream = ColdStream { name, key, tenant, shard, is_replayed: false };
+            return self
+                .resume_when_loaded(tenant, async { Some((stream, Loaded::Forks(round.await))) });
+        }
         self.context.admission.run_reads.spawn(tenant, async move {
             let stream = StreamRef { name: &name, hash: key.hash, id };
             let loaded = match ages {
@@ -518,6 +537,21 @@ impl StreamServer {
                 match ages {
                     Ok(ages) => {
                         first.ages = ages;
+                        waiting.push_front(first);
+                    }
+                    Err(refusal) => self.barrier.send_after_check(first.responder, Err(refusal)),
+                }
+            }
+            Loaded::Forks(round) => {
+                let mut first = waiting.pop_front().expect("the search is for the first call");
+                match round {
+                    Ok(checked) => {
+                        first.fork_search = ForkSearch::after(&checked, &stream.head);
+                        waiting.push_front(first);
+                    }
+                    // No check tells whether a fork is needed until the repair has ended, which may take an operator.
+                    Err(_) if self.context.map_watcher.peek(|map| map.ref_repair().is_some()) => {
+                        first.fork_search = ForkSearch::FoundOne;
                         waiting.push_front(first);
                     }
                     Err(refusal) => self.barrier.send_after_check(first.responder, Err(refusal)),

@@ -489,12 +489,17 @@ where
         erased.retain(|(stream, _)| stream.copy.has_new_appends());
         // Unlike a plain deletion, this one cannot be undone. Nor can that of a stream with forks, which it leaves.
         let unforked = self.send_to_own_copies(&erased, Op::DeleteUnlessForked).await?;
-        let deleted = match unforked.iter().any(|it| matches!(it, Ok(Some(Answer::Found(_))))) {
+        let was_forked = unforked.iter().any(|it| matches!(it, Ok(Some(Answer::Found(_)))));
+        let deleted = match was_forked {
             true => self.send_to_own_copies(&erased, Op::Delete).await?,
             false => unforked,
         };
         for ((_, outcome), deleted) in erased.into_iter().zip(deleted) {
-            if let Err(why) = deleted {
+            // Its last fork may have gone between the two.
+            let is_kept = was_forked && matches!(deleted, Ok(Some(Answer::Deleted)));
+            if let Some(why) =
+                deleted.err().or(is_kept.then(|| "its deletion can be undone".into()))
+            {
                 let advice =
                     format!("it was erased while it was being restored; erase it again: {why}");
                 *outcome = Some(StreamOutcome::Failed(advice));

@@ -339,7 +339,7 @@ impl Access {
         self.may_list(prefix)
     }
 
-    /// Has a client's deletion keep its stream, with the token's subject. No client may give that term itself.
+    /// Adds the token's subject to a client's deletion, for its kept stream. No client may give that term itself.
     pub fn sign_deletion(&self, op: &Op, terms: &mut Terms) {
         if terms.deleted_by().is_some() {
             terms.offsets = None;

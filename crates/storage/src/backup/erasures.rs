@@ -142,7 +142,7 @@ impl<'a> KnownErasures<'a> {
         self.marks.lock().iter().any(|(&seed, marks)| {
             let others = others.iter().map(|(name, id)| (name, *id));
             let mut streams = others.chain([(&saved.name, saved.head.id)]);
-            streams.any(|(name, id)| marks.cover(HashSeed(seed), name, id, saved.head.changed))
+            streams.any(|(name, id)| marks.cover(HashSeed(seed), name, id, saved.head.last_event()))
         })
     }
 

@@ -40,12 +40,12 @@ pub(super) struct CopyRepairs {
 
 impl RecentCopies {
     pub fn add_stream(&mut self, name: &StreamName, head: &StreamHead) {
-        self.latest = self.latest.max(head.changed);
+        self.latest = self.latest.max(head.last_event());
         let originals = head.ancestry().map_or(&[][..], |it| &it.originals);
         // A stream from an earlier era is among its own originals.
         let is_of_this_era = originals.iter().all(|end| end.tag != StreamTag::of(head.id));
         if !originals.is_empty() && is_of_this_era && head.lineage().is_none() {
-            self.copies.push((name.clone(), head.changed));
+            self.copies.push((name.clone(), head.last_event()));
         }
     }
 
@@ -99,7 +99,7 @@ impl RecentCopies {
             }
             if later_head.is_free() && head.settings().is_some() {
                 let (id, at, stays_for_its_forks) =
-                    (head.id, head.changed, head.fork_refs().next().is_some());
+                    (head.id, head.last_event(), head.fork_refs().next().is_some());
                 repairs.deleted.push(UnloggedDeletion { name, id, at, stays_for_its_forks });
             }
         }

@@ -1,7 +1,8 @@
 //! The run that stands in for the end of a WAL, once an operator has accepted its loss.
 //!
 //! Nothing tells which streams the lost batches wrote to, or how much. So the run has a row for
-//! every stream of the shard, which skips numbers as a salvage does, and marks them as lost.
+//! every stream of the shard, which skips numbers as a salvage does, and marks them as lost. Those batches
+//! may also have erased any kept stream or brought it back, so the run releases all of those.
 //!
 //! To a restored cluster, all that followed its backup is lost. It uses those numbers again in a new [era](Era), so each
 //! row says instead how far the stream had got in the old one.
@@ -107,25 +108,31 @@ impl LostWalEnd<'_> {
             false => Scan::open(run_reader, seed, *range, runs, false).await?,
         };
         let mut writer = TableWriter::new(sizes);
-        let mut tables = Vec::new();
+        let (mut tables, mut obsoletes) = (Vec::new(), None);
         while let Some(ScannedStream { name, hash, mut head, .. }) = scan.next().await? {
             // No row may contradict a damaged run that is restored after all.
             // A stream without a row refuses all offsets of the old era.
             let is_in_doubt = scan.doubt().may_be_deleted || !head.is_fresh_start();
-            if head.is_deleted() || self.ended_era.is_some() && is_in_doubt {
+            let releases = self.ended_era.is_none() && !head.kept_streams().is_empty();
+            if head.is_deleted() && !releases || self.ended_era.is_some() && is_in_doubt {
                 continue;
             }
             // If the damaged run is restored, it may turn out to have records beyond `head.next`.
             if scan.doubt().may_be_longer && self.ended_era.is_none() {
                 head.absorb(head.after_lost_changes(now));
             }
-            let delta = match self.ended_era {
+            let mut delta = match self.ended_era {
+                _ if head.is_deleted() => StreamHead { id: head.id, ..StreamHead::default() },
                 Some(era) => StreamHead {
                     tailed: lost_use(&head, self.backed_up, now),
                     ..head.at_end_of(era)
                 },
                 None => head.after_lost_changes(now),
             };
+            if releases {
+                delta.release_kept();
+                obsoletes = Some(now);
+            }
             if head.next < delta.next {
                 writer.records.refer(Extent::lost(head.next..delta.next, delta.touched));
             }
@@ -138,7 +145,7 @@ impl LostWalEnd<'_> {
         if !writer.is_empty() {
             tables.push(self.upload(writer.finish(manifest.range, rank, now)).await);
         }
-        Ok(tables)
+        Ok(tables.into_iter().map(|table| Table { obsoletes, ..table }).collect())
     }
 
     pub(super) async fn upload(&self, (bytes, table, _): (Vec<u8>, Table, Index)) -> Table {

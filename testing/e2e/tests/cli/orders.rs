@@ -184,9 +184,13 @@ async fn an_order_that_the_database_did_not_answer_is_in_doubt() {
     let shell = Shell::at(&cluster.state().nodes);
     let epoch = cluster.view(0).await.unwrap().node_epoch.unwrap();
     cluster.cut(0, Link::Sql, Direction::Inbound).unwrap();
-    for order in
-        [&format!("weigh {epoch} 2"), &format!("move s --to {epoch}"), "unpin s", "accept-loss s"]
-    {
+    for order in [
+        &format!("weigh {epoch} 2"),
+        &format!("move s --to {epoch}"),
+        "unpin s",
+        "accept-loss s",
+        "purge",
+    ] {
         shell.refuses(&format!("cluster {order}"), 7, "may have been made").await;
     }
     cluster.heal(0);

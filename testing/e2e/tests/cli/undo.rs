@@ -33,8 +33,7 @@ async fn deleted_streams_come_back_unless_their_names_are_in_use_and_an_export_f
     );
     assert_eq!(shell.json("undelete orders/ --since 0s").await["undeleted"], 0);
     let output = shell.feed("undelete orders/ --since 1h", "").await;
-    let told =
-        "brought back 1 stream\norders/reused is in use again, so both streams are left alone\n";
+    let told = "brought back 1 stream\norders/reused is in use again, so both streams are left alone\norders/erased is not kept\n";
     assert_eq!((output.status.code(), &output.stdout[..]), (Some(4), told.as_bytes()));
     assert_eq!(shell.text("read orders/back --json").await, before);
 
@@ -64,4 +63,62 @@ async fn the_advice_for_a_name_in_use_brings_back_its_first_stream_and_a_repeat_
         assert_eq!(shell.text("read order").await, "0\n");
     }
     cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn rm_and_undelete_name_what_is_not_kept_and_a_prefix_takes_whole_segments() {
+    let (cluster, shell) = start(1).await;
+    for name in ["y/1", "y/10", "y/source"] {
+        succeeded(shell.feed(&format!("append {name} --create"), "1").await);
+    }
+    shell.text("create y/fork --fork-of y/source").await;
+    let told = shell.text("rm y/1 y/10 y/fork").await;
+    assert_eq!(told, "3 streams are gone\ny/fork cannot be brought back: it was a fork\n");
+
+    for undeleted in [1, 0] {
+        assert_eq!(shell.json("undelete y/1 --since 1h").await["undeleted"], undeleted);
+    }
+    for prefix in ["z/", "y/sour", "y/fork"] {
+        let output = shell.feed(&format!("undelete {prefix} --since 1h"), "").await;
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+    }
+    let told = shell.text("undelete y/ --since 1h").await;
+    assert_eq!(told, "brought back 1 stream\ny/fork is not kept\n");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_deletion_that_keeps_nothing_says_why_over_http() {
+    let (cluster, shell) = start(2).await;
+    for line in ["create plain", "create source", "create fork --fork-of source"] {
+        shell.text(line).await;
+    }
+    let (http, url) = (reqwest::Client::new(), &cluster.state().nodes[0].url);
+    let deleted = http.delete(format!("{url}/v1/stream/source")).send().await.unwrap();
+    assert_eq!(deleted.headers()["freshet-not-kept"], "has_forks");
+    let items = json!([{ "delete": { "stream": "plain" } }, { "delete": { "stream": "fork" } }]);
+    let results = http.post(format!("{url}/v1/batch")).json(&items).send().await.unwrap();
+    assert_eq!(
+        results.json::<serde_json::Value>().await.unwrap(),
+        json!([{ "deleted": {} }, { "deleted": { "not_kept": "fork" } }])
+    );
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 723")]
+async fn an_undo_that_is_repeated_after_a_further_deletion_gives_the_same_stream() {
+    let (cluster, shell) = start(1).await;
+    for life in ["first", "second"] {
+        succeeded(shell.feed("append order --create", format!("{life:?}")).await);
+        shell.text("rm order").await;
+    }
+    let mut undone = Vec::new();
+    for _ in 0..2 {
+        shell.text("undelete order --since 1h").await;
+        undone.push(shell.text("read order").await);
+        shell.text("rm order").await;
+    }
+    cluster.stop().await.unwrap();
+    assert_eq!(undone[0], undone[1], "bug 723");
 }

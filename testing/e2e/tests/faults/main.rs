@@ -6,3 +6,4 @@ mod failover;
 mod prefixes;
 mod region;
 mod stores;
+mod upgrade;

@@ -164,7 +164,7 @@ impl Users {
         }
         match self.cold_writer.call(name, Op::Delete).await {
             // A deletion that was sent twice finds nothing.
-            Ok(Answer::Deleted) | Err(Refusal::NotFound) => {}
+            Ok(Answer::Deleted | Answer::DeletedForGood(_)) | Err(Refusal::NotFound) => {}
             other => return Err(unexpected("a deletion", other)),
         }
         self.context.time(Timed::Deletion, due.elapsed());

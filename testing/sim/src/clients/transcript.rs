@@ -278,7 +278,7 @@ impl Transcript {
             }
             Ok(Answer::Read(chunk)) => self.records(chunk),
             Ok(Answer::Page(page)) => self.records(&page.chunk),
-            Ok(Answer::Deleted) => Reply::Deleted,
+            Ok(Answer::Deleted | Answer::DeletedForGood(_)) => Reply::Deleted,
             Ok(Answer::Claimed { epoch, info }) => {
                 Reply::Claimed { epoch: *epoch, view: view(info) }
             }

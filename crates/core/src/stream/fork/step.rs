@@ -80,7 +80,7 @@ pub enum ForkStep {
     /// Asks to bring back the [kept stream](crate::stream::KeptStream) with this `id`, which was `deleted` at that time.
     /// The cluster must have version 3.
     Undelete { id: StreamId, deleted: Timestamp },
-    /// Asks to release all kept streams of the name. The cluster must have version 3.
+    /// Asks to release the kept streams of the name that were deleted before the latest request for a purge. The cluster must have version 3.
     ReleaseKept,
 }
 

@@ -24,7 +24,11 @@ pub enum JsonResult<'a> {
     Found(JsonStreamState<'a>),
     Appended(JsonReceipt),
     Read(JsonPage<'a>),
-    Deleted {},
+    Deleted {
+        /// Why the deletion cannot be undone, if it cannot: `fork`, `has_forks`, `copy`, `internal`, `disk_full` or `no_time`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        not_kept: Option<&'static str>,
+    },
     Claimed {
         /// The holder's appends name this producer, with a `seq` from 0 on.
         producer: JsonHolder,
@@ -184,7 +188,8 @@ pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
             let id = ProducerId::of_claims(info.id).as_str().to_owned();
             JsonResult::Claimed { producer: JsonHolder { id, epoch: *epoch }, state: state(info) }
         }
-        Ok(Answer::Deleted) => JsonResult::Deleted {},
+        Ok(Answer::Deleted) => JsonResult::Deleted { not_kept: None },
+        Ok(Answer::DeletedForGood(why)) => JsonResult::Deleted { not_kept: Some(why.name()) },
         Ok(Answer::LookedUp { last_deletion }) => {
             JsonResult::LookedUp { last_deletion: last_deletion.to_string() }
         }

@@ -104,7 +104,7 @@ impl Cluster {
         let reading = vault.catch_cut_of(victim);
         let (backup, ()) = tokio::join!(vault.take(), async {
             let reading = soon(reading).await;
-            victim.call(fork.clone(), Op::Delete).await.unwrap();
+            victim.call(fork.clone(), Op::DeleteUnlessForked).await.unwrap();
             victim.fork(fork, Fork::of(source)).await.unwrap();
             collect_wal(rig, victim).await;
             drop(reading);
@@ -167,10 +167,12 @@ async fn live_a_life(has_upgrades: bool, has_undo: bool) {
             below(&cluster.node, 7 + usize::from(has_upgrades))
         };
         println!("step {step} is of kind {choice}");
-        // A purge, a loss and a new era each end the undo.
-        if (1..=4).contains(&choice) {
-            clients.model.kept.clear();
-        }
+        // A purge, a rebuild and a new era each end the undo, and so does a loss in the stream's own shard.
+        let is_finalised = cluster.node.map().version() >= ClusterVersion::V4;
+        clients.model.kept.retain(|(name, _)| match choice {
+            1 => is_finalised && !owns(&cluster.victim, name),
+            choice => !(2..=4).contains(&choice),
+        });
         match choice {
             0 => cluster = cluster.crash(&mut clients).await,
             1 => cluster = cluster.accept_loss().await,

@@ -91,6 +91,10 @@ impl Compaction {
                 output.discard_from(&mut scan).await?;
                 continue;
             }
+            if scan.doubt().may_have_released && !stream.head.kept_streams().is_empty() {
+                scan.release_kept(&mut stream.head);
+                losses.push("can no longer have its deletions undone".to_owned());
+            }
             let name = stream.name.clone();
             // An upgrade by release 0.2.0 began no era, so in such a cluster any stream may be older.
             let (id, era) = (stream.head.id, self.lease.node().era());
@@ -101,7 +105,6 @@ impl Compaction {
             let mut stream = OpenStream::new(stream);
             let holes =
                 self.add_readable(output, &mut scan, &mut stream, unreadable).await?.into_iter();
-            // No kept stream comes back after a loss, but each is stored until its release is logged.
             while let Some(kept) = scan.next_kept(&stream.scanned)? {
                 self.add_readable(output, &mut scan, &mut OpenStream::kept(kept), unreadable)
                     .await?;

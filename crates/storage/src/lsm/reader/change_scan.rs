@@ -113,7 +113,7 @@ impl ChangeQuery<'_> {
                     continue;
                 }
                 let head = row.value.head()?;
-                if head.changed < search.since {
+                if head.last_event() < search.since {
                     continue;
                 }
                 let name = StreamName::new(name).map_err(|_| DecodeError::Malformed)?;

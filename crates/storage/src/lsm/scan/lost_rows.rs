@@ -49,6 +49,8 @@ pub(crate) struct LostRowEffects {
     pub may_be_deleted: bool,
     /// No row with a write follows it, so the stream may have been longer than its rows say.
     pub may_be_longer: bool,
+    /// No row with the name's list of kept streams follows it, so that list may be out of date.
+    pub may_have_released: bool,
     /// If the stream's creation is lost, the latest time that the name's last deletion cannot precede.
     pub cleared: LogicalTime,
 }
@@ -57,6 +59,7 @@ impl LostRowEffects {
     pub(super) fn note_lost_row(&mut self) {
         self.may_be_deleted = true;
         self.may_be_longer = true;
+        self.may_have_released = true;
     }
 
     /// Notes that a later stream of the name has replaced `earlier`.
@@ -72,6 +75,7 @@ impl LostRowEffects {
     /// Returns whether this row is the first after a lost one.
     pub(super) fn note_row(&mut self, head: &StreamHead) -> bool {
         self.may_be_longer &= !head.is_fresh_start() && head.next == Seq(0);
+        self.may_have_released &= !head.is_fresh_start() && head.undo.is_none();
         std::mem::take(&mut self.may_be_deleted)
     }
 }

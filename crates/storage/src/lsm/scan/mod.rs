@@ -351,6 +351,13 @@ impl<'a> Scan<'a> {
         });
     }
 
+    /// Releases the kept streams in the `head` that was returned last, before any of its extents have been taken.
+    pub fn release_kept(&mut self, head: &mut StreamHead) {
+        head.release_kept();
+        self.kept.clear();
+        self.sort_by_stream(head);
+    }
+
     /// Takes the rows of the cursors that are at this name, with all of their extents.
     async fn reconcile_taken(
         &mut self,

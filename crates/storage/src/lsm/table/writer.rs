@@ -161,13 +161,21 @@ impl TableWriter {
     pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &StreamHead) -> usize {
         let last_key = self.rows.last().map(|row| &self.keys[row.key.start as usize..]);
         assert!(last_key < Some(name), "a table's names must ascend");
+        // The feeds of release 0.4.0 find an undeletion only by the time of the last change.
+        if self.sizes.version < ClusterVersion::V4 && head.changed < head.last_event() {
+            return self.end_stream(
+                name,
+                hash,
+                &StreamHead { changed: head.last_event(), ..head.clone() },
+            );
+        }
         let paged = head.page_fork_refs(self.sizes.fork_refs_per_row());
         let inline = paged.as_ref().map_or(head, |(bare, _)| bare);
         let state = self.add_head(inline);
         let row = self.add_row(RowKey { name, part: Part::Head }, head.id, state);
         self.rows[row].extents = self.records.end_stream();
         self.whole_head_lead -= isize::from(!head.is_fresh_start());
-        self.rows[row].changed = head.changed;
+        self.rows[row].changed = head.last_event();
         self.hashes.push(hash.0);
         for (page, number) in paged.iter().flat_map(|(_, pages)| pages).zip(0..) {
             let state = self.add_head(page);

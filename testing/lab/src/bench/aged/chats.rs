@@ -78,7 +78,7 @@ impl ChatCalls {
         for (outcome, end) in servers.batch(items).await?.into_iter().zip(ends) {
             match outcome {
                 Ok(Answer::Appended(ack)) if ack.records.as_ref().map(|it| it.end) == end => {}
-                Ok(Answer::Deleted) if end.is_none() => {}
+                Ok(Answer::Deleted | Answer::DeletedForGood(_)) if end.is_none() => {}
                 outcome => bail!("{outcome:?} is no answer to a call that ends at {end:?}"),
             }
         }

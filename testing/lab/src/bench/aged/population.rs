@@ -181,7 +181,7 @@ impl Population {
                 {
                     self.streams[place].note_stored(records, sent..answered);
                 }
-                (Ok(Answer::Deleted), None) => {}
+                (Ok(Answer::Deleted | Answer::DeletedForGood(_)), None) => {}
                 (outcome, append) => bail!("{outcome:?} is no answer to {append:?}"),
             }
         }

@@ -100,7 +100,7 @@ impl Churn {
         for (result, item) in client.batch(endings.clone()).await.into_iter().zip(endings) {
             let right = match &result {
                 Ok(Answer::Found(info)) => (info.first.0..info.next.0) == KEPT,
-                result => item.op == Op::Delete && *result == Ok(Answer::Deleted),
+                result => item.op == Op::Delete && result.as_ref().is_ok_and(Answer::is_deletion),
             };
             ensure!(right, "{item:?} gave {result:?}");
         }

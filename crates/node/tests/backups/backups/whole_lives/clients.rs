@@ -118,7 +118,10 @@ impl Clients {
 
     async fn delete(&mut self, node: &Node, name: StreamName) {
         self.model.streams.remove(&name);
-        node.call(name, Op::Delete).await.unwrap();
+        // Neither keeps the stream. The deletions that do are in `undo`.
+        if node.call(name.clone(), Op::DeleteUnlessForked).await.unwrap() != Answer::Deleted {
+            node.call(name, Op::Delete).await.unwrap();
+        }
     }
 
     async fn erase(&mut self, node: &Node, name: StreamName) {
