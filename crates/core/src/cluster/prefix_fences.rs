@@ -79,7 +79,7 @@ impl PrefixFences {
         Self { of_all_names: ShardTimes(vec![(NameHash(0), time)]), ..Self::default() }
     }
 
-    /// The time of the fence that [stands in](Self::lost_before) for those that a rebuild has lost, until a group is merged
+    /// The time of the fence that stands in for those that a rebuild has lost, until a group is merged
     /// into it. No erasure's own fence is at the very beginning of an epoch, since the erasure has been logged before.
     pub fn time_of_rebuild(&self) -> Option<LogicalTime> {
         let [(_, time)] = self.of_all_names.0[..] else { return None };
