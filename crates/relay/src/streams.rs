@@ -93,7 +93,7 @@ impl<'a> Streams<'a> {
 
     /// Carries out the commit of a worker in a group that shares a feed. It may be repeated.
     pub async fn commit_feed(self, request: &CommitRequest) -> Result<Assignment, FeedError> {
-        crate::commit(&self.relay.feeds, self.requester, request).await
+        crate::commit(&self.relay.feeds, self.requester, request).await.map_err(in_doubt)
     }
 
     /// The feed from `position`, if that is the position of a worker's round of retries.
@@ -103,7 +103,9 @@ impl<'a> Streams<'a> {
 
     /// Parks a change of a group's worker, retries or drops some, or lists them. It may be repeated.
     pub async fn parking(self, request: ParkingRequest) -> Result<Vec<ParkedChange>, FeedError> {
-        crate::parking(&self.relay.feeds, self.requester, request).await
+        let is_change = request.is_change();
+        let parked = crate::parking(&self.relay.feeds, self.requester, request).await;
+        parked.map_err(|error| if is_change { in_doubt(error) } else { error })
     }
 
     /// How far behind the workers of a group are.
@@ -325,5 +327,16 @@ impl<'a> Streams<'a> {
         // Its steps name their streams, and its log is no client's.
         let requester = Requester { arrival: None, ..self.for_steps().requester };
         Erasure { calls, fencer, requester, may_delete }
+    }
+}
+
+/// The error of a change to a group. That appends to the group's stream and then reads it, so a step may be refused when the
+/// change has been stored.
+fn in_doubt(error: FeedError) -> FeedError {
+    match error {
+        FeedError::Refused(Refusal::Unavailable | Refusal::Overloaded(_)) => {
+            Refusal::Unknown.into()
+        }
+        error => error,
     }
 }

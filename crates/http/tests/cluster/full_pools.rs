@@ -1,4 +1,4 @@
-//! Requests that find a pool of memory full.
+//! Requests that find a pool of memory full, and what a refusal says of a change.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -89,4 +89,19 @@ async fn a_change_whose_answer_finds_no_memory_is_refused_before_it_is_made() {
     assert!(read_all(node, &names[0]).await.is_err(), "the undo was made");
     assert_eq!(json_of(post(node, "/v1/feed/parked", group).await).await, json!([]));
     assert!(read_all(node, &names[1]).await.is_ok(), "the erasure was made");
+}
+
+/// The store has the commit's record, and does not say so in time.
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_may_have_been_stored_is_not_called_refused() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let commit = |worker| {
+        post(&node, "/v1/feed/commit", json!({"group": "g", "prefix": "a/", "worker": worker}))
+    };
+    assert_eq!(commit("first").await.status(), 200);
+    let _unheard = faults.hold_answers("put log/");
+    let response = commit("second").await;
+    assert_eq!(response.status(), 503);
+    assert_eq!(response.headers()["freshet-outcome"], "unknown");
 }
