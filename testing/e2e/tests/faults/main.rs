@@ -3,6 +3,7 @@
 mod backup;
 mod database;
 mod failover;
+mod outdated_relay;
 mod prefixes;
 mod region;
 mod stores;
