@@ -2,10 +2,12 @@
 
 use std::pin::pin;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use freshet_client::{Error, ListedStream, Meta, StreamName, Timestamp, View, ViewedStream};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::connection::ConnectionFlags;
@@ -55,9 +57,29 @@ struct DescribedStream {
     described: Value,
     #[serde(skip_serializing_if = "Option::is_none")]
     meta: Option<Meta>,
-    /// The last record as text.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    last: Option<String>,
+    #[serde(flatten)]
+    last: Option<LastRecord>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum LastRecord {
+    Json { last: Box<RawValue> },
+    Text { last: String },
+    Binary { last_base64: String },
+}
+
+impl LastRecord {
+    fn new(body: Vec<u8>, is_json: bool) -> anyhow::Result<Self> {
+        Ok(match String::from_utf8(body) {
+            // In valid JSON, line breaks are only white space.
+            Ok(text) if is_json => {
+                Self::Json { last: RawValue::from_string(text.replace(['\n', '\r'], " "))? }
+            }
+            Ok(last) => Self::Text { last },
+            Err(binary) => Self::Binary { last_base64: BASE64_STANDARD.encode(binary.as_bytes()) },
+        })
+    }
 }
 
 pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
@@ -112,9 +134,12 @@ pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
                 "bytes": bytes,
                 "changed_ms": changed_ms,
             });
-            let last = last.map(|record| String::from_utf8_lossy(&record).into_owned());
             text.extend(meta.iter().map(|meta| format!("  {meta}")));
-            text.extend(last.iter().map(|record| format!("  {record:?}")));
+            text.extend(last.iter().map(|record| match str::from_utf8(record) {
+                Ok(record) => format!("  {record:?}"),
+                Err(_) => format!("  \"{}\"", record.escape_ascii()),
+            }));
+            let last = last.map(|it| LastRecord::new(it, content_type.is_json())).transpose()?;
             flags
                 .format
                 .print(serde_json::to_string(&DescribedStream { described, meta, last })?, text)?;

@@ -291,3 +291,24 @@ async fn a_ttl_of_zero_is_refused_and_deletes_nothing() {
     assert_eq!(shell.text("read s").await, "1\n");
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_listing_gives_each_last_record_whole() {
+    let (cluster, shell) = start(1).await;
+    let client = Client::connect(cluster.state().urls()).await.unwrap();
+    let records: [(_, &[u8], _, _); 3] = [
+        ("application/json", b"{\"paid\":\ntrue}", "last", json!({"paid": true})),
+        ("text/plain", b"paid", "last", json!("paid")),
+        ("application/octet-stream", b"\xff\x80\x01", "last_base64", json!("/4AB")),
+    ];
+    for (name, record, field, expected) in records {
+        let content_type = freshet_client::ContentType::new(name).unwrap();
+        let stream = client.stream(name).unwrap();
+        stream.create(content_type.clone()).await.unwrap();
+        stream.append(content_type, &[record]).await.unwrap();
+        let line = shell.text(&format!("ls {name} --include last --json")).await;
+        assert_eq!(line.lines().count(), 1, "{line}");
+        assert_eq!(serde_json::from_str::<Value>(&line).unwrap()[field], expected);
+    }
+    cluster.stop().await.unwrap();
+}
