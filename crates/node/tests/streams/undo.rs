@@ -387,3 +387,16 @@ async fn a_stream_that_a_boot_with_a_wrong_clock_has_expired_comes_back_once_the
     bring_back_only(node).await;
     assert_eq!(read_all(node, &name(0)).await.unwrap(), ["a"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_return_of_an_older_stream_counts_as_an_earlier_run_of_the_undo() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    for life in ["first", "second", "third"] {
+        create_with_record(node, &name(0), life).await;
+        delete_and_keep(node, &name(0)).await;
+    }
+    assert_eq!(undelete(node, &list_deleted(node).await[1]).await.undeleted, 1);
+    let others = list_deleted(node).await.into_iter().map(|it| it.other_undeleted_ms.is_some());
+    assert_eq!(Vec::from_iter(others), [false, true]);
+}

@@ -133,7 +133,7 @@ impl PageBuilder {
                     first: own.first,
                     next: own.next,
                     in_use: !head.is_free(),
-                    other_undeleted_ms: head.undeleted(),
+                    other_undeleted_ms: head.undeleted().filter(|_| head.changed < kept.deleted),
                 });
             }
         }
