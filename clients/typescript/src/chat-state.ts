@@ -90,15 +90,15 @@ export class ChatState<Message extends UIMessage> {
   /** Ends this page, and returns the state of a new one with the messages `shown`. That has seen the latest load only if it shows that. */
   handOver(shown: Message[]): ChatState<Message> {
     this.replaced.abort();
-    const heir = new ChatState<Message>();
-    [heir.posting, heir.stopping] = [this.posting, this.stopping];
+    const next = new ChatState<Message>();
+    [next.posting, next.stopping] = [this.posting, this.stopping];
     const [newest] = this.#loaded?.pages ?? [];
     const last = newest?.[0].at(-1);
-    if (!newest || !(last ? isSameMessage(last, shown.at(-1)) : shown.length === 0)) return heir;
-    heir.reset(this.#loaded!.history, ...newest);
-    for (const page of this.#loaded!.pages) heir.noteLoaded(...page);
-    [heir.reloaded, heir.hasAllMessages] = [this.reloaded, this.hasAllMessages];
-    return heir;
+    if (!newest || !(last ? isSameMessage(last, shown.at(-1)) : shown.length === 0)) return next;
+    next.reset(this.#loaded!.history, ...newest);
+    for (const page of this.#loaded!.pages) next.noteLoaded(...page);
+    [next.reloaded, next.hasAllMessages] = [this.reloaded, this.hasAllMessages];
+    return next;
   }
 
   /** The position up to which a page with the messages `shown` has the chat, if these come from the latest load. */

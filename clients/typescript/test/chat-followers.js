@@ -64,9 +64,9 @@ class Deeds {
       const wasCutOff = turns.some((it) => it.value.drops && turn < it.seq && it.seq < end.seq);
       const mayBeGone = wasCutOff || this.disowned.has(turn) || textsOf([answer])[0] === "";
       assert.ok(mayBeGone || isAccounted(answer), `${gist([answer])} is lost unseen`);
-      const isHeir = this.decisions.has(`${poster} ${answer.id}`);
+      const hasDecided = this.decisions.has(`${poster} ${answer.id}`);
       assert.ok(
-        isHeir || (askers.get(answer.id) ?? poster) === poster,
+        hasDecided || (askers.get(answer.id) ?? poster) === poster,
         `turn ${turn} is a watcher's`,
       );
       askers.set(answer.id, poster);

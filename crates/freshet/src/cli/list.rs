@@ -58,18 +58,18 @@ struct DescribedStream {
     #[serde(skip_serializing_if = "Option::is_none")]
     meta: Option<Meta>,
     #[serde(flatten)]
-    last: Option<LastRecord>,
+    last: Option<ListedRecord>,
 }
 
 #[derive(Serialize)]
 #[serde(untagged)]
-enum LastRecord {
+enum ListedRecord {
     Json { last: Box<RawValue> },
     Text { last: String },
     Binary { last_base64: String },
 }
 
-impl LastRecord {
+impl ListedRecord {
     fn new(body: Vec<u8>, is_json: bool) -> anyhow::Result<Self> {
         Ok(match String::from_utf8(body) {
             // In valid JSON, line breaks are only white space.
@@ -139,7 +139,7 @@ pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
                 Ok(record) => format!("  {record:?}"),
                 Err(_) => format!("  \"{}\"", record.escape_ascii()),
             }));
-            let last = last.map(|it| LastRecord::new(it, content_type.is_json())).transpose()?;
+            let last = last.map(|it| ListedRecord::new(it, content_type.is_json())).transpose()?;
             flags
                 .format
                 .print(serde_json::to_string(&DescribedStream { described, meta, last })?, text)?;
