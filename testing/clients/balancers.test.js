@@ -98,16 +98,25 @@ test("HAProxy never tells a client of HTTP/2 that a request which a node has had
 
 test("nginx sends no burst to a node that has frozen since its last checks", async (t) => {
   const cluster = await startStandIns(t);
-  const url = await startNginx(t, cluster);
+  const tellLots = (settings) =>
+    settings.replace("proxy_buffering off;", '$& proxy_set_header Lots-Left "[$$freshet_lots]";');
+  const url = await startNginx(t, cluster, tellLots);
   const burst = () => Promise.all(range(200).map(() => fetch(url, { method: "POST" }).then((it) => it.text())));
+  let mostLots = 0;
+  cluster.servers[0].on("request", ({ headers }) => {
+    mostLots = Math.max(mostLots, headers["lots-left"]?.match(/\w\w/g)?.length ?? 0);
+  });
   for (const _ of range(5)) await burst();
-  let held = 0;
+  assert.equal(mostLots, 8);
+  const held = [];
   cluster.servers[1].removeAllListeners("request").on("request", (request, response) => {
-    if (request.method === "POST") response.end(`${held++}`);
+    if (request.method === "POST") response.end(`${held.push(request.headers["lots-left"])}`);
   });
   await sleep(3000);
   await burst();
-  assert.equal(held, 0);
+  // A request's last lot is not checked. One request in 20,000 draws the frozen node nine times, and a burst would be 67.
+  assert.deepEqual(held.filter((it) => it !== "[]"), []);
+  assert.ok(held.length < 20, `${held.length} requests have used up their lots`);
 });
 
 /** Reads with a token in the query, from a node that answers and from one that hangs up. Returns the client's ports. */
