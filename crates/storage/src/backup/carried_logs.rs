@@ -85,11 +85,13 @@ impl CarriedLog {
     /// restore. The `restored` cluster's records then get later numbers, and no earlier timestamps than the others'.
     ///
     /// The settings that it has inherited and then trimmed are trimmed here too. A compaction writes no record for a
-    /// subject whose settings have been lifted, so those would be in force again.
+    /// subject whose settings have been lifted, so those would be in force again. Numbers tell what it has inherited only
+    /// if it `is_first_restore`: a later one also has merged records, whose numbers the first cluster may have used since.
     pub async fn merged(
         &self,
         backup: &BackupReader,
         restored: &BackupReader,
+        is_first_restore: bool,
     ) -> Result<Self, BackupError> {
         let name = &self.name;
         let reached = match self.reached {
@@ -118,6 +120,7 @@ impl CarriedLog {
         let is_inherited = |&end: &Seq| head.accepts(at_restore.at(end), restored.era_of(name));
         let trimmed = known.range(..head.first).map(|(_, record)| record.end());
         if name.as_str() == StreamName::TENANTS
+            && is_first_restore
             && let Some(before) = trimmed.take_while(is_inherited).last()
         {
             entries.push(Entry::new(name.clone(), stream, Change::Trim { before, at: timestamp }));

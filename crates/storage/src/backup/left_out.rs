@@ -85,6 +85,7 @@ impl LeftOut {
             None => Succession::read(store, None).await?,
             Some(original) => {
                 let (erasures, earlier, is_restored) = (&erasures, &logs, original.is_restored);
+                let is_first_restore = original.succession.is_first_restore;
                 let learn = |last: BackupReader| async move {
                     if let Some(erasures) = erasures {
                         erasures.add_later(&last).await?;
@@ -92,7 +93,7 @@ impl LeftOut {
                     let mut logs = Vec::new();
                     for log in earlier {
                         logs.push(match is_restored {
-                            true => log.merged(reader, &last).await?,
+                            true => log.merged(reader, &last, is_first_restore).await?,
                             false => log.extended(reader, &last).await?,
                         });
                     }

@@ -80,6 +80,8 @@ pub struct Succession {
     after_original: RestoreNotes,
     /// Whether the backups know of any restore. Only then do the notes tell an original's successors from its forerunners.
     pub(super) is_noted_in_backups: bool,
+    /// Whether one restore alone has led to the original, so that no restored cluster's records were merged into its logs.
+    pub(super) is_first_restore: bool,
 }
 
 impl Succession {
@@ -96,8 +98,15 @@ impl Succession {
         }
         let after_original = earlier.without(&succeeded);
         let is_noted_in_backups = !earlier.0.is_empty();
+        let is_first_restore = succeeded.0.len() == 1;
         earlier.0.extend(succeeded.0);
-        Ok(Self { earlier, after_original, is_noted_in_backups, ..Self::default() })
+        Ok(Self {
+            earlier,
+            after_original,
+            is_noted_in_backups,
+            is_first_restore,
+            ..Self::default()
+        })
     }
 
     /// The buckets that earlier restores have filled.

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use freshet_core::Seq;
 use freshet_node::RestoreError;
 use freshet_storage::backup::{BackupSource, RestorePurpose};
 
@@ -207,6 +208,13 @@ async fn no_chain_of_restores_and_moves_undoes_an_erasure_or_a_revocation() {
     }
 }
 
+async fn take_over(vault: &Vault, backup: &Backup, original: &Rig, bucket: &str) -> (Node, Rig) {
+    let (mut rig, original) = (original.empty_beside(), Vault::of(original).source());
+    rig.config.bucket_name = bucket.to_owned();
+    vault.restore_for(RestorePurpose::Takeover, Some(&original), backup, &rig).await.unwrap();
+    (rig.start(1).await.remove(0), rig)
+}
+
 /// A compaction of the settings writes no record for a subject that has none left.
 #[tokio::test(start_paused = true)]
 async fn a_second_restore_brings_back_no_setting_that_the_first_ones_cluster_has_compacted_away() {
@@ -216,21 +224,46 @@ async fn a_second_restore_brings_back_no_setting_that_the_first_ones_cluster_has
     let vault = Vault::of(&first);
     let backup = vault.take().await;
     revoke(&old, "lifted too").await;
-    let restore = async |original: &Rig, bucket_name: &str| {
-        let (mut rig, original) = (original.empty_beside(), Vault::of(original).source());
-        rig.config.bucket_name = bucket_name.to_owned();
-        vault.restore_for(RestorePurpose::Takeover, Some(&original), &backup, &rig).await.unwrap();
-        (rig.start(1).await.remove(0), rig)
-    };
 
-    let (node, second) = restore(&first, "second").await;
+    let (node, second) = take_over(&vault, &backup, &first, "second").await;
     revoke(&old, "in the old cluster").await;
     vault.take().await;
     for change in ["the lifting", "another", "the compaction"] {
         revoke(&node, change).await;
     }
-    node.call(settings.clone(), Op::Trim { before: freshet_core::Seq(4) }).await.unwrap();
+    node.call(settings.clone(), Op::Trim { before: Seq(4) }).await.unwrap();
 
-    let (node, _third) = restore(&second, "third").await;
+    let (node, _third) = take_over(&vault, &backup, &second, "third").await;
     assert_eq!(read_all(&node, &settings).await.unwrap(), ["in the old cluster", "the compaction"]);
+}
+
+/// The settings after three restores in a row, of which the second one's cluster has compacted them. The first cluster goes on.
+async fn settings_after_three_restores() -> Vec<String> {
+    let (first, settings) = (Rig::new(), named(StreamName::TENANTS));
+    let old = first.start(1).await.remove(0);
+    revoke(&old, "lifted").await;
+    let vault = Vault::of(&first);
+    let backup = vault.take().await;
+
+    let (node, second) = take_over(&vault, &backup, &first, "second").await;
+    revoke(&node, "the lifting").await;
+    let (node, third) = take_over(&vault, &backup, &second, "third").await;
+    revoke(&old, "in the old cluster").await;
+    vault.take().await;
+    revoke(&node, "the compaction").await;
+    node.call(settings.clone(), Op::Trim { before: Seq(2) }).await.unwrap();
+
+    let (node, _fourth) = take_over(&vault, &backup, &third, "fourth").await;
+    read_all(&node, &settings).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_third_restore_keeps_a_revocation_that_has_the_number_of_a_merged_record() {
+    assert!(settings_after_three_restores().await.contains(&"in the old cluster".to_owned()));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 611")]
+async fn a_third_restore_brings_back_no_setting_that_has_been_compacted_away() {
+    assert!(!settings_after_three_restores().await.contains(&"lifted".to_owned()), "bug 611");
 }
