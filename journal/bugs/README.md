@@ -569,6 +569,6 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 611](bug-611-second-restore-suspended-a-tenant.md): a restore trims the settings that its original has compacted away.
 - [Bug 613](bug-613-removed-name-was-used-for-ever.md): no address stands in for a name that has left DNS.
 - [Bug 614](bug-614-time-of-change-fell-back.md): `changed_ms` fell back after a trim.
-- [Bug 616](bug-616-two-stops-put-off-every-ttl.md): only the last node to leave passes its wait on by an outage.
+- [Bug 616](bug-616-two-stops-put-off-every-ttl.md): a node that leaves passes its wait on by its heartbeat, and not by an outage.
 - [Bugs 707, 709 and 763](bug-707-dropped-provider-key-stayed-trusted.md): an identity provider's dropped, moved and new keys, and its rules for subscriptions.
 - [Bug 708](bug-708-usage-stopped-after-its-restore.md): nodes recorded no usage after that stream was restored.

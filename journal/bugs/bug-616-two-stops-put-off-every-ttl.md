@@ -2,12 +2,14 @@
 
 **Fixed.** **Found by** the review of `d26fb34c`.
 
-A node that leaves [passes on the nodes whose clients it awaits](../decisions/passing-on-awaited-nodes.md), by an outage for the rest of their five minutes. Nothing shortens an outage.
+A node that left [passed on the nodes whose clients it awaited](../decisions/passing-on-awaited-nodes.md), by an outage for the rest of their five minutes. Nothing shortens an outage.
 A node that had left gently a moment before still counted as awaited, and so did one that was paused for a few seconds.
 
-The outage is needed only if the knowledge would otherwise leave the cluster. A node that stays has seen the sealed node in the map, or in the leaving node's heartbeat, and it ends its wait as soon as that node is back or gone.
-So only the last node that can own shards now commits the outage, and it first gives a node that has just been sealed a second to exit. It decides once its own weight of 0 is in the map, so that two nodes which leave together do not count on each other.
+**The first fix (`6486b27f`) lost streams.** It committed the outage only if no other node with a weight was live. A trial stopped the writer just as the only standby died. The writer counted on the standby, then recovered it, which removed its heartbeat, and left with its own.
+All ten streams of a cut-off node's clients expired.
 
-**The cost.** The last writer's stop takes a second longer while a sealed node is awaited. If the node that stays crashes, its last heartbeat passes the wait on, as for any crash.
+**The fix removes the outage.** A node that still awaits another only seals its epoch when it leaves. Its heartbeat stays, as after a crash, and whoever recovers the epoch takes the wait over from it. That node knocks at the address itself, and ends the wait as soon as the awaited node is back or gone.
 
-**The test** is `a_writer_that_stops_just_after_another_node_puts_off_no_later_ttl`.
+**The cost.** While a sealed node is awaited, a stop takes a second longer, and another node recovers the empty epoch.
+
+**The tests** are `a_writer_that_stops_just_after_another_node_puts_off_no_later_ttl` and `a_cut_off_nodes_clients_are_awaited_after_the_owner_has_stopped_beside_a_dying_standby`.

@@ -10,12 +10,13 @@
 | Keep departed nodes in the map | It has no gap. But commands carry no time, so it needs a new format for the map, and a command that prunes it. Not built. |
 | Give the shards an outage of five minutes at every seal | An outage cannot be taken back, so every short pause would delay all TTLs by five minutes. Not built. |
 | Name them in heartbeats | A later process learns them from any older one, even from a dead one's last heartbeat. But a node that leaves takes its heartbeat along. |
-| **That, and an outage for the time that is left when a node leaves** | Chosen. Without the first part a crash fails the test in 10 runs of 10, and without the second a stop does. |
+| That, and an outage for the time that is left when a node leaves | Used in 0.4.0. Without the first part a crash fails the test in 10 runs of 10, and without the second a stop does. But the outage [outlasted its reason](../bugs/bug-616-two-stops-put-off-every-ttl.md). |
+| **Heartbeats, and a node that leaves while it awaits another leaves its heartbeat behind** | Chosen. |
 
 **Wrong guesses.** The watch first looked at the latest heartbeats four times a second, and missed a read that the next had replaced. It now learns from every read.
 The leaving node's outage first began at that moment. A release in the same millisecond then hid its end, so it now begins earlier.
 
-**The cost.** While a zone of 27 nodes is silent, each heartbeat is about 800 bytes longer, by arithmetic. Since [bug 616](../bugs/bug-616-two-stops-put-off-every-ttl.md) only the last node to leave commits the outage. TTLs then wait out the five minutes even if the silent node comes back.
+**The cost.** While a zone of 27 nodes is silent, each heartbeat is about 800 bytes longer, by arithmetic.
 
 **What is left.** If every node that knew has crashed, and has been recovered by a tool and not by a node, the wait ends.
 

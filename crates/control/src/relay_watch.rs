@@ -149,24 +149,15 @@ impl RelayWatch {
         }))
     }
 
-    /// Passes the awaited nodes on, just before the `owner` gives up its last shards.
+    /// Whether this node's heartbeat must outlast it, since it may be the only one to name a node that is awaited.
     ///
-    /// A node that stays has seen them in the map, or in the owner's heartbeat. If none stays, the shards get an outage for
-    /// all of the time that is left, since a node that leaves takes its heartbeat along. Nothing shortens an outage, so a
-    /// node that has only just been sealed first gets the time to exit.
-    pub async fn before_leaving(&self, owner: &Owner, context: &NodeContext) {
-        let left_without_successor = || {
-            let map = context.map();
-            let has_successor = map.live().any(|(node, it)| node != owner.epoch && it.weight > 0);
-            let awaited = self.awaited(&map, context.host.now());
-            awaited.iter().map(|it| it.left).max().filter(|_| !has_successor)
-        };
-        if left_without_successor().is_some() {
+    /// The wait lets a heartbeat name a node that has only just been sealed, or lets that node exit.
+    pub async fn needs_heartbeat_kept(&self, context: &NodeContext) -> bool {
+        let awaits_any = || !self.awaited(&context.map(), context.host.now()).is_empty();
+        if awaits_any() {
             context.host.sleep(EXIT_SHOWS_WITHIN).await;
         }
-        if let Some(left) = left_without_successor() {
-            owner.server.note_clients_away(CLIENTS_TROUBLE_SHOWS_WITHIN, left);
-        }
+        awaits_any()
     }
 
     /// Takes in what is new, such as the `heartbeats` from a read that began at `read_at`.

@@ -57,7 +57,7 @@ pub struct NodeConfig {
     pub max_record_bytes: usize,
     /// The batches a second of a WAL that is never idle.
     pub log_puts_per_s: u32,
-    /// Whether that rate only sizes the WAL's rings, and the batches [follow the load](writers::batches_per_s).
+    /// Whether that rate only sizes the WAL's rings, and the batches [follow the load](freshet_core::cluster::writers::batches_per_s).
     pub log_puts_follow_load: bool,
     /// Whether a WAL in one bucket acknowledges a batch that only one object holds. That saves about one
     /// interval between batches. It is off because a store that forgets one write then loses records

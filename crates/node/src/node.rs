@@ -379,16 +379,15 @@ impl Node {
                 let queue = DRAIN_SPREAD.mul_f64(placement::draining_ahead_of(&map, node));
                 context.host.timeout(queue, context.map_watcher.wait_for(is_empty)).await;
             }
-            // Of two nodes that leave together, the later then knows that the other takes no shards.
-            context.map_watcher.reach(position).await;
-            self.supervisor.relay_watch.before_leaving(&owner, context).await;
             owner.handoff.drain();
+            context.map_watcher.reach(position).await;
             context.map_watcher.wait_for(is_empty).await;
         };
         context.host.timeout(DRAIN_TIMEOUT, context.fatal.run_until_stopped(drained)).await;
     }
 
-    /// Seals and recovers the node's own epoch, which spares its peers a failover, and stops the node.
+    /// Seals and recovers the node's own epoch, which spares its peers a failover, and stops the node. If it awaits
+    /// another node's clients, it leaves the recovery to a node that can take that wait over.
     pub async fn leave(&self) {
         self.supervisor.leave.notify_one();
         until(&self.supervisor.status, |status| status.has_stopped.then_some(())).await;

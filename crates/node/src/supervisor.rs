@@ -109,12 +109,21 @@ impl Supervisor {
         let _listener = host.spawn(ThreadPool::Control, accept);
 
         let serve_and_leave = async {
-            tokio::select! {
+            let order = async {
+                self.leave.notified().await;
+                self.relay_watch.needs_heartbeat_kept(context).await
+            };
+            let keeps_heartbeat = tokio::select! {
                 biased;
-                () = self.leave.notified() => {}
+                keeps_heartbeat = order => keeps_heartbeat,
                 never = self.serve_epochs_forever() => never,
+            };
+            let epoch = self.relay.peers.own_epoch();
+            if keeps_heartbeat {
+                host.timeout(LEAVE_TIMEOUT, self.seal_epoch(epoch)).await;
+            } else {
+                host.timeout(LEAVE_TIMEOUT, self.end_epoch(epoch)).await;
             }
-            host.timeout(LEAVE_TIMEOUT, self.end_epoch(self.relay.peers.own_epoch())).await;
         };
         if let Err(fatal) = context.fatal.run_until_stopped(serve_and_leave).await {
             tracing::error!(%fatal, "stopping");
@@ -246,7 +255,11 @@ impl Supervisor {
         }
         begin_era_of_upgrade(host, metadata, map_watcher).await;
         context.log_upgrade(&context.claims.pairing()).await;
-        if context.map().shards().iter().any(|it| it.owner().is_none()) {
+        // A new cluster has no version yet, and no history to branch from.
+        let map = context.map();
+        if SupportedVersions::THIS_RELEASE.contains(map.version())
+            && map.shards().iter().any(|it| it.owner().is_none())
+        {
             metadata.propose_with_retries(&Command::Branch(host.random())).await;
         }
         let epoch = context.metadata.join(member).await;
@@ -305,8 +318,12 @@ impl Supervisor {
 
     /// Seals and recovers the node's own epoch, so that no peer has to detect that the node has gone.
     async fn end_epoch(&self, epoch: NodeEpoch) {
+        self.seal_epoch(epoch).await;
+        recover(self.relay.peers.dialer.clone(), epoch).await;
+    }
+
+    async fn seal_epoch(&self, epoch: NodeEpoch) {
         self.status.send_modify(|status| status.epoch = None);
         self.context.metadata.seal_with_retries(epoch).await;
-        recover(self.relay.peers.dialer.clone(), epoch).await;
     }
 }

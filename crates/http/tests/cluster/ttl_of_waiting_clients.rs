@@ -238,6 +238,27 @@ async fn nodes_that_start_later_wait_for_a_cut_off_nodes_clients_too_and_for_no_
     }
 }
 
+/// The owner recovers the standby, and so takes away the only other heartbeat that names the cut-off node.
+#[tokio::test(start_paused = true)]
+async fn a_cut_off_nodes_clients_are_awaited_after_the_owner_has_stopped_beside_a_dying_standby() {
+    let Cluster { mut rig, nodes: [owner, relay], databases } = Cluster::start().await;
+    create_with_ttl(&relay, &name(0), TTL).await;
+    let _silence = databases[1].hold("sql");
+    rig.split.cut_off(&relay.config().peer_address);
+    rig.config.weight = owner.config().weight;
+    let standby = rig.try_start().await.unwrap();
+    rig.host.sleep(SECOND * 20).await;
+
+    drop(standby);
+    owner.drain().await;
+    rig.until("the standby's recovery", async || owner.map().members.len() == 1).await;
+    owner.leave().await;
+    drop(owner);
+    let successor = rig.try_start().await.unwrap();
+    rig.host.sleep(SECOND * 200).await;
+    assert!(exists(&successor, &name(0)).await);
+}
+
 /// The client's pauses are just shorter than the TTL, and somebody keeps asking the owner for the stream.
 #[tokio::test(start_paused = true)]
 async fn a_ttl_that_ends_just_after_its_clients_node_is_cut_off_is_not_judged_without_that_node() {
