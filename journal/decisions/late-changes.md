@@ -28,18 +28,20 @@ None of the alternatives was built. Each lost by the case in its row.
 | Which changes are checked? | Those that are 250 ms old at their decision, against their exact arrival | Checking all refuses one of any two racing clients, and stock producers drop their records at a 503. Forgiving the first 250 ms after the arrival lets a quick client's abandoned change through after any wait. |
 | Which clock? | Logical time, which holds for a new owner. The owner's uptime can only excuse an event. | Uptime alone means nothing to a new owner. Logical time alone lags by up to 450 ms on a small cluster's idle link, and by seconds on a large one's. |
 | How does a new owner know a stream's age? | The head stores its beginning: three bytes or so in a row that has the creation or a whole head | The rank of the run with the creation needs no new format. But it makes every stream of the last checkpoint look new, so each handoff would refuse their deletions. |
-| What about `[delete x, create x]`? | The owner remembers its last 16,384 creations and deletions, each with its request. Earlier requests of the same connection are excused. | Asking the relay after a refusal would reorder a stream's calls. Requests of other connections have no order that a client can rely on, so they count by their time. |
+| What about `[delete x, create x]`? | The owner remembers its last creations and deletions, each with its request, in a hundredth of its memory. Earlier requests of the same connection are excused. A stream's ID also shows if its own batch has created it. | Asking the relay after a refusal would reorder a stream's calls. Requests of other connections have no order that a client can rely on, so they count by their time. |
 | What does a relay know without a link? | The owner's heartbeat, and the last word of a closed link | Taking an unheard owner's deletions for old was a hole. Taking them for new refuses appends in every failover. |
-| A slow upload | It arrives with its first byte | Dating it by its last byte needs a second clock for the node's own pauses of the upload, which the ties had. |
+| A slow upload | It arrives with its head | Dating it by its last byte needs a second clock for the node's own pauses of the upload, which the ties had. |
 | An erasure | It finds its streams, asks their owners, and then deletes by ID. One of a prefix that began on time asks only after 2 s. | Every erasure of a prefix takes longer than 250 ms on a real store, so none would succeed while streams are being created. |
 
 An expiry is dated by its deadline, since the owner may find it only when the late change itself comes.
 
 A wrong guess: an erasure of one name had those 2 s too, until the model stalled its link for less. It needs none, since a stream that is merely being written is no later one.
 
+A tester then found [more wrong guesses](../bugs/bug-712-gaps-in-the-check-of-late-changes.md).
+
 ## What it costs
 
-- Each change on a link carries about 15 bytes more, and a `Call` has 40 more in memory. A change that is on time takes no lock and no search for this. Nothing was benchmarked.
+- Each change on a link carries about 16 bytes more, and a `Call` has 48 more in memory. A change that is submitted within 10 ms takes no lock and no search of its own for this. Nothing was benchmarked.
 - A head has 16 bytes more. Its map of further producers is now boxed, which gives those back.
 - An idle node wakes eight times a second for its listener and the doors that have connections, all at the same moments.
 - `Peers` has a new message, and tables have version 12. Both wait for version 4.
@@ -47,10 +49,11 @@ A wrong guess: an erasure of one name had those 2 s too, until the model stalled
 ## What is left
 
 - A proxy's or the network's hold looks like a new request, and so does a pause of under 250 ms.
+- A late create is refused for its own batch's deletion if the shard has moved in between, or the owner has forgotten that deletion. A tombstone does not say whose it is.
 - An erasure of a prefix that begins on time, and is then held for under 2 s, deletes the streams that have been created meanwhile.
 - Requests that wait for a node to start are dropped if their clients have hung up. The others are checked only from the start on, since the node knows nothing of earlier times.
 - The owner's uptime is carried forward from its last packet at the full rate. So a clock that is off by a tenth misdates a change on an idle link by a tenth of the time between pings: 20 ms, or 500 ms in a large cluster.
 - A shard that has dropped a tombstone since a change's arrival refuses late creates of all unused names, since any of them may have had it.
 - A cluster of version 3 stores no beginnings, so its relays refuse what needs one after 1.5 s. An owner of 0.4.0 gets a late change as if it had been sent before. It then answers `unknown` if the name has been deleted, even by the same call.
 
-**The tests** are in [`late_model.rs`](../../crates/http/tests/cluster/late_model.rs), which has 22 kinds of change, 18 histories of a name and nine waits, and in [`late_changes.rs`](../../crates/http/tests/cluster/late_changes.rs).
+**The tests** are in [`late_model.rs`](../../crates/http/tests/cluster/late_model.rs), which has 23 kinds of change, 18 histories of a name and nine waits, and in [`late_changes.rs`](../../crates/http/tests/cluster/late_changes.rs).

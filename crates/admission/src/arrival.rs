@@ -8,7 +8,7 @@ use crate::timing::LATE_AFTER;
 /// The door gives this to each request once, and no later wait changes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RequestArrival {
-    /// The earliest time at which the request's first byte can have come. It precedes any wait in a socket that was left
+    /// The earliest time at which the request's head can have come. It precedes any wait in a socket that was left
     /// unread, in the kernel's queue of connections, or in a pause of the process.
     pub earliest: Instant,
     pub order: RequestOrder,

@@ -1,5 +1,6 @@
 //! The messages between a relay and an owner.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use freshet_admission::{RequestArrival, RequestOrder, Tenant};
@@ -64,6 +65,7 @@ pub struct SentArrival {
     pub earliest: OwnerTime,
     pub order: RequestOrder,
     pub reached: LogicalTime,
+    pub batch_from: Option<NonZeroU64>,
 }
 
 impl PeerRequest {
@@ -76,10 +78,17 @@ impl PeerRequest {
         match self {
             Self::Call(call) => Some((call, None)),
             Self::Change(call, deadline) => Some((call, Some(deadline))),
-            Self::Dated(mut call, deadline, SentArrival { earliest, order, reached }) => {
+            Self::Dated(
+                mut call,
+                deadline,
+                SentArrival { earliest, order, reached, batch_from },
+            ) => {
                 let earliest = Instant(now.0.saturating_sub(uptime.since(earliest)));
-                call.arrival =
-                    Some(CallArrival { request: RequestArrival { earliest, order }, reached });
+                call.arrival = Some(CallArrival {
+                    request: RequestArrival { earliest, order },
+                    reached,
+                    batch_from,
+                });
                 Some((call, deadline))
             }
             _ => None,
@@ -174,6 +183,17 @@ pub struct CallArrival {
     pub request: RequestArrival,
     /// A logical time that the stream's shard had reached by then. Unlike a clock's time, it holds for any later owner.
     pub reached: LogicalTime,
+    /// For an item of a batch call: the serial of the first item that was submitted with it.
+    pub batch_from: Option<NonZeroU64>,
+}
+
+impl CallArrival {
+    /// Whether an earlier item of the `call`'s batch has created the stream with this ID. A stream has the ID of the call
+    /// that has created it, so a new owner can tell that too.
+    pub fn has_created(&self, stream: StreamId, call: StreamId) -> bool {
+        let is_own = |from: NonZeroU64| (from.get()..call.serial).contains(&stream.serial);
+        stream.node == call.node && self.batch_from.is_some_and(is_own)
+    }
 }
 
 impl Call {

@@ -27,6 +27,7 @@ use super::store::{
     LoadedState, MAX_SAVE_ATTEMPTS, StateStream, accepted_offsets, inspect_tails, mark_in_use,
     records_since,
 };
+use freshet_node::Requester;
 use freshet_request::auth::{Access, Right};
 use freshet_request::error::ApiError;
 use freshet_request::handler::RequestContext;
@@ -109,9 +110,11 @@ impl SubscriptionHandler<'_> {
             // In a task of its own, so that a client that goes away leaves no state without a dispatcher.
             let service = self.service.clone();
             let name = self.store.name.clone();
+            // The arrival keeps a late request from bringing back a subscription that has been deleted since.
+            let requester =
+                Requester { arrival: self.context.requester().arrival, ..state.tenant.into() };
             let creating = tokio::spawn(async move {
-                let store =
-                    StateStream { streams: service.node.streams(state.tenant), name: &name };
+                let store = StateStream { streams: service.node.streams(requester), name: &name };
                 if !store.create(&state).await? {
                     return Ok(None);
                 }

@@ -7,12 +7,12 @@
 //! |---|---|
 //! | Names its stream, by ID or by offset | Anything has happened: its own condition decides |
 //! | Only adds: a create, an append, a fork | The name has not been deleted, or fenced by an erasure |
-//! | Removes or replaces something: a deletion, trim, close, claim or change of settings | Nor has a stream been created or brought back |
+//! | Removes or replaces something: a deletion, trim, close, claim or change of settings or annotations | Nor has a stream been created or brought back |
 //! | Is an erasure | The name has no stream, stored or kept, that may be a later one |
 
 use super::fork::ForkStep;
 use super::rules::cleared;
-use super::{Append, Configure, Context, OffsetTerm, Op, StreamHead, Terms};
+use super::{Configure, Context, OffsetTerm, Op, StreamHead, Terms};
 use crate::LogicalTime;
 
 /// What a call has to fear from being late.
@@ -47,9 +47,10 @@ impl LateRule {
             return Self::Exempt;
         }
         match op {
-            Op::Append(append) | Op::Import(append) => {
-                Self::Change { may_create: append.or_create.is_some(), may_undo: may_undo(append) }
-            }
+            Op::Append(append) | Op::Import(append) => Self::Change {
+                may_create: append.or_create.is_some(),
+                may_undo: append.close || append.trim || terms.annotate.is_some(),
+            },
             Op::Create(_) => Self::CREATES,
             Op::Replace(_) => Self::Change { may_create: true, may_undo: true },
             Op::FenceProducers(_) => Self::ADDS,
@@ -119,9 +120,4 @@ impl LateRule {
             }
         }
     }
-}
-
-/// A producer's later append is stored only behind its earlier ones, so it is meant for the stream that has those.
-fn may_undo(append: &Append) -> bool {
-    (append.close || append.trim) && append.stamp.as_ref().is_none_or(|stamp| stamp.counter == 0)
 }

@@ -198,6 +198,116 @@ async fn an_append_that_waits_for_its_predecessor_reaches_no_later_stream() {
     assert_eq!(json_of(get(node, "/v1/stream/chat").await).await, json!([10, 11, 12]));
 }
 
+/// Sends a request's head now, and its body when the result is awaited. That gives the status.
+async fn begin(
+    port: &MemoryPort,
+    line: &str,
+    fields: &str,
+    body: &str,
+) -> impl Future<Output = String> + use<> {
+    let (mut client, body) = (connect(port).await, body.to_owned());
+    let usual =
+        format!("host: node\r\ncontent-type: application/json\r\ncontent-length: {}", body.len());
+    client
+        .write_all(format!("{line} HTTP/1.1\r\n{usual}\r\n{fields}\r\n").as_bytes())
+        .await
+        .unwrap();
+    async move {
+        client.write_all(body.as_bytes()).await.unwrap();
+        status(&mut client).await
+    }
+}
+
+const PRODUCER: &str = "producer-id: p\r\nproducer-epoch: 0\r\nproducer-seq:";
+
+#[tokio::test(start_paused = true)]
+async fn a_producers_late_trim_does_not_follow_its_first_append_into_a_later_stream() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+    let line = "POST /v1/stream/chat";
+    let first = begin(&port, line, &format!("{PRODUCER} 0\r\n"), "8").await;
+    let trim = begin(&port, line, &format!("{PRODUCER} 1\r\nfreshet-trim: true\r\n"), "9").await;
+    rig.host.sleep(SECOND).await;
+    assert_eq!(ask(node, "PUT", "chat", &[], "[1, 2]").await.status(), 201);
+    assert_eq!([first.await, trim.await], ["200", "503"]);
+    assert_eq!(json_of(get(node, "/v1/stream/chat").await).await, json!([1, 2, 8]));
+}
+
+/// The stream is replaced before the append is submitted, and the append turns late only at the owner.
+#[tokio::test(start_paused = true)]
+async fn what_happens_just_after_its_arrival_counts_against_a_change_that_turns_late() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+    assert_eq!(ask(node, "PUT", "chat", &[], "").await.status(), 201);
+    rig.host.sleep(SECOND).await;
+    let late = begin(&port, "POST /v1/stream/chat", &format!("{PRODUCER} 1\r\n"), "9").await;
+    rig.host.sleep(SECOND / 50).await;
+    for method in ["DELETE", "PUT"] {
+        assert!(ask(node, method, "chat", &[], "").await.status().is_success());
+    }
+    let predecessor = async {
+        rig.host.sleep(SECOND).await;
+        begin(&port, "POST /v1/stream/chat", &format!("{PRODUCER} 0\r\n"), "1").await.await
+    };
+    assert_eq!(<[_; 2]>::from(join(late, predecessor).await), ["503", "200"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_request_brings_no_deleted_subscription_back() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    assert_eq!(ask(node, "PUT", "wakes", &[], "").await.status(), 201);
+    let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+    let path = "__ds/subscriptions/s";
+    let body = r#"{"type": "pull-wake", "wake_stream": "wakes", "pattern": "a/*"}"#;
+    let late = begin(&port, &format!("PUT /v1/stream/{path}"), "", body).await;
+    rig.host.sleep(SECOND).await;
+    assert_eq!(ask(node, "PUT", path, &[], body).await.status(), 201);
+    assert_eq!(ask(node, "DELETE", path, &[], "").await.status(), 204);
+    assert_eq!(late.await, "503");
+    assert_eq!(ask(node, "GET", path, &[], "").await.status(), 404);
+}
+
+/// The owner stores the creation and dies, so the new owner has not seen whose it was.
+#[tokio::test(start_paused = true)]
+async fn a_batch_closes_the_stream_that_it_has_created_through_a_failover() {
+    let mut rig = Rig::new();
+    let (owner, faults) = rig.start_faulty().await;
+    rig.config.weight = 0;
+    let relay = rig.start(1).await.remove(0);
+    create(&relay, &name(1)).await;
+    let unheard = faults.hold_answers("put log/");
+    let items = json!(["create", "close"].map(|kind| json!({kind: {"stream": name(0)}})));
+    let failover = async {
+        unheard.caught(1).await;
+        drop(owner);
+        rig.config.weight = 1;
+        rig.start(1).await
+    };
+    let (results, _new_owner) = join(batch(&relay, items), failover).await;
+    assert!(results.as_array().unwrap().iter().all(|it| it.get("error").is_none()), "{results}");
+}
+
+/// The owner freezes before an idle link has told the relay of the creation. Its heartbeat has.
+#[tokio::test(start_paused = true)]
+async fn a_creation_just_before_its_owner_froze_does_not_count_against_a_later_change() {
+    let mut rig = Rig::new();
+    let (owner, machine) = Pausable::start(&mut rig).await;
+    rig.config.weight = 0;
+    let relay = rig.start(1).await.remove(0);
+    create(&relay, &name(1)).await;
+    rig.host.sleep(SECOND + SECOND / 20).await;
+    create(&owner, &name(0)).await;
+    let _paused = machine.pause();
+    rig.host.sleep(SECOND * 3 / 4).await;
+    rig.config.weight = 1;
+    let close = ask(&relay, "POST", "streams/0", &[("stream-closed", "true")], "");
+    let (response, _new_owner) = join(close, rig.start(1)).await;
+    assert_eq!(response.status(), 204);
+}
+
 /// The erasure is on time when it begins, and then waits for the database.
 #[tokio::test(start_paused = true)]
 async fn an_erasure_that_turns_late_spares_a_later_stream_and_reports_no_success() {

@@ -107,6 +107,7 @@ const ADDING: &[Change] = &[
 const UNDOING: &[Change] = &[
     Change::Single("POST", "", &[("freshet-trim", "true")], true),
     Change::Single("POST", "", &[("freshet-trim", "true"), CREATES], true),
+    Change::Single("POST", "", &[("freshet-meta", r#"{"late": true}"#)], true),
     Change::Single("POST", "", &[("stream-closed", "true")], false),
     Change::Single("POST", "", &[("freshet-claim", "true")], false),
     Change::Single("PATCH", "", &[("freshet-meta", r#"{"late": true}"#)], false),

@@ -105,6 +105,9 @@ pub const FORK_REF_CHECK_PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(5
 
 /// The shortest time between two notes of how far each shard has got.
 pub const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(100);
+/// For a request that is submitted so soon after its arrival, the shards' present progress stands for that at its arrival.
+/// No client can have given up and replaced a stream in between.
+pub const JUST_ARRIVED_WITHIN: Duration = Duration::from_millis(10);
 /// An erasure of a prefix that has begun on time is checked like a late one once it has run for so long. A check of each
 /// would refuse them all where streams keep being created.
 pub const PREFIX_ERASURE_LATE_AFTER: Duration = Duration::from_secs(2);

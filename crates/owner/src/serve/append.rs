@@ -282,8 +282,13 @@ impl Sequencer {
     ) -> bool {
         let allows = |past| rule.allows(&stream.head, past, context);
         // In a backlog every call is late, and nearly none needs the search.
-        allows(KnownPast { deletions: arrival.reached, creations: arrival.reached })
-            || allows(self.name_events.known_past(stream.key, context.call.node, arrival))
+        allows(KnownPast { deletions: arrival.reached, creations: arrival.reached }) || {
+            let mut past = self.name_events.known_past(stream.key, context.call.node, arrival);
+            if arrival.has_created(stream.head.id, context.call) {
+                past.creations = stream.head.began;
+            }
+            allows(past)
+        }
     }
 
     fn apply_rules(

@@ -14,9 +14,10 @@ use freshet_membership::table_hash::StreamKey;
 use freshet_peer::wire::CallArrival;
 use parking_lot::Mutex;
 
-const STRIPES: usize = 128;
-/// So the events take at most 1 MiB.
+/// A search goes through one stripe.
 const EVENTS_PER_STRIPE: usize = 128;
+/// So the events take at most a hundredth of the node's memory.
+const MEMORY_PER_STRIPE: usize = 100 * EVENTS_PER_STRIPE * size_of::<NameEvent>();
 
 /// Each stripe has its oldest first.
 pub(super) struct NameEvents(Box<[Mutex<VecDeque<NameEvent>>]>);
@@ -32,13 +33,15 @@ pub(super) struct NameEvent {
     pub cause: Option<(NodeEpoch, RequestOrder)>,
 }
 
-impl Default for NameEvents {
-    fn default() -> Self {
-        Self((0..STRIPES).map(|_| Mutex::default()).collect())
-    }
-}
-
 impl NameEvents {
+    pub fn new(memory_bytes: usize) -> Self {
+        Self(
+            (0..memory_bytes.div_ceil(MEMORY_PER_STRIPE).max(1))
+                .map(|_| Mutex::default())
+                .collect(),
+        )
+    }
+
     pub fn note(&self, event: NameEvent) {
         let mut events = self.stripe(event.key).lock();
         if events.len() == EVENTS_PER_STRIPE {
@@ -49,7 +52,7 @@ impl NameEvents {
 
     /// How far the history of the name with this `key` precedes a change's arrival at the node `relay`.
     pub fn known_past(&self, key: StreamKey, relay: NodeEpoch, arrival: CallArrival) -> KnownPast {
-        let CallArrival { request, reached } = arrival;
+        let CallArrival { request, reached, .. } = arrival;
         let precedes = |event: &NameEvent| {
             event.at <= request.earliest
                 || event.cause.is_some_and(|(node, order)| {
@@ -69,6 +72,6 @@ impl NameEvents {
     }
 
     fn stripe(&self, key: StreamKey) -> &Mutex<VecDeque<NameEvent>> {
-        &self.0[key.table_hash as usize % STRIPES]
+        &self.0[key.table_hash as usize % self.0.len()]
     }
 }

@@ -88,7 +88,7 @@ impl StreamServer {
             waiting_memory: waiting_memory.clone(),
             fork_ref_memory: streams.fork_ref_memory.clone(),
             reader,
-            name_events: NameEvents::default(),
+            name_events: NameEvents::new(context.config.memory_bytes),
             reorder_deadlines: ReorderDeadlines::default(),
             presence_timers: PresenceTimers::default(),
             relay_outage: RelayOutage::default(),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::mem::take;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -12,7 +13,7 @@ use freshet_core::stream::{Answer, Op, Read, Refusal, Shortage, Terms};
 use freshet_core::{BatchNo, LogicalTime, NameHash, NodeEpoch, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
-use freshet_membership::timing::relay::UNCHECKED_CHANGE_REFUSED_AFTER;
+use freshet_membership::timing::relay::{JUST_ARRIVED_WITHIN, UNCHECKED_CHANGE_REFUSED_AFTER};
 use freshet_peer::admission::{Requester, TrafficClass};
 use freshet_peer::wire::{Call, CallAnswer, CallArrival, CallKey, CallKind};
 use hashbrown::HashTable;
@@ -86,7 +87,7 @@ struct OwnerPart<'a> {
     owner: NodeEpoch,
     /// `None` if no call can be sent to the owner now.
     link: Option<(&'a Arc<PeerLink>, &'a LinkFlights)>,
-    /// The durable prefix that the link has brought.
+    /// The owner's durable prefix, if it has that link.
     durable: Option<BatchNo>,
     calls: Vec<(NameHash, Call)>,
 }
@@ -109,20 +110,19 @@ impl CallTable {
         }
     }
 
-    /// Adds a logical time to a request's arrival. `linked` is the present one, if the shard's owner has a link.
-    fn date(
+    /// A logical time that a shard had reached at a request's arrival. `linked` is the present one, if its owner has a link.
+    fn reached_by(
         &self,
         request: RequestArrival,
         hash: NameHash,
         linked: Option<LogicalTime>,
         now: Instant,
-    ) -> CallArrival {
-        let known = match request.is_late(now) {
-            true => self.history.reached_by(request.earliest, hash),
-            false => linked,
+    ) -> LogicalTime {
+        let known = match now - request.earliest < JUST_ARRIVED_WITHIN {
+            true => linked,
+            false => self.history.reached_by(request.earliest, hash),
         };
-        let reached = known.unwrap_or_else(|| reached_now(&self.context, &self.pool.table, hash));
-        CallArrival { request, reached }
+        known.unwrap_or_else(|| reached_now(&self.context, &self.pool.table, hash))
     }
 
     /// Whether the call may be late, and its owner could not tell if its stream is a later one.
@@ -228,7 +228,9 @@ impl CallTable {
                         let share = (share + 2 * share.isqrt()).max(1);
                         let calls =
                             Vec::with_capacity(if parts.is_empty() { places } else { share });
-                        let durable = link.map(|(link, _)| link.durable_prefix());
+                        // An owner that has just frozen may have told the database more than an idle link.
+                        let reported = self.context.owner_progress.of(owner);
+                        let durable = link.map(|(link, _)| link.durable_prefix().max(reported));
                         parts.push(OwnerPart { owner, link, durable, calls });
                         parts.len() - 1
                     });
@@ -236,7 +238,12 @@ impl CallTable {
             });
             let durable = part.as_ref().and_then(|part| part.durable);
             let linked = durable.map(|batch| LogicalTime { epoch: shard.epoch, batch });
-            call.arrival = arrival.map(|arrival| self.date(arrival, hash, linked, now));
+            call.arrival = arrival.map(|request| CallArrival {
+                request,
+                reached: self.reached_by(request, hash, linked, now),
+                batch_from: NonZeroU64::new(first_serial)
+                    .filter(|_| is_in_group && call.late_rule().needs_creations()),
+            });
             match part {
                 Some(OwnerPart { link: Some((link, _)), calls, .. })
                     if !waiting_streams.contains(&hash)

@@ -197,9 +197,10 @@ impl RemoteLink {
                 self.carries_tails.store(true, Relaxed);
             }
             match (call.arrival, deadline.map(&mut translate)) {
-                (Some(CallArrival { request, reached }), deadline) => {
+                (Some(CallArrival { request, reached, batch_from }), deadline) => {
                     let earliest = owner_clock.reached_by(request.earliest);
-                    let arrival = SentArrival { earliest, order: request.order, reached };
+                    let arrival =
+                        SentArrival { earliest, order: request.order, reached, batch_from };
                     PeerRequest::Dated(call, deadline, arrival)
                 }
                 (None, Some(deadline)) => PeerRequest::Change(call, deadline),
