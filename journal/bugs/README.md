@@ -566,9 +566,91 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 
 ## Fixed or found since 0.4.0
 
+- [Bug 601](bug-601-live-read-aborted-a-full-node.md): a live read aborted an overloaded node.
+- [Bug 602](bug-602-late-change-after-a-pause.md): after a pause, abandoned changes reached later streams.
+- [Bug 603](bug-603-cancelled-in-an-unread-socket.md): a cancelled first append destroyed a later stream's records.
+- [Bug 604](bug-604-late-deletion-of-a-batch.md): a deletion that had waited 15 s deleted a later stream.
+- [Bug 605](bug-605-done-but-called-refused.md): an erasure or an undo that was done was called refused.
+- [Bug 607](bug-607-group-missed-erasures-after-a-restore.md): a restored group never heard of the streams that were left out as erased.
+- [Bug 608](bug-608-live-view-kept-erased-names.md): a live view kept erased names in the bucket.
+- [Bug 609](bug-609-only-keyed-append-called-a-repeat.md): after a failover, a key's only append was called a repeat.
 - [Bug 611](bug-611-second-restore-suspended-a-tenant.md): a restore trims the settings that its original has compacted away.
+- [Bug 612](bug-612-parking-cancelled-a-retry.md): parking a stream's next change cancelled a retry.
 - [Bug 613](bug-613-removed-name-was-used-for-ever.md): no address stands in for a name that has left DNS.
 - [Bug 614](bug-614-time-of-change-fell-back.md): `changed_ms` fell back after a trim.
+- [Bug 615](bug-615-delete-refused-the-last-deletion.md): `DELETE` refused `Freshet-Last-Deletion`.
 - [Bug 616](bug-616-two-stops-put-off-every-ttl.md): a node that leaves passes its wait on by its heartbeat, and not by an outage.
+- [Bug 620](bug-620-source-without-forks-was-not-kept.md): a stream whose forks were gone was deleted for good.
+- [Bug 621](bug-621-purge-released-later-deletions.md): a purge ended the undo of later deletions.
+- [Bug 622](bug-622-clock-jump-ended-the-undo.md): a jump of the clock ended every undo.
+- [Bug 623](bug-623-resume-without-a-loss-ended-the-undo.md): a `resume` that lost nothing ended every undo.
+- [Bug 624](bug-624-overwrite-could-not-be-undone.md): `restore --overwrite` could not be undone.
+- [Bug 625](bug-625-old-relay-after-finalising.md): an old node went on relaying after an upgrade was finalised.
+- [Bug 626](bug-626-old-copy-was-not-kept.md): a stream that 0.3.0 had restored was never kept.
+- [Bug 627](bug-627-records-began-anew-without-them.md): a feed said that records begin anew, and left them out.
+- [Bug 628](bug-628-loader-dropped-an-undone-stream.md): the cookbook's loader discarded an undone stream for good.
+- [Bug 629](bug-629-feed-hid-a-second-deletion.md): a feed hid a deletion for ever.
+- [Bug 630](bug-630-false-rollback-after-an-undo.md): a feed reported a rollback after an undo.
+- [Bug 631](bug-631-overtaken-export-put-a-deletion-back.md): an overtaken export put a withdrawn deletion back.
+- [Bug 632](bug-632-webhook-missed-an-undone-stream.md): a webhook missed an undone stream's records.
+- [Bug 633](bug-633-undo-woke-for-old-records.md): an undo woke webhooks for records that are older than their subscription.
+- [Bug 634](bug-634-undone-records-got-new-keys.md): a restored and then undone stream's records got new keys.
+- [Bug 635](bug-635-undo-scrambled-the-latest-streams.md): an undo scrambled the order of the latest streams.
+- [Bug 636](bug-636-kept-neighbour-blocked-an-erasure.md): a deleted neighbour blocked an erasure by prefix.
+- [Bug 640](bug-640-stopped-run-replaced-the-next-turn.md): a stopped run removed the next turn.
+- [Bug 641](bug-641-resumed-graph-joined-too-early.md): a resumed graph joined before its branches.
+- [Bug 642](bug-642-stale-run-brought-back-a-deleted-thread.md): a stale run brought back a deleted thread.
+- [Bug 643](bug-643-subgraph-expired-under-its-thread.md): a subgraph expired under its thread.
+- [Bug 644](bug-644-busy-saver-forgot-who-was-stale.md): a busy saver forgot who was stale.
+- [Bug 645](bug-645-repeated-put-killed-the-run.md): a repeated PUT killed the run.
+- [Bug 646](bug-646-stale-subgraph-ended-its-successor.md): a stale worker in a subgraph ended its successor.
+- [Bug 647](bug-647-time-travel-was-stale-for-good.md): time travel was stale for good.
+- [Bug 648](bug-648-long-history-got-400.md): a long thread's history got 400.
+- [Bug 649](bug-649-saver-kept-each-subgraph-calls-state.md): the saver kept each subgraph call's state.
+- [Bug 650](bug-650-plain-saver-filled-the-loops-threads.md): a plain saver stalled an asyncio application.
+- [Bug 651](bug-651-resumed-run-lacked-words.md): a resumed run lacked words.
+- [Bug 652](bug-652-finished-run-reported-as-lost.md): a finished run was reported as lost.
+- [Bug 653](bug-653-successor-broke-the-ag-ui-protocol.md): a successor broke AG-UI's protocol.
+- [Bug 654](bug-654-stopped-regeneration-dropped-a-turn.md): a stopped regeneration removed another device's turn.
+- [Bug 655](bug-655-watching-tab-took-over-a-turn.md): a watching tab took over the asker's turn.
+- [Bug 656](bug-656-following-page-missed-turns.md): a following page missed turns for good.
+- [Bug 657](bug-657-backward-read-from-a-snapshot-ended-early.md): a backward read from `snapshot` ended early.
+- [Bug 658](bug-658-one-value-ended-every-watch.md): one valid value ended every `watch` of its prefix.
+- [Bug 659](bug-659-watch-fell-ever-further-behind.md): `watch` fell ever further behind in Python and Rust.
+- [Bug 660](bug-660-ended-jobs-stopped-later-producers.md): Python jobs that ended early stopped all later producers of their thread.
+- [Bug 661](bug-661-retry-stopped-a-worker.md): a retry stopped a worker that commits every tenth change.
+- [Bug 662](bug-662-refused-view-hung-a-page.md): one refused view hung a page without TLS.
+- [Bug 663](bug-663-key-was-refused-from-the-other-client.md): a keyed append got `key_reused` when the other client repeated it.
+- [Bug 664](bug-664-ls-garbled-last-records.md): `ls --include last --json` corrupted binary records.
+- [Bug 665](bug-665-metadata-in-latin-1-got-a-misleading-400.md): metadata in Latin-1 got a misleading 400.
+- [Bug 666](bug-666-key-on-every-post-stopped-the-clients.md): a browser's `Idempotency-Key` on every POST stopped the clients.
+- [Bug 672](bug-672-limit-starved-creates.md): a tenant at its limit could create and delete nothing.
+- [Bug 680](bug-680-slow-create-was-refused.md): a small create that took 10 s to send always got 503.
+- [Bug 700](bug-700-late-change-over-a-stalled-link.md): abandoned changes crossed a stalled link into later streams.
+- [Bug 701](bug-701-late-append-from-the-reorder-buffer.md): an append that waited for its predecessor entered a later stream.
+- [Bug 702](bug-702-purge-in-doubt-was-called-not-given.md): a purge in doubt was called not given.
+- [Bug 703](bug-703-export-lacked-an-undone-streams-records.md): an export lacked an undone stream's records.
+- [Bug 704](bug-704-chat-opened-again-lacked-turns.md): a chat that was opened a second time lacked turns.
+- [Bug 705](bug-705-a-browsers-own-resend-was-trusted.md): a refusal of a browser's own resend was trusted.
+- [Bug 706](bug-706-retried-create-brought-metadata-back.md): a retried `create` brought erased metadata back.
 - [Bugs 707, 709 and 763](bug-707-dropped-provider-key-stayed-trusted.md): an identity provider's dropped, moved and new keys, and its rules for subscriptions.
 - [Bug 708](bug-708-usage-stopped-after-its-restore.md): nodes recorded no usage after that stream was restored.
+- [Bug 710](bug-710-key-ignored-by-put-and-delete.md): `PUT`, `PATCH` and `DELETE` ignored `Idempotency-Key`.
+- [Bug 711](bug-711-stored-commit-called-refused.md): a group's commit that had been stored was called refused.
+- [Bug 720](bug-720-undelete-said-too-little.md): `undelete` took too much, and said too little.
+- [Bug 721](bug-721-purge-waited-for-rare-checkpoints.md): a purge waited for rare checkpoints.
+- [Bug 722](bug-722-wrong-boot-expired-streams-for-good.md): a boot with a wrong clock expired streams for good.
+- [Bug 723](bug-723-repeated-undo-gives-another-stream.md): an undo that is repeated after a further deletion gives another stream.
+- [Bug 730](bug-730-retried-deletion-after-a-later-stream.md): a retried deletion came after the name's later stream.
+- [Bug 731](bug-731-export-kept-erased-metadata.md): an export never told of the erasure of a stream with only metadata.
+- [Bug 732](bug-732-fenced-receiver-moved-cursors.md): a fenced receiver's answer moved its cursors.
+- [Bug 750](bug-750-edit-dropped-words-never-shown.md): an edit dropped words that its page had never shown.
+- [Bug 751](bug-751-questions-failed-in-a-busy-chat.md): questions failed in a busy chat.
+- [Bug 752](bug-752-approval-in-an-earlier-answer-never-ran.md): an approval in an earlier answer never ran its tool.
+- [Bug 753](bug-753-clients-waited-at-a-frozen-node.md): the TypeScript and Python clients waited 15 s at a frozen node.
+- [Bug 754](bug-754-silent-name-server-stalled-typescript.md): a silent name server stalled the TypeScript client.
+- [Bug 755](bug-755-a-frozen-node-that-no-probe-reaches.md): a call waits 15 s at a frozen node that no probe reaches.
+- [Bug 756](bug-756-a-resent-configure-is-done-twice.md): a browser's own resend does a `configure` twice.
+- [Bug 761](bug-761-rust-handles-dropped-their-guards.md): the Rust client's handles dropped their guards in silence.
+- [Bug 764](bug-764-second-undelete-hid-older-streams.md): a second `undelete` hid the older streams.
+- [Bug 768](bug-768-retry-hid-an-undo.md): a retried change no longer told of its undo.

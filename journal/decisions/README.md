@@ -145,6 +145,12 @@ Each entry has its status, the problem, the options with their numbers, and what
 - [Clients behind proxies and in their hosts](clients-in-their-surroundings.md): 413s, limits on streams, hidden tabs, event loops, workerd, and resends beyond capacity.
 - [Fitting in](fitting-in.md): HAProxy needs `http-no-delay` and nginx no buffering, streams have a second path, and JSON is the one default type.
 - [A chat's transport sees its page](chat-transport-sees-its-page.md): a resumption takes no call backwards (bugs 374, 401 and 508).
+- [A page names what it has seen](a-page-names-what-it-has-seen.md)
+- [The owner judges a late change](late-changes.md)
+- [Leaving a frozen node over HTTP/1.1](leaving-a-frozen-node.md)
+- [A stream can have several lives](lives-of-a-stream.md)
+- [The newest run claims its thread](the-newest-run-claims-its-thread.md)
+- [The owner decides what is kept, and a short list releases it](what-is-kept.md)
 
 ## CPU, memory and scale
 
