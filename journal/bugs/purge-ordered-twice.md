@@ -21,3 +21,5 @@ With a node frozen through a purge, 60 streams were deleted 15 s after the purge
 One that was away through both the finalising and a purge still does, since its upload may have no condition.
 
 **Its test** is `a_node_that_comes_back_after_a_purge_ends_the_undo_of_no_later_deletion`. The older test, which forces such an upload, now runs in version 2.
+
+The repeat of a missed purge has since [been deleted](../decisions/running-beside-0-4-0.md), with the test of version 2.

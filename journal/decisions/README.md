@@ -125,7 +125,7 @@ Each entry has its status, the problem, the options with their numbers, and what
 - [Fewer trips to memory](fewer-trips-to-memory.md): a stream stays within 512 bytes, and small changes save 5 to 7% of an append. The rest is in the page tables.
 - [One queue](one-queue.md): a sorted line for each producer, and a window for each owner. Holding connections back collapsed.
 - [The backlog](the-backlog.md): what finds the queue full waits undecoded, in its order of arrival, and is not refused.
-- [Tying a late change to its stream](tying-late-changes.md): what has lain in a node is refused only if its name has been deleted since it came.
+- [Tying a late change to its stream](tying-late-changes.md), replaced: what has lain in a node is refused only if its name has been deleted since it came.
 - [A storm spares the patient connections](storms-of-connections.md): a new connection must still show its patience, since refused clients come back on new ones.
 - [Whose HTTP/2?](whose-http2.md): our own framing, which saves 17 to 29% of the nodes' CPU against the `h2` crate, with TLS and small clients.
 - [What a client can make a node hold](http-door.md): unsent frames are counted, and a connection that leaves one unread is closed.
