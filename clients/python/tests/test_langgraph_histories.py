@@ -7,6 +7,7 @@ import asyncio
 import multiprocessing
 import os
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -55,13 +56,16 @@ class Reference(InMemorySaver):
     """It is deaf while it stands for a worker that has died."""
 
     is_deaf = False
+    # Two threads that store a checkpoint's first writes at once can each make its table of writes.
+    _writing = threading.Lock()
 
     def put(self, config, *args):
         return config if self.is_deaf else super().put(config, *args)
 
     def put_writes(self, config, writes, task_id, task_path=""):
         if not self.is_deaf:
-            super().put_writes(config, writes, task_id, task_path)
+            with self._writing:
+                super().put_writes(config, writes, task_id, task_path)
 
 
 class History:
