@@ -25,8 +25,8 @@ The earlier design refused a claim at the load, because `get_state` loads in the
 | The config's `metadata` | It reaches tracers and streamed messages, where it must be JSON. |
 | **An object that the load leaves in the run's own `configurable`** | Chosen. It ends with the run. |
 
-LangGraph loads with a copy of the config if the thread's ID is no `str`, or if the run goes back into a subgraph. Subgraphs then find their run in a weak table, by the `RunControl` that they share with it.
-That mistakes a run only if two overlapping runs of such a thread, in one process, are given the same `RunControl`. The tests pin all of this, since none of it is LangGraph's public interface.
+LangGraph loads with a copy of the config if the thread's ID is no `str`, or if the run goes back into a subgraph. Subgraphs then find their run in a weak table, by the outermost graph's runtime. The first key was the shared `RunControl`, which two runs may have ([bug 745](../bugs/bug-745-stale-subgraph-wrote-under-the-newer-claim.md)).
+The tests pin all of this, since none of it is LangGraph's public interface.
 
 `update_state` looks like `get_state` until it writes. It takes no claim: it appends at the end that it has just read, if the latest checkpoint is still the one that it loaded. A refused update so disturbs no run.
 
@@ -50,7 +50,7 @@ IDs come from each worker's clock. So the latest checkpoint is the last stored, 
 ## Threads and workers of 0.4.0
 
 The root's stream of 0.4.0 goes on as the thread's. With a new name, old and new workers would each have continued their own copy, without an error.
-As it is, an old worker's conditional append fails behind any new record, and its load raises `KeyError`. The old subgraphs' streams are read in place. Copying them would have cost a thread's whole size in one turn.
+As it is, an old worker's conditional append fails behind any new record, and its load raises `KeyError`. The old subgraphs' streams are read in place, up to the ends that the first new write has recorded. Copying them would have cost a thread's whole size in one turn.
 
 ## Figures
 

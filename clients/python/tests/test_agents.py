@@ -7,7 +7,9 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
+from contextvars import copy_context
 from pathlib import Path
 from typing import TypedDict
 from unittest import IsolatedAsyncioTestCase
@@ -15,6 +17,7 @@ from unittest.mock import patch
 
 import httpx
 from ag_ui.core import Event, SubagentFinishedEvent, SubagentStartedEvent
+from expected_failure import expect_failure
 from langgraph.config import get_stream_writer
 from langgraph.graph import START, StateGraph
 from pydantic import TypeAdapter
@@ -144,6 +147,25 @@ class Runs(IsolatedAsyncioTestCase):
         is_well.set()
         self.assertEqual([event for _, event in await reading], [STARTED, FINISHED])
 
+    @expect_failure("bug 652")
+    async def test_a_store_that_stalls_does_not_make_a_worker_lost_to_a_mere_reader(self):
+        class StalledStore(httpx.AsyncHTTPTransport):
+            """A change's answer waits, unless it is refused for its token."""
+
+            async def handle_async_request(self, request):
+                response = await super().handle_async_request(request)
+                if b'"claim"' in request.content and response.status_code != 403:
+                    await asyncio.Future()
+                return response
+
+        with self.assertRaises(ValueError):
+            await store_run(await self.client(), "read-only", iterate([STARTED]))
+        reader = AsyncFreshet(URL, token=mint(write=[]), transport=StalledStore())
+        reading = asyncio.create_task(read_run(await self.enterAsyncContext(reader), "read-only"))
+        self.addCleanup(reading.cancel)
+        await asyncio.wait([reading], timeout=90)
+        self.assertFalse(reading.done() and reading.result(), "bug 652")
+
     async def test_a_reader_that_may_not_write_learns_that_the_worker_is_lost(self):
         with self.assertRaises(ValueError):
             await store_run(await self.client(), "lost", iterate([STARTED]))
@@ -271,7 +293,8 @@ class RunsOfGraphs(IsolatedAsyncioTestCase):
             yield it
         yield FINISHED
 
-    async def test_a_step_is_not_stored_before_its_events(self):
+    async def state_after_a_refused_word(self, events_of):
+        """`events_of` gives a run's events for a node. The one with the node's answer is refused."""
         network = FaultyTransport()
 
         async def refuse_the_last_word(forward):
@@ -280,13 +303,84 @@ class RunsOfGraphs(IsolatedAsyncioTestCase):
 
         async def model(_):
             get_stream_writer()(new_event("CUSTOM", name="word", value="last word"))
-            return {"answer": "whole"}
+            return {"answer": "last word"}
 
         network.plan = [refuse_the_last_word] * 1000
         with self.assertRaises(FreshetError):
-            await store_run(await self.connect(transport=network), "words", self.events(model, {}))
+            await store_run(await self.connect(transport=network), self.id(), events_of(model))
         state = await self.graph(model).aget_state(self.thread)
-        self.assertEqual((state.values, state.next), ({}, ("model",)))
+        return state.values, state.next
+
+    async def test_a_step_is_not_stored_before_its_events(self):
+        state = await self.state_after_a_refused_word(lambda model: self.events(model, {}))
+        self.assertEqual(state, ({}, ("model",)))
+
+    async def test_a_step_is_not_stored_before_its_events_by_a_graph_in_another_task(self):
+        async def events(model):
+            yield STARTED
+            graph = self.graph(model)
+            async for it in graph.astream_events(
+                {}, self.thread, stream_mode="custom", durability="sync"
+            ):
+                if it["event"] == "on_chain_stream" and not it["parent_ids"]:
+                    yield it["data"]["chunk"]
+            yield FINISHED
+
+        self.assertEqual(await self.state_after_a_refused_word(events), ({}, ("model",)))
+
+    @expect_failure("bug 651")
+    async def test_a_step_is_not_stored_before_its_updates(self):
+        async def events(model):
+            yield STARTED
+            options = {"stream_mode": "updates", "durability": "sync"}
+            async for it in self.graph(model).astream({}, self.thread, **options):
+                yield new_event("CUSTOM", name="word", value=it)
+            yield FINISHED
+
+        state = await self.state_after_a_refused_word(events)
+        self.assertEqual(state, ({}, ("model",)), "bug 651")
+
+    async def test_a_blocking_call_on_another_thread_does_not_wait_for_the_loop(self):
+        saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint)))
+        inner, answers = self.graph(lambda _: {"answer": "inner"}).builder, []
+
+        def call_both():
+            helper = {"configurable": {"thread_id": f"helper of {self.id()}"}}
+            answers.extend([inner.compile().invoke({}), inner.compile(saver).invoke({}, helper)])
+
+        async def block(_):
+            other = threading.Thread(target=copy_context().run, args=[call_both], daemon=True)
+            other.start()
+            other.join(60)
+            self.assertEqual(answers, [{"answer": "inner"}] * 2)
+
+        async def events():
+            yield STARTED
+            await self.graph(block).builder.compile(saver).ainvoke({}, self.thread)
+            yield FINISHED
+
+        await store_run(self.client, "batch", events())
+
+    async def test_a_job_that_a_run_has_started_outlasts_a_takeover(self):
+        jobs, is_at_work, may_answer = [], asyncio.Event(), asyncio.Event()
+
+        async def model(_):
+            is_at_work.set()
+            await may_answer.wait()
+            return {"answer": "job"}
+
+        async def start_job():
+            jobs.append(asyncio.create_task(self.graph(model).ainvoke({}, self.thread)))
+            await asyncio.Future()
+
+        events = iterate([STARTED, start_job])
+        first = asyncio.create_task(store_run(await self.connect(), "job", events))
+        await is_at_work.wait()
+        await store_run(self.client, "job", iterate([STARTED, FINISHED]))
+        with self.assertRaises(FreshetError):
+            await first
+        may_answer.set()
+        self.assertEqual(await jobs[0], {"answer": "job"})
 
     async def test_a_graph_may_block_the_loop_that_stores_its_events(self):
         saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint)))

@@ -5,19 +5,24 @@ import base64
 import gc
 import json
 import multiprocessing
+import operator
+import re
 import threading
 import uuid
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypedDict
+from typing import Annotated, TypedDict
 from unittest import IsolatedAsyncioTestCase
+from unittest.mock import patch
 
 import httpx
+from expected_failure import expect_failure
 from graph_worker import Calls
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, StateGraph
+from langgraph.runtime import RunControl
 from langgraph.types import Send
 from rig import URL, FaultyTransport, lose_response, mint
 from test_langgraph import State, chain, new_thread, step
@@ -30,6 +35,12 @@ BYTES = {"content_type": "application/octet-stream"}
 
 def gist_of(value):
     return sorted(value) if isinstance(value, set) else value.node
+
+
+def has_checkpoint(request):
+    """Whether the body of a batch appends a checkpoint."""
+    values = re.findall(rb'"([A-Za-z0-9+/]{200})', request)
+    return any(b'"channels":[' in base64.b64decode(it) for it in values)
 
 
 def in_child(work, *args, **options):
@@ -121,6 +132,12 @@ class Fence(WithSavers):
             await graph.ainvoke({"steps": []}, self.thread, durability="exit")
 
     async def test_a_subgraph_that_begins_late_does_not_join_the_newer_run(self):
+        await self.check_late_subgraph(control=None)
+
+    async def test_a_late_subgraph_does_not_join_a_newer_run_with_the_same_control(self):
+        await self.check_late_subgraph(control=RunControl())
+
+    async def check_late_subgraph(self, **options):
         saver, older, newer = await self.saver(), Pause("older"), Pause("newer")
         thread, inner = {"configurable": {"thread_id": 7}}, chain(step("inner")).compile()
 
@@ -129,8 +146,10 @@ class Fence(WithSavers):
             return await inner.ainvoke(state)
 
         late, other = (chain(("a", it)).compile(saver) for it in (call_late, newer))
-        first = await older.within(late.ainvoke({"steps": []}, thread, durability="sync"))
-        second = await newer.within(other.ainvoke(None, thread))
+        first = await older.within(
+            late.ainvoke({"steps": []}, thread, durability="sync", **options)
+        )
+        second = await newer.within(other.ainvoke(None, thread, **options))
         older.may_end.set()
         with self.assertRaises(StaleWorkerError):
             await first
@@ -140,6 +159,40 @@ class Fence(WithSavers):
             it.config["configurable"]["checkpoint_ns"] async for it in saver.alist(thread)
         }
         self.assertEqual(namespaces, {""})
+
+    async def test_an_update_that_is_refused_leaves_nothing_behind(self):
+        self.assertEqual(await self.run_that_overtakes("edit"), ["plan", "tool"])
+
+    @expect_failure("bug 746")
+    async def test_a_huge_update_that_is_refused_leaves_nothing_behind(self):
+        steps = await self.run_that_overtakes("x" * (4 << 20))
+        self.assertTrue(steps == ["plan", "tool"], "bug 746")
+
+    async def run_that_overtakes(self, edit):
+        """The steps of a run that begins just before an update's checkpoint is sent."""
+        steps, ran = chain(step("plan"), step("tool")), []
+        rival = steps.compile(await self.saver(), interrupt_before=["tool"])
+
+        async def overtake(forward):
+            if not ran and has_checkpoint(network.requests[-1]):
+                ran.append(await rival.ainvoke(None, self.thread))
+            return await forward()
+
+        network = FaultyTransport()
+        network.plan = [overtake] * 1000
+        graph = steps.compile(await self.saver(transport=network))
+        await rival.ainvoke({"steps": []}, self.thread)
+        with self.assertRaises(StaleWorkerError):
+            await graph.aupdate_state(self.thread, {"steps": [edit]}, "tool")
+        return ran[0]["steps"]
+
+    async def test_an_update_shows_as_the_result_of_its_node(self):
+        saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint)), self.prefix)
+        graph = chain(step("plan"), step("tool")).compile(saver, interrupt_before=["tool"])
+        graph.invoke({"steps": []}, self.thread)
+        graph.update_state(self.thread, {"steps": ["edit"]}, "tool")
+        _, before, *_ = graph.get_state_history(self.thread)
+        self.assertEqual([it.result for it in before.tasks], [{"steps": ["edit"]}])
 
     async def test_the_queued_checkpoints_of_a_stopped_run_do_not_replace_the_next_turn(self):
         may_store, pause = asyncio.Event(), Pause("stopped")
@@ -256,6 +309,26 @@ class Contents(WithSavers):
                     [it.checkpoint["channel_values"] async for it in saver.alist(thread)]
                 )
             self.assertEqual(*(json.dumps(it, default=gist_of, sort_keys=True) for it in histories))
+
+    @expect_failure("bug 641")
+    async def test_a_checkpoint_that_is_stored_late_lacks_what_a_reducer_adds_in_place(self):
+        class InPlace(TypedDict):
+            steps: Annotated[list, operator.iadd]
+
+        class Late(FreshetSaver):
+            async def aput(self, *args):
+                await has_ended.wait()
+                return await super().aput(*args)
+
+        async def end(_):
+            has_ended.set()
+
+        has_ended = asyncio.Event()
+        steps = chain(step("a"), step("b"), ("end", end), state=InPlace)
+        graph = steps.compile(Late(self.client, self.prefix))
+        await graph.ainvoke({"steps": []}, self.thread)
+        before = {it.next: it.values async for it in graph.aget_state_history(self.thread)}
+        self.assertEqual(before[("b",)], {"steps": ["a"]}, "bug 641")
 
     async def test_a_thread_with_subgraphs_has_one_ttl(self):
         graph = chain(("inner", chain(step("a")).compile())).compile(await self.saver(ttl=3600))
@@ -400,6 +473,32 @@ class From040(WithSavers):
         self.assertEqual(await renewed(), [root, expert, helper])
         await Calls(saver, is_async=True).answer(self.thread, "yes", "sync")
         self.assertEqual(await renewed(), [root, expert])
+
+    async def test_a_history_and_a_runs_writes_renew_the_streams_of_subgraphs_too(self):
+        network, pause, streams = Reads(), Pause("a"), await self.streams()
+        saver = await self.saver(ttl=3600, transport=network)
+        await anext(
+            saver.alist({"configurable": self.thread["configurable"] | {"checkpoint_ns": ""}})
+        )
+        self.assertEqual(sorted(set(network.sent)), streams)
+
+        graph = chain(("a", pause)).compile(saver)
+        with patch("freshet._timing.THREAD_RENEWAL_INTERVAL", 0):
+            run = await pause.within(graph.ainvoke({"steps": []}, self.thread, durability="exit"))
+            network.sent.clear()
+            pause.may_end.set()
+            await run
+        self.assertIn(streams[1], network.sent)
+
+    async def test_what_a_stale_worker_of_0_4_0_adds_to_a_subgraph_does_not_count(self):
+        saver, (_, expert, _) = await self.saver(), await self.streams()
+        await chain(step("a")).compile(saver).ainvoke({"steps": []}, self.thread)
+        before = [it async for it in saver.alist(self.thread)]
+        oldest = (await self.client.page(expert)).records[0]
+        for stream in expert, f"{expert}2":
+            headers = [{**oldest.headers, "checkpoint": "late"}]
+            await self.client.append(stream, [oldest.value], headers=headers, create=True, **BYTES)
+        self.assertEqual([it async for it in saver.alist(self.thread)], before)
 
     async def test_a_worker_of_0_4_0_stores_nothing_once_a_run_has_written(self):
         """Such a worker appends at the end that it has loaded, and needs each record's headers to load."""

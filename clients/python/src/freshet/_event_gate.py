@@ -3,12 +3,15 @@
 A successor goes on behind the last step that the thread has stored, so readers must have all of that
 step's events by then. `store_run` therefore puts a gate into the context in which it iterates its
 events, and the checkpointer stores nothing until the gate lets it.
+
+Only a call that is awaited on the gate's own event loop waits there, and it holds no lock meanwhile.
+Any other call may be the very one that the loop is waiting for.
 """
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextvars import ContextVar
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 from ._client import AsyncClaim
 from ._records import Headers
@@ -16,6 +19,7 @@ from ._records import Headers
 T = TypeVar("T")
 
 # A node's events pass some queues and tasks of LangGraph's, each within a few turns of the event loop.
+# A cancellation takes as few to reach the graph.
 _QUIET_TURNS = 32
 # Another branch may give events without a pause.
 _MOST_TURNS = 4096
@@ -34,13 +38,13 @@ class EventGate:
     def __init__(self, claim: AsyncClaim, beat: object) -> None:
         self._claim = claim
         self._beat = beat
-        self._loop = asyncio.get_running_loop()
+        self.loop = asyncio.get_running_loop()
         self._taken = 0
         # It is clear while an event waits for room in the client's buffer.
         self._queued = asyncio.Event()
         self._queued.set()
         self._last: asyncio.Future[int] | None = None
-        self.failure: asyncio.Future[BaseException] = self._loop.create_future()
+        self.failure: asyncio.Future[BaseException] = self.loop.create_future()
         """Gives the error of the first event or beat that has failed."""
         self.has_ended = False
         """Whether the run's last event is stored. A graph that outlives the run is then on its own."""
@@ -71,26 +75,11 @@ class EventGate:
         if (error := receipt.exception()) and not self.failure.done():
             self.failure.set_result(error)
 
-    def is_on_callers_loop(self) -> bool:
-        return asyncio._get_running_loop() is self._loop
-
     async def wait_for_events(self) -> None:
-        """Returns once the events so far are durable, and raises if they never will be."""
-        await self._unless_ended(self._wait_for_events)
+        """Returns once the events so far are durable, and raises if they never will be.
 
-    async def confirm(self) -> None:
-        """Raises unless the worker has held the run at some time after this call began."""
-        await self._unless_ended(self.beat)
-
-    async def _unless_ended(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
-        if self.has_ended:
-            return
-        if self.failure.done():
-            raise self.failure.result()
-        await on_loop(self._loop, work())
-
-    async def _wait_for_events(self) -> None:
-        """A task's writes can reach the checkpointer before its last events have left LangGraph."""
+        A task's writes can reach the checkpointer before its last events have left LangGraph.
+        """
         quiet, taken = 0, self._taken
         for _ in range(_MOST_TURNS):
             await asyncio.sleep(0)
@@ -103,3 +92,43 @@ class EventGate:
 
 
 CURRENT_GATE: ContextVar[EventGate | None] = ContextVar("freshet_event_gate", default=None)
+
+
+class Passage:
+    """One graph's way through the gate.
+
+    A job that `events` has started as a task inherits the gate too. Only a failure tells it from the
+    run's own graph: `store_run` then stops its graph, while the job goes on and is on its own.
+    """
+
+    def __init__(self, gate: EventGate, task: asyncio.Task[Any]) -> None:
+        self._gate = gate
+        self._task = task
+
+    @classmethod
+    def of_caller(cls) -> Self | None:
+        """For the graph that the current task is beginning."""
+        gate, task = CURRENT_GATE.get(), asyncio.current_task()
+        return cls(gate, task) if gate and task and task.get_loop() is gate.loop else None
+
+    async def wait_for_events(self) -> None:
+        if asyncio.get_running_loop() is self._gate.loop:
+            await self._pass(self._gate.wait_for_events)
+
+    async def confirm(self) -> None:
+        """Raises unless the worker has held the run at some time after this call began."""
+        await on_loop(self._gate.loop, self._pass(self._gate.beat))
+
+    async def _pass(self, check: Callable[[], Awaitable[None]]) -> None:
+        gate = self._gate
+        if gate.has_ended:
+            return
+        try:
+            if gate.failure.done():
+                raise gate.failure.result()
+            await check()
+        except Exception:
+            for _ in range(_QUIET_TURNS):
+                await asyncio.sleep(0)
+            if self._task.cancelling() or self._task.done():
+                raise

@@ -80,3 +80,5 @@ HANDOVER_CHECK = 0.05
 RUN_BEAT_INTERVAL = 2.5
 # How often a reader looks for a run that its worker has yet to begin.
 RUN_CREATION_POLL = 0.1
+# How often, at most, a LangGraph run renews the streams that 0.4.0 gave its thread's subgraphs.
+THREAD_RENEWAL_INTERVAL = 1.0

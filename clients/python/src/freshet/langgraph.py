@@ -35,7 +35,7 @@ from ._client import AsyncFreshet
 from ._plain import Freshet
 from ._records import StreamSettings
 from ._threads import codec, released
-from ._threads.callers import Callers, is_nested, mark_seen, seen_by
+from ._threads.callers import Callers, hold_if_updates, is_nested, mark_seen, seen_by, take_held
 from ._threads.codec import namespace_of
 from ._threads.guarded_log import CONTENT_TYPE
 from ._threads.thread import Thread, ThreadDeleted
@@ -72,10 +72,10 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         self._callers = Callers(self._client, self._settings)
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return self._call(self._load(config, self._blocking_run_of(config)))
+        return self._call(self._load(config, self._run_of(config)))
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return await self._acall(self._load(config, self._run_of(config)))
+        return await self._acall(self._load(config, self._run_of(config, is_awaited=True)))
 
     def list(
         self,
@@ -85,7 +85,7 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         before: RunnableConfig | None = None,
         limit: int | None = None,
     ) -> Iterator[CheckpointTuple]:
-        search = self._search(config, self._blocking_run_of(config), filter, before, limit)
+        search = self._search(config, self._run_of(config), filter, before, limit)
         yield from self._call(search)
 
     async def alist(
@@ -118,7 +118,7 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
         write = codec.encode_checkpoint(self.serde, config, checkpoint, metadata, new_versions)
-        return await self._acall(self._write(config, self._run_of(config), write))
+        return await self._awrite(config, write)
 
     def put_writes(
         self,
@@ -128,7 +128,8 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         task_path: str = "",
     ) -> None:
         write = codec.encode_writes(self.serde, config, writes, task_id, task_path)
-        self._call(self._write(config, self._run_of(config), write))
+        if (run := self._run_of(config)) or not hold_if_updates(config, write, task_path):
+            self._call(self._write(config, run, write))
 
     async def aput_writes(
         self,
@@ -138,7 +139,8 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         task_path: str = "",
     ) -> None:
         write = codec.encode_writes(self.serde, config, writes, task_id, task_path)
-        await self._acall(self._write(config, self._run_of(config), write))
+        if self._run_of(config, is_awaited=True) or not hold_if_updates(config, write, task_path):
+            await self._awrite(config, write)
 
     def delete_thread(self, thread_id: str) -> None:
         self._call(self._delete(thread_id))
@@ -168,27 +170,33 @@ class FreshetSaver(BaseCheckpointSaver[int]):
     def _stream(self, thread_id: object) -> str:
         return f"{self._prefix}@{quote(str(thread_id), safe='')}/@"
 
-    def _run_of(self, config: RunnableConfig | None) -> Run | None:
+    def _run_of(self, config: RunnableConfig | None, is_awaited: bool = False) -> Run | None:
         """Call this on the caller's thread, in the caller's context."""
         if not config:
             return None
-        return self._callers.run_of(config, self._stream(config["configurable"]["thread_id"]))
+        return self._callers.run_of(
+            config, self._stream(config["configurable"]["thread_id"]), is_awaited
+        )
 
-    def _blocking_run_of(self, config: RunnableConfig | None) -> Run | None:
-        """A graph loads on its caller's thread, and writes on others."""
-        if run := self._run_of(config):
-            run.note_blocking_call()
-        return run
+    async def _awrite(self, config: RunnableConfig, write: Write) -> RunnableConfig:
+        if run := self._run_of(config, is_awaited=True):
+            await run.wait_for_events()
+        return await self._acall(self._write(config, run, write))
 
     async def _read(
         self, config: RunnableConfig, run: Run | None, work: Callable[[Thread], Awaitable[T]]
     ) -> T:
+        async def use(thread: Thread) -> T:
+            if "ttl" in self._settings:
+                await thread.renew_older_streams()
+            return await work(thread)
+
         if run and (run.has_claim or not is_nested(config)):
-            return await run.read(work)
+            return await run.read(use)
         stream = self._stream(config["configurable"]["thread_id"])
         while True:
             with suppress(ThreadDeleted):
-                return await work(await Thread.open(self._client, stream))
+                return await use(await Thread.open(self._client, stream))
 
     async def _write(self, config: RunnableConfig, run: Run | None, write: Write) -> RunnableConfig:
         thread_id = config["configurable"]["thread_id"]
@@ -196,7 +204,8 @@ class FreshetSaver(BaseCheckpointSaver[int]):
             await run.write(write)
         else:
             stream = self._stream(thread_id)
-            await write_alone(self._client, stream, self._settings, write, seen_by(config, stream))
+            writes = [*take_held(config), write]
+            await write_alone(self._client, stream, self._settings, writes, seen_by(config, stream))
         return codec.config_of(thread_id, write.content.namespace, write.content.checkpoint_id)
 
     async def _load(self, config: RunnableConfig, run: Run | None) -> CheckpointTuple | None:
@@ -211,9 +220,6 @@ class FreshetSaver(BaseCheckpointSaver[int]):
                 run.seen[namespace] = latest_id
             if not saved or not latest:
                 return None
-            if thread.is_from_0_4_0 and "ttl" in self._settings and not namespace:
-                is_in_old_step = latest.checkpoint.run == released.RUN
-                await released.renew_subgraphs(self._client, thread.stream, is_in_old_step)
             found = codec.decode(self.serde, str(config["configurable"]["thread_id"]), saved)
             if run:
                 run.note_loaded(saved.checkpoint.content)

@@ -5,24 +5,27 @@ has LangGraph's runtime. That config is the run's own copy, which LangGraph pass
 writes, tasks and subgraphs. So the run's first load leaves a `Run` in it.
 """
 
-from typing import Any
 from weakref import WeakValueDictionary
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import get_checkpoint_id
 
 from .._client import AsyncFreshet
-from .._event_gate import CURRENT_GATE
+from .._event_gate import Passage
 from .._records import StreamSettings
 from .codec import namespace_of
-from .writers import Run, Seen
+from .writers import Run, Seen, Write
 
 _RUNTIME_KEY = "__pregel_runtime"
 _TASK_KEY = "__pregel_task_id"
+_CALL_KEY = "__pregel_call"
 # LangGraph leaves the keys with this beginning out of the configs that it shows to its users.
 _RUN_KEY = "__pregel_freshet_run"
 # Keys with two underscores stay out of a checkpoint's metadata. The value is JSON.
 _SEEN_KEY = "__freshet_latest"
+_HELD_KEY = "__freshet_held_writes"
+# The path of each task that `update_state` makes up begins so.
+_UPDATE_PATH = "~__interrupt__, "
 
 
 def is_nested(config: RunnableConfig) -> bool:
@@ -45,23 +48,49 @@ def seen_by(config: RunnableConfig, stream: str) -> Seen:
     return {namespace: None} if has_found_nothing else {}
 
 
+def hold_if_updates(config: RunnableConfig, write: Write, task_path: str) -> bool:
+    """Keeps a write of `update_state` for its checkpoint, which comes next with the same config.
+
+    Stored alone, the write would pass for its node's output even if the checkpoint were then refused.
+    """
+    names = config["configurable"]
+    is_updates = _SEEN_KEY in names and task_path.startswith(_UPDATE_PATH)
+    if is_updates:
+        names.setdefault(_HELD_KEY, []).append(write)
+    return is_updates
+
+
+def take_held(config: RunnableConfig) -> list[Write]:
+    held: list[Write] = config["configurable"].pop(_HELD_KEY, [])
+    return held
+
+
+def _outermost_runtime(config: RunnableConfig) -> object:
+    """A task's config leads to the loop that runs the task. Each call of a graph has its own runtime."""
+    while is_nested(config) and (call := config["configurable"].get(_CALL_KEY)):
+        config = call.keywords["schedule_task"].__self__.config
+    return config["configurable"][_RUNTIME_KEY]
+
+
 class Callers:
     def __init__(self, client: AsyncFreshet, settings: StreamSettings) -> None:
         self._client = client
         self._settings = settings
         # A run loads with a copy of its config if its thread's ID is no `str`, or if it goes back into a
-        # subgraph. Its subgraphs then find it here, by the `RunControl` that they share with it.
-        self._by_control: WeakValueDictionary[tuple[str, Any], Run] = WeakValueDictionary()
+        # subgraph. Its subgraphs then find it here, by the identity of the outermost graph's runtime.
+        self._by_outermost: WeakValueDictionary[tuple[str, int], Run] = WeakValueDictionary()
 
-    def run_of(self, config: RunnableConfig, stream: str) -> Run | None:
+    def run_of(self, config: RunnableConfig, stream: str, is_awaited: bool) -> Run | None:
         names = config["configurable"]
-        runtime = names.get(_RUNTIME_KEY)
-        if not hasattr(runtime, "stream_writer"):
+        if not hasattr(names.get(_RUNTIME_KEY), "stream_writer"):
             return None
         run: Run | None = names.get(_RUN_KEY)
         if not run or run.stream != stream or run.client is not self._client:
-            key = stream, getattr(runtime, "control", None)
-            run = self._by_control.get(key) if is_nested(config) else None
-            run = run or Run(self._client, stream, self._settings, CURRENT_GATE.get())
-            self._by_control[key] = names[_RUN_KEY] = run
+            outermost = _outermost_runtime(config)
+            key = stream, id(outermost)
+            run = self._by_outermost.get(key) if is_nested(config) else None
+            if not run:
+                passage = Passage.of_caller() if is_awaited else None
+                run = Run(self._client, stream, self._settings, passage, outermost)
+            self._by_outermost[key] = names[_RUN_KEY] = run
         return run

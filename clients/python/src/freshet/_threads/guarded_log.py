@@ -59,7 +59,7 @@ class GuardedLog:
         client: AsyncFreshet,
         stream: str,
         settings: StreamSettings,
-        check_right: Callable[[], Awaitable[None]],
+        check_right: Callable[[], Awaitable[None]] | None,
     ) -> Self:
         """Creates the stream if need be, in the same commit as the claim.
 
@@ -79,7 +79,8 @@ class GuardedLog:
                 return cls(client, *TakeOver(stream).decode(taken, last_deletion))
             if taken.code == "stale_producer":
                 epoch = taken.epoch or 0
-                await check_right()
+                if check_right:
+                    await check_right()
             elif taken.code not in ("not_found", "deleted_since"):
                 raise taken
             elif isinstance(created, FreshetError) and created.code not in _NAME_IS_CONTESTED:

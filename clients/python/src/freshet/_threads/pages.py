@@ -29,9 +29,12 @@ async def read_before(
         return None
 
 
-async def newest_first(client: AsyncFreshet, stream: str) -> AsyncGenerator[Record, None]:
-    """Yields all of the stream's records, for as long as the stream exists."""
-    before, pages_read = None, 0
+async def newest_first(
+    client: AsyncFreshet, stream: str, end: int | None
+) -> AsyncGenerator[Record, None]:
+    """Yields the stream's records before `end`, or all, for as long as the stream exists."""
+    before: int | str | None = end
+    pages_read = 0
     while page := await read_before(client, stream, before, pages_read):
         for record in reversed(page.records):
             yield record

@@ -33,6 +33,8 @@ class Directory:
     """The records with all other heads, oldest first: each one's number, and its count of heads."""
     is_from_0_4_0: bool = False
     """Whether 0.4.0 began the thread, so that a namespace may have a stream of older entries."""
+    older_ends: int | None = None
+    """The record that says where each such stream ended when this release first wrote the thread."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,7 +81,7 @@ def encode_segment(heads: Heads, directory: Directory) -> bytes:
 
 
 def _encode_line(line: dict[str, Any], directory: Directory) -> bytes:
-    line["directory"] = directory.recent, directory.segments, directory.is_from_0_4_0
+    line["directory"] = directory.recent, directory.segments, directory.older_ends
     return json.dumps(line, separators=(",", ":")).encode() + b"\n"
 
 
@@ -90,8 +92,9 @@ def _decode_line(record: Record) -> tuple[dict[str, Any], int]:
 
 
 def decode_directory(record: Record) -> Directory:
-    recent, segments, is_from_0_4_0 = _decode_line(record)[0]["directory"]
-    return Directory(recent, [(seq, size) for seq, size in segments], is_from_0_4_0)
+    recent, segments, older_ends = _decode_line(record)[0]["directory"]
+    places = [(seq, size) for seq, size in segments]
+    return Directory(recent, places, older_ends is not None, older_ends)
 
 
 def decode_segment(record: Record) -> Heads:

@@ -6,11 +6,12 @@ A record's headers describe it, and a checkpoint is serialised together with its
 """
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing
 from urllib.parse import quote, unquote
 
 from .._client import AsyncFreshet
+from .._error import FreshetError
 from .._records import Record
 from .pages import newest_first, read_before
 from .records import Content, Directory, Entry, key_of
@@ -41,25 +42,53 @@ async def subgraph_streams(client: AsyncFreshet, stream: str) -> list[str]:
     return [it.name async for it in client.list(stream.removesuffix("@")) if it.name != stream]
 
 
+async def subgraph_ends(client: AsyncFreshet, stream: str) -> dict[str, int]:
+    """Where each subgraph's stream ends, under what its name adds to the thread's own `stream`."""
+
+    async def end_of(name: str) -> int:
+        try:
+            return (await client.info(name)).next
+        except FreshetError as error:
+            if error.code != "not_found":
+                raise
+            return 0
+
+    names = await subgraph_streams(client, stream)
+    ends = await asyncio.gather(*map(end_of, names))
+    return {name.removeprefix(stream): end for name, end in zip(names, ends) if end}
+
+
+async def _suffixes(client: AsyncFreshet, stream: str, ends: Mapping[str, int] | None) -> list[str]:
+    if ends is not None:
+        return [*ends]
+    return [it.removeprefix(stream) for it in await subgraph_streams(client, stream)]
+
+
 async def subgraph_entries(
-    client: AsyncFreshet, stream: str, namespace: str | None
+    client: AsyncFreshet, stream: str, ends: Mapping[str, int] | None, namespace: str | None
 ) -> AsyncGenerator[Entry, None]:
-    """Yields the entries of one subgraph's stream, or of each in turn, newest first."""
+    """Yields the entries of one subgraph's stream, or of each in turn, newest first.
+
+    Once the thread has `ends`, only a stale worker of 0.4.0 can have written beyond them.
+    """
     if namespace is None:
-        streams = await subgraph_streams(client, stream)
+        suffixes = await _suffixes(client, stream, ends)
     else:
-        streams = [stream + quote(namespace, safe=":|")]
-    for name in streams:
-        async with aclosing(newest_first(client, name)) as records:
-            async for record in records:
-                yield decode_entry(record)
+        suffixes = [quote(namespace, safe=":|")]
+    for suffix in suffixes:
+        if ends is None or suffix in ends:
+            older = newest_first(client, stream + suffix, ends[suffix] if ends else None)
+            async with aclosing(older) as records:
+                async for record in records:
+                    yield decode_entry(record)
 
 
-async def renew_subgraphs(client: AsyncFreshet, stream: str, with_calls: bool) -> None:
+async def renew_subgraphs(
+    client: AsyncFreshet, stream: str, ends: Mapping[str, int] | None, with_calls: bool
+) -> None:
     """Each stream has its own TTL, which must not end while the thread needs the stream.
 
     A namespace with a task's ID is one call's. Any other is the memory of a subgraph.
     """
-    streams = await subgraph_streams(client, stream)
-    needed = [it for it in streams if with_calls or ":" not in it.removeprefix(stream)]
-    await asyncio.gather(*(read_before(client, it, 0) for it in needed))
+    needed = [it for it in await _suffixes(client, stream, ends) if with_calls or ":" not in it]
+    await asyncio.gather(*(read_before(client, stream + it, 0) for it in needed))

@@ -1,11 +1,13 @@
 """A thread as of one position of its stream: finds its checkpoints, and gives new entries their places."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, replace
 from typing import Self
 
+from .. import _timing
 from .._client import AsyncFreshet
 from .._read import Page
 from .._records import Record, seq_at
@@ -49,6 +51,7 @@ class Thread:
         self._runs: dict[str, int | None] = {}
         # The first of the new writes of each checkpoint, under its namespace and ID.
         self._first_writes: dict[tuple[str, str], int] = {}
+        self._renewed_at: float | None = None
         self.wait_until_stored: Callable[[int], Awaitable[None]] | None = None
         """For a writer that reads on: waits for the placed records before a number."""
 
@@ -60,9 +63,20 @@ class Thread:
             raise ThreadDeleted
         return cls(client, stream, page)
 
-    @property
-    def is_from_0_4_0(self) -> bool:
-        return self._directory.is_from_0_4_0
+    async def renew_older_streams(self) -> None:
+        """Each use renews the thread's own stream, and must do as much for those of 0.4.0's subgraphs."""
+        if not self._directory.is_from_0_4_0:
+            return
+        now = time.monotonic()
+        if self._renewed_at is None or now - self._renewed_at >= _timing.THREAD_RENEWAL_INTERVAL:
+            self._renewed_at = now
+            latest, ends = await self.find(""), await self._older_ends()
+            is_in_old_step = latest is not None and latest.checkpoint.run == released.RUN
+            await released.renew_subgraphs(self._client, self.stream, ends, is_in_old_step)
+
+    async def _older_ends(self) -> Heads | None:
+        seq = self._directory.older_ends
+        return None if seq is None else await self._segment(seq)
 
     async def find(self, namespace: str, checkpoint_id: str | None = None) -> Saved | None:
         """The checkpoint with this ID. By default the latest, which is the last that was stored."""
@@ -132,8 +146,9 @@ class Thread:
             if entry and namespace in (None, entry.content.namespace):
                 yield entry
             seq = entry.previous if entry and namespace is not None else seq - 1
-        if self.is_from_0_4_0 and namespace != "":
-            older = released.subgraph_entries(self._client, self.stream, namespace)
+        if self._directory.is_from_0_4_0 and namespace != "":
+            ends = await self._older_ends()
+            older = released.subgraph_entries(self._client, self.stream, ends, namespace)
             async with aclosing(older):
                 async for entry in older:
                     yield entry
@@ -168,11 +183,21 @@ class Thread:
         previous = await self._head(key)
         is_full = len(self._directory.recent) >= _RECENT_HEADS and key not in self._directory.recent
         placed = [await self._place_segment()] if is_full else []
+        if self._directory.is_from_0_4_0 and self._directory.older_ends is None:
+            placed.append(await self._place_older_ends())
         name, seq = (content.namespace, content.checkpoint_id), self._end
         entry = Entry(seq, content, previous, self._first_writes.setdefault(name, seq), self._run)
         self._directory = replace(self._directory, recent={**self._directory.recent, key: seq})
         self._end += 1
         return [*placed, records.encode_entry(entry, self._directory)]
+
+    async def _place_older_ends(self) -> bytes:
+        """No fence reaches the streams of 0.4.0's subgraphs, so the thread says how far they count."""
+        ends = await released.subgraph_ends(self._client, self.stream)
+        self._segments[self._end] = ends
+        self._directory = replace(self._directory, older_ends=self._end)
+        self._end += 1
+        return records.encode_segment(ends, self._directory)
 
     async def _place_segment(self) -> bytes:
         """Takes in the newest segments that are no larger, so each head is rewritten only a few times."""

@@ -11,19 +11,23 @@ config, so no table can forget it.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from .._client import AsyncFreshet
 from .._error import FreshetError
-from .._event_gate import EventGate, on_loop
+from .._event_gate import Passage, on_loop
 from .._records import StreamSettings
 from .guarded_log import OVERTAKEN, GuardedLog
 from .records import Content
 from .thread import Thread, ThreadDeleted
 
 T = TypeVar("T")
+
+# The most that one append holds.
+_APPEND_BYTES = 8 << 20
 
 # The ID of each namespace's latest checkpoint, as a writer has loaded it.
 Seen = Mapping[str, str | None]
@@ -61,14 +65,19 @@ async def _completed(thread: Thread, write: Write, known: Content | None = None)
 
 
 async def write_alone(
-    client: AsyncFreshet, stream: str, settings: StreamSettings, write: Write, seen: Seen
+    client: AsyncFreshet, stream: str, settings: StreamSettings, writes: Sequence[Write], seen: Seen
 ) -> None:
-    """Stores a write that is no run's. It takes no claim, so a refusal disturbs no run."""
+    """Stores all or none of some writes that are no run's, if they fit one append. It claims nothing."""
     while True:
         try:
             thread = await Thread.open(client, stream)
             await _check_seen(thread, seen)
-            placed = await thread.place(await _completed(thread, write))
+            contents = [await _completed(thread, it) for it in writes]
+            placed = [record for it in contents for record in await thread.place(it)]
+            if len(writes) > 1 and sum(map(len, placed)) > _APPEND_BYTES:
+                for write in writes:
+                    await write_alone(client, stream, settings, [write], seen)
+                return
             options: Any = {"if_next": thread.opened_at or 0, "create": not thread.opened_at}
             await client.append(stream, placed, **options | settings)
             return
@@ -87,17 +96,19 @@ class Run:
         client: AsyncFreshet,
         stream: str,
         settings: StreamSettings,
-        gate: EventGate | None,
+        passage: Passage | None,
+        outermost: object,
     ) -> None:
         self.client = client
         self.stream = stream
+        self.outermost = outermost
+        """The runtime of the outermost graph. `Callers` needs it to live as long as the run."""
         self.seen: dict[str, str | None] = {}
         """What it has loaded without a claim. Only a graph within another thread's run does that."""
         # The event loop that its work runs on. A node may call a subgraph from a loop of its own.
         self._loop: asyncio.AbstractEventLoop | None = None
         self._settings = settings
-        self._gate = gate
-        self._at_gate: set[asyncio.Task[None]] = set()
+        self._passage = passage
         self._held: tuple[Thread, GuardedLog] | None = None
         self._claiming = asyncio.Lock()
         # It is fair, so writes get their places in the order of their calls.
@@ -111,50 +122,30 @@ class Run:
 
     async def read(self, work: Callable[[Thread], Awaitable[T]]) -> T:
         """Claims the thread at the first call, and lets `work` read it with the run's own writes."""
-        return await self._as_holder(lambda thread, _: work(thread))
+        return await self._as_holder(lambda thread, _: work(thread), self._passage)
 
     def note_loaded(self, content: Content) -> None:
         self._parents[content.namespace] = content
 
+    async def wait_for_events(self) -> None:
+        """Await this on the caller's own event loop, before a write."""
+        if self._passage:
+            with self._stale_if_overtaken():
+                await self._passage.wait_for_events()
+
     async def write(self, write: Write) -> None:
         async def store(thread: Thread, log: GuardedLog) -> None:
             content = await _completed(thread, write, self._parents.get(write.content.namespace))
-            events_stored = self._go_to_gate(EventGate.wait_for_events)
             async with self._placing:
-                await events_stored()
                 for record in await thread.place(content):
                     log.append(record)
             if write.inherit:
                 self._note_checkpoint(content)
+            if "ttl" in self._settings:
+                await thread.renew_older_streams()
             await log.wait_until_stored()
 
-        await self._as_holder(store)
-
-    def note_blocking_call(self) -> None:
-        """A graph that blocks the loop of its `store_run` cannot also wait for that loop."""
-        if self._gate and self._gate.is_on_callers_loop():
-            self._gate = None
-            if self._loop:
-                self._loop.call_soon_threadsafe(lambda: [it.cancel() for it in self._at_gate])
-
-    def _go_to_gate(
-        self, check: Callable[[EventGate], Coroutine[Any, Any, None]]
-    ) -> Callable[[], Awaitable[None]]:
-        """Begins the check at once, and gives a function that waits for its outcome."""
-        gate = self._gate
-        checking = asyncio.create_task(check(gate)) if gate else None
-        if checking:
-            self._at_gate.add(checking)
-            checking.add_done_callback(self._at_gate.discard)
-            checking.add_done_callback(lambda it: it.cancelled() or it.exception())
-
-        async def passed() -> None:
-            if checking:
-                await asyncio.wait([checking])
-                if self._gate:
-                    checking.result()
-
-        return passed
+        await self._as_holder(store, None)
 
     def _note_checkpoint(self, content: Content) -> None:
         """A graph's checkpoint ends a step, and so the calls of subgraphs that the step has made."""
@@ -162,16 +153,23 @@ class Run:
         self._parents = {k: v for k, v in self._parents.items() if not k.startswith(within)}
         self._parents[content.namespace] = content
 
-    async def _as_holder(self, work: Callable[[Thread, GuardedLog], Awaitable[T]]) -> T:
+    async def _as_holder(
+        self, work: Callable[[Thread, GuardedLog], Awaitable[T]], passage: Passage | None
+    ) -> T:
         async def run() -> T:
             async with self._claiming:
-                self._held = self._held or await self._claim()
+                self._held = self._held or await self._claim(passage)
             return await work(*self._held)
 
         if not self._loop or self._loop.is_closed():
             self._loop = asyncio.get_running_loop()
-        try:
+        with self._stale_if_overtaken():
             return await on_loop(self._loop, run())
+
+    @contextmanager
+    def _stale_if_overtaken(self) -> Iterator[None]:
+        try:
+            yield
         except ThreadDeleted:
             raise StaleWorkerError(self.stream) from None
         except FreshetError as error:
@@ -179,12 +177,12 @@ class Run:
                 raise StaleWorkerError(self.stream) from error
             raise
 
-    async def _claim(self) -> tuple[Thread, GuardedLog]:
+    async def _claim(self, passage: Passage | None) -> tuple[Thread, GuardedLog]:
         if self.seen:
             # A run that is stale already must not fence the one that has overtaken it.
             await _check_seen(await Thread.open(self.client, self.stream), self.seen)
         log = await GuardedLog.claim(
-            self.client, self.stream, self._settings, lambda: self._go_to_gate(EventGate.confirm)()
+            self.client, self.stream, self._settings, passage.confirm if passage else None
         )
         thread = await Thread.open(self.client, self.stream, log.claimed_at)
         await _check_seen(thread, self.seen)
