@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::erasure::{
-    ErasedPage, ErasurePlan, ErasureRoot, PlannedErasure, PrefixError, RestoredFork,
+    ErasedPage, ErasurePlan, ErasureRoot, ErasureScope, PlannedErasure, PrefixError, RestoredFork,
 };
 use freshet_core::erasure_log;
 use freshet_core::feed::{
@@ -208,6 +208,30 @@ impl<'a> Streams<'a> {
         planned: Option<&PlannedErasure>,
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
+        let this = self.for_steps();
+        let late = LateErasureCheck::of_prefix(&self.relay.calls, this.requester);
+        // Without roots, the call logs its whole scope and spares nothing. Restores would then leave out later streams.
+        if let Some(PlannedErasure { scope, .. }) =
+            planned.filter(|_| roots.is_empty() && late.is_due())
+        {
+            let plan = match scope {
+                ErasureScope::Name(name) => this.plan_erasure_of_name(name.clone()).await?,
+                ErasureScope::Prefix(prefix) => this.plan_erasure(prefix, None).await?,
+                ErasureScope::Range { prefix, after } => {
+                    this.plan_erasure(prefix, Some(after.clone())).await?
+                }
+            };
+            late.run(&names_in(&plan)).await?;
+        }
+        this.erase_found(roots, planned, may_delete).await
+    }
+
+    async fn erase_found(
+        self,
+        roots: Vec<ErasureRoot>,
+        planned: Option<&PlannedErasure>,
+        may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
+    ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
         let _memory = FanOut::new(&self.relay.context, self.requester).reserve(roots.len()).await?;
         erasure.within_deadline(erasure.erase(&self.relay.lists, roots, planned)).await
@@ -288,24 +312,22 @@ impl<'a> Streams<'a> {
     ) -> Result<ErasedPage, PrefixError> {
         let this = self.for_steps();
         let late = LateErasureCheck::of_prefix(&self.relay.calls, this.requester);
-        let names =
-            |plan: &ErasurePlan| Vec::from_iter(plan.streams.iter().map(|it| it.name.clone()));
         let mut plan = this.plan_erasure_of_segments(prefix, after.clone()).await?;
-        late.run(&names(&plan)).await?;
+        late.run(&names_in(&plan)).await?;
         let is_begun = plan.planned.is_some();
         if let Some(planned) = &plan.planned {
             // The prefix is logged and fenced before the page is found. So a late first record or a restore's import
             // is either refused, or has created its stream in time for the page.
-            this.erase_roots(Vec::new(), Some(planned), may_delete).await?;
+            this.erase_found(Vec::new(), Some(planned), may_delete).await?;
         }
         let erase_page = async {
             if is_begun {
                 plan = this.plan_erasure_of_segments(prefix, after).await?;
-                late.run(&names(&plan)).await?;
+                late.run(&names_in(&plan)).await?;
             }
             let ErasurePlan { streams, planned, next_after } = plan;
             let planned = planned.filter(|_| !streams.is_empty());
-            let erased = this.erase_roots(streams, planned.as_ref(), may_delete).await?;
+            let erased = this.erase_found(streams, planned.as_ref(), may_delete).await?;
             Ok(ErasedPage { next_after, ..erased })
         };
         erase_page.await.map_err(|error| match error {
@@ -328,6 +350,10 @@ impl<'a> Streams<'a> {
         let requester = Requester { arrival: None, ..self.for_steps().requester };
         Erasure { calls, fencer, requester, may_delete }
     }
+}
+
+fn names_in(plan: &ErasurePlan) -> Vec<StreamName> {
+    plan.streams.iter().map(|root| root.name.clone()).collect()
 }
 
 /// The error of a change to a group. That appends to the group's stream and then reads it, so a step may be refused when the

@@ -270,6 +270,24 @@ async fn a_late_request_brings_no_deleted_subscription_back() {
     assert_eq!(ask(node, "GET", path, &[], "").await.status(), 404);
 }
 
+/// That step deletes nothing, but restores would take the stream for erased.
+#[tokio::test(start_paused = true)]
+async fn the_late_first_step_of_a_planned_erasure_logs_no_scope_with_a_later_stream() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+    let mut steps = Vec::new();
+    for scope in ["prefix=streams/", "stream=streams/0", "prefix=unused/"] {
+        let plan = json_of(get(node, &format!("/v1/erase?{scope}")).await).await;
+        let planned = plan["planned"].as_str().unwrap().bytes().map(|it| format!("%{it:02x}"));
+        let line = format!("POST /v1/erase?planned={}", String::from_iter(planned));
+        steps.push(begin(&port, &line, "", "[]").await);
+    }
+    rig.host.sleep(SECOND).await;
+    create(node, &name(0)).await;
+    assert_eq!(join_all(steps).await, ["503", "503", "200"]);
+}
+
 /// The owner stores the creation and dies, so the new owner has not seen whose it was.
 #[tokio::test(start_paused = true)]
 async fn a_batch_closes_the_stream_that_it_has_created_through_a_failover() {
@@ -283,6 +301,7 @@ async fn a_batch_closes_the_stream_that_it_has_created_through_a_failover() {
     let failover = async {
         unheard.caught(1).await;
         drop(owner);
+        rig.host.sleep(SECOND).await;
         rig.config.weight = 1;
         rig.start(1).await
     };

@@ -46,11 +46,15 @@ impl<'a> LateErasureCheck<'a> {
         Self { calls, requester, late }
     }
 
+    /// Whether the erasure is late by now.
+    pub fn is_due(&self) -> bool {
+        self.late.is_some_and(|(_, from)| self.calls.context.host.now() >= from)
+    }
+
     /// Fails if the erasure is late, and one of these names may have a later stream. Whatever has been found under them
     /// before a success is safe to delete.
     pub async fn run(&self, names: &[StreamName]) -> Result<(), Refusal> {
-        let now = self.calls.context.host.now();
-        let Some((arrival, _)) = self.late.filter(|&(_, from)| now >= from) else { return Ok(()) };
+        let Some((arrival, _)) = self.late.filter(|_| self.is_due()) else { return Ok(()) };
         let check = async |name: &StreamName| {
             let call =
                 UnsentCall::of_kind(name.clone(), ForkStep::FindRoot.into(), Terms::default());
