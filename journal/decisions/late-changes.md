@@ -56,4 +56,4 @@ A tester then found [more wrong guesses](../bugs/bug-712-gaps-in-the-check-of-la
 - A shard that has dropped a tombstone since a change's arrival refuses late creates of all unused names, since any of them may have had it.
 - A cluster of version 3 stores no beginnings, so its relays refuse what needs one after 1.5 s. An owner of 0.4.0 gets a late change as if it had been sent before. It then answers `unknown` if the name has been deleted, even by the same call.
 
-**The tests** are in [`late_model.rs`](../../crates/http/tests/cluster/late_model.rs), which has 23 kinds of change, 18 histories of a name and nine waits, and in [`late_changes.rs`](../../crates/http/tests/cluster/late_changes.rs).
+**The tests** are in [`late_model.rs`](../../crates/http/tests/cluster/late_model.rs), which has 24 kinds of change, 18 histories of a name and nine waits, and in [`late_changes.rs`](../../crates/http/tests/cluster/late_changes.rs).

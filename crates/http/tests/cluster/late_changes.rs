@@ -137,6 +137,42 @@ async fn a_slow_upload_is_not_refused_for_its_age_or_for_a_deletion_just_before_
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_slow_append_is_not_refused_for_a_deletion_just_before_it() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+    for _ in 0..10 {
+        ask(node, "DELETE", "chat", &[], "").await;
+        assert_eq!(ask(node, "PUT", "chat", &[], "").await.status(), 201);
+        let append = begin(&port, "POST /v1/stream/chat", "", "1").await;
+        rig.host.sleep(2 * SECOND).await;
+        assert_eq!(append.await, "204");
+    }
+}
+
+/// Its arrival is no condition of its client's, which a change needs to shorten the life of records.
+#[tokio::test(start_paused = true)]
+async fn a_late_change_of_a_retention_shortens_nothing_without_a_condition() {
+    let (rig, owner, relay, machine) = owner_and_relay().await;
+    join_all((0..2).map(async |stream| create(&owner, &name(stream)).await)).await;
+    let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
+    let mut clients = join_all((0..2).map(|_| connect(&port))).await;
+    rig.host.sleep(SECOND).await;
+
+    let paused = machine.pause();
+    for (stream, client) in clients.iter_mut().enumerate() {
+        let fields = "host: node\r\nfreshet-retention: 60";
+        let request = format!("PATCH /v1/stream/{} HTTP/1.1\r\n{fields}\r\n\r\n", name(stream));
+        client.write_all(request.as_bytes()).await.unwrap();
+    }
+    rig.host.sleep(SECOND).await;
+    owner.call(name(0), Op::Delete).await.unwrap();
+    create(&owner, &name(0)).await;
+    drop(paused);
+    assert_eq!(join_all(clients.iter_mut().map(status)).await, ["503", "428"]);
+}
+
 /// The owner finds out only now that the stream has expired.
 #[tokio::test(start_paused = true)]
 async fn an_expiry_before_its_arrival_does_not_count_against_a_late_change() {

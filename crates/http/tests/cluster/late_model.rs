@@ -101,6 +101,7 @@ const ADDING: &[Change] = &[
     Change::Single("PUT", "", &[], true),
     Change::Single("PUT", "", &[("stream-forked-from", "/v1/stream/streams/0")], false),
     Change::Item("create", "{}"),
+    Change::Item("append", r#"{"base64": ["eA=="]}"#),
     Change::Item("append", r#"{"create": true, "base64": ["eA=="]}"#),
 ];
 
