@@ -131,3 +131,22 @@ fn a_late_machine_replaces_its_own_writer_only_if_no_node_is_spare() {
     assert_eq!(replacements_among(4, 5e3, &started[..3], &started, &late), ["a2", "b1", "c1"]);
     assert_eq!(replacements_among(3, 5e3, &started[..3], &started[..3], &late), started[..3]);
 }
+
+/// How many of twelve busy writers wait for replacements, if eleven have been silent for three seconds. The twelfth is the
+/// coordinator, and has this `uptime`.
+fn writers_that_wait(uptime: Duration) -> usize {
+    let mut fleet = Fleet { even_ops_per_s: 200e3, ..Fleet::default() };
+    fleet.join([1; 12]);
+    fleet.settle();
+    let mut heartbeats = fleet.heartbeats();
+    heartbeats.values_mut().skip(1).for_each(|heartbeat| heartbeat.age = Duration::from_secs(3));
+    StoppedNodes::find(&fleet.map, &heartbeats, uptime).without_replacements(&fleet.map).len()
+}
+
+/// Otherwise the survivor takes all shards, and is then too busy to hand them on.
+#[test]
+#[should_panic(expected = "bug 690")]
+fn a_node_that_a_restart_has_spared_waits_for_the_others_replacements() {
+    assert_eq!(writers_that_wait(UPTIME), 11);
+    assert_eq!(writers_that_wait(Duration::from_secs(3600)), 11, "bug 690");
+}

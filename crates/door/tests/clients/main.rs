@@ -7,5 +7,6 @@ mod lifetime;
 mod pauses;
 mod responses;
 mod rig;
+mod shared_and_slow_links;
 mod storms;
 mod uploads;

@@ -658,6 +658,27 @@ async fn a_stream_is_not_called_erased_because_its_new_name_has_been() {
     assert_eq!(live(node).await, ["chat"]);
 }
 
+/// Whether a stream is restored under a prefix that was erased so many seconds before the backup.
+async fn is_restored_under_a_prefix_erased_earlier(seconds: u64) -> bool {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    write(node, &["chat"]).await;
+    erase(node, "recovered/").await;
+    rig.host.sleep(Duration::from_secs(seconds)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    let beside = StreamSelection { new_prefix: "recovered/".into(), ..StreamSelection::default() };
+    restore(node, (&vault, &backup), beside).await;
+    live(node).await == ["chat", "recovered/chat"]
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 772")]
+async fn an_erasure_of_the_new_prefix_just_before_the_backup_keeps_no_stream_out() {
+    assert!(is_restored_under_a_prefix_erased_earlier(30).await);
+    assert!(is_restored_under_a_prefix_erased_earlier(2).await, "bug 772");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_an_erasure_by_ids_has_spared_is_restored() {
     let rig = Rig::new();

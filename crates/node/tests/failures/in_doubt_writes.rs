@@ -1,9 +1,12 @@
 //! Writes whose answer a relay never got. None is ever stored twice, or out of order.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use freshet_core::cluster::Plan;
-use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Outcome, Refusal, Start};
+use freshet_core::stream::{
+    Answer, Append, Create, Expiry, Op, Outcome, Refusal, Retention, Settings, Start,
+};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use freshet_rig::short_store::{Limits, ShortStore};
@@ -42,6 +45,37 @@ async fn appends_in_flight_at_a_crash_succeed_once_and_in_order() {
 
     assert_eq!([stored.await, lost.await, late.await].map(number), [0, 1, 2].map(Seq));
     assert_eq!(read_all(&relay, &name).await.unwrap(), ["stored", "lost", "late"]);
+}
+
+/// The outcome of a plain append that its owner had not stored when it died, behind one that it had stored unheard.
+async fn append_in_flight_at_a_crash(retention: Option<Retention>) -> Outcome {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    let settings = Settings { retention, ..Settings::default() };
+    relay.call(name.clone(), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    relay.call(name.clone(), plain("old")).await.unwrap();
+    rig.host.sleep(Duration::from_secs(5)).await;
+
+    let unheard = faults.hold_answers("put log/");
+    let ordered_calls = relay.ordered_calls();
+    let stored = ordered_calls.call(name.clone(), plain("stored"));
+    unheard.caught(1).await;
+    let unsent = faults.hold("put log/");
+    let lost = ordered_calls.call(name.clone(), plain("lost"));
+    unsent.caught(1).await;
+    drop(owner);
+    assert_eq!(number(stored.await), Seq(1));
+    lost.await
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 694")]
+async fn appends_in_flight_at_a_crash_succeed_though_their_stream_has_a_retention() {
+    assert_eq!(number(append_in_flight_at_a_crash(None).await), Seq(2));
+    let outcome = append_in_flight_at_a_crash(Some(NonZeroU32::MIN.into())).await;
+    assert_ne!(outcome, Err(Refusal::Unavailable), "bug 694");
+    assert_eq!(number(outcome), Seq(2));
 }
 
 #[tokio::test(start_paused = true)]

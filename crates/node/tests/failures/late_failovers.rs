@@ -83,6 +83,34 @@ async fn a_wal_that_its_new_owner_cannot_hold_in_memory_is_served_in_time_while_
     assert!(time(80).await < PROMISED, "bug 341");
 }
 
+/// Times the failover of a node of 256 MiB that has taken 2 MB a second for 23 s, while `listings_take` so long.
+async fn time_failover_under_load(listings_take: Option<Duration>) -> Duration {
+    let mut rig = Rig::new();
+    rig.config = NodeConfig::default();
+    rig.config.set_process_memory(256 << 20);
+    let store = ShortStore::install(&mut rig);
+    let mut nodes = rig.start(2).await;
+    let doomed = nodes.pop().unwrap();
+    let streams = Vec::from_iter((0..300).map(name).filter(|it| owns(&doomed, it)));
+    join_all(streams.iter().map(|stream| create(&doomed, stream))).await;
+    store.limits.lock().listings_take = listings_take;
+    let mut calls = Vec::new();
+    for stream in streams.iter().cycle().take(460) {
+        calls.push(doomed.call(stream.clone(), random_append(&rig, 100_000)));
+        rig.host.sleep(Duration::from_millis(50)).await;
+    }
+    drop((calls, doomed));
+    time_until_served(&nodes[0], &streams, 0).await
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 341")]
+async fn a_node_that_has_been_busy_throughout_slow_listings_fails_over_in_time() {
+    assert!(time_failover_under_load(None).await < PROMISED);
+    let time = time_failover_under_load(Some(Duration::from_secs(8))).await;
+    assert!(time < PROMISED, "bug 341: it took {time:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_shards_third_failover_is_in_time_while_listings_are_slow() {
     let mut rig = Rig::new();

@@ -14,6 +14,7 @@ mod liveness;
 mod many_nodes;
 mod packets;
 mod partitions;
+mod placement_after_failures;
 mod put_rate;
 mod quarantine;
 mod random_throttling;
