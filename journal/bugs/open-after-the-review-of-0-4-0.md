@@ -1,0 +1,39 @@
+# Bugs that are open after the review of 0.4.0
+
+None of these loses an acknowledged record, and no fix has been tried. [The known issues](../../docs/known-issues.md) say what to do meanwhile.
+Each was shown on real programs. The causes come from reading the code.
+
+Each test runs on the paused clock or on a pure function, and is expected to fail. It first passes the same case without the trigger.
+
+| Bug | Found by | How it showed | Cause | Test |
+|---|---|---|---|---|
+| 670 | The review of `d26fb34c` | One tenant's 10,000 live views of a busy prefix stalled all views, and got the writer sealed. | `ViewHints::mark` does hints times views under one lock, and no tenant is charged. | None. It shows only in real CPU time, and the paused clock does not move for that. |
+| 671 | The review of `d26fb34c` | One tenant's ordered listings took the pool for computing. A failover then took 22 s. | `Lister::in_turn` gives its turn back before the heads are decoded. | None. It shows only in real CPU time, and the paused clock does not move for that. |
+| 673 | The review of `d26fb34c` | 14 connections took a node of 256 MiB to 786. | `open_change` charges nothing for a head. | `creates_that_wait_for_their_bodies_are_charged_for_their_heads` |
+| 674 | The review of `d26fb34c` | Four responses of views with `last` took a node far past `--memory`. | `page_of_view` reserves 512 KiB, and gathers up to 16 MB. | `a_view_is_charged_for_the_last_records_that_it_gathers` |
+| 675 | The review of `d26fb34c` | One tenant's batches stopped the others' appends for 8 s at a time. | Decoding overdraws the shared pool for requests, and the call then waits for room for its results. | `one_tenants_waiting_batches_do_not_overdraw_the_pool_for_requests` |
+| 677 | The review of `d26fb34c` | A stalled owner got appends to healthy owners refused. | A tenant has one backlog for all owners. | `appends_that_wait_for_a_silent_owner_hold_up_none_to_a_healthy_owner` |
+| 678 | The review of `d26fb34c` | A tenant's GETs got a fifth of their rate beside another's appends. | The door's queue and the scheduler share no budget. | None. It needs two tenants on a busy processor, and the port in memory has one tenant. |
+| 679 | The review of `d26fb34c` | One gateway's connection used up `--connections`. | `CountedConnection::count_for` counts it again at each change of subject. | `a_connection_that_two_subjects_use_in_turns_counts_once_for_each` |
+| 681 | The review of `d26fb34c` | A waiting upload stopped its connection for 8 s. | `Door::take_memory` stops reading, and chooses how long by the requests that are open at that moment. | `an_upload_that_waits_for_memory_holds_up_no_later_request_of_its_connection` |
+| 682 | The review of `d26fb34c` | Tails that were behind starved the views of their response. | `WatchResponse::next_frame` always asks the tails first. | `a_view_gets_its_lines_while_the_tails_of_its_response_are_behind` |
+| 683 | The review of `d26fb34c` | 21,000 expired streams ended a view of 50. | `PageBuilder::add` counts a head before it looks at its deadline. | `expired_streams_do_not_count_as_too_many_to_order` |
+| 684 | The review of `d26fb34c` | A million deleted names made an ordered view seconds late. | `Lister::list` limits only the live streams. | None. The cost is real CPU time, and shows only with far more streams than a quick test can make. |
+| 685 | The review of `d26fb34c` | SIGTERM reset a slow HTTP/2 reader after 2 s. | The door takes a response for delivered once the kernel has it. The client's next window update meets a closed socket. | `a_shutdown_lets_a_slow_http2_reader_finish_its_response`. It imitates the kernel's reset. |
+| 690 | The review of `d26fb34c` | A restart that spared two of 80 nodes kept streams away for 96 s. | `StoppedNodes::find` awaits replacements only if the coordinator is new too. The survivors take the shards and the clients, and are then too busy to give either away. | `a_node_that_a_restart_has_spared_waits_for_the_others_replacements`. It shows only the first cause. |
+| 691 | The review of `d26fb34c` | A cut-off standby got every shard when the only writer died. | `partition_blame` counts only pairs of living nodes, and a tie goes against the younger. | `a_standby_that_is_cut_from_its_peers_does_not_inherit_the_only_writers_shards` |
+| 692 | The review of `d26fb34c` | A node never reached the primary again, beside a nearer standby of the same name. | `PostgresConnection::open` races whole handshakes, and a standby's counts as a success. | None. It needs real PostgreSQL servers, and real time. |
+| 693 | The review of `d26fb34c` | A node that first met a read-only server never started. | The statement that finds this out succeeds, so the connection is kept. | None. It needs real PostgreSQL servers, and real time. |
+| 694 | The review of `d26fb34c` | A failover refused plain appends to streams with a retention, trims or metadata. | `WalSuffix::add` takes the owner's own trims, and an earlier append's, for a later call's. | `appends_in_flight_at_a_crash_succeed_though_their_stream_has_a_retention` |
+| 695 | The review of `d26fb34c` | An upgrade from 0.3.0 beside an open transaction made heartbeats scan their table. | PostgreSQL withholds the new index until older transactions end, and the old key is dropped at once. | None. It needs PostgreSQL's own planner. |
+| 696 | The review of `d26fb34c` | A rolling deploy took 14 writers to 37, and moved 630 shards. | Not traced. A leaving writer's shards seem to be spread as in a failover. | None. It was seen in one run on 80 machines, and has no small reproduction. |
+| 341 | The review of `d26fb34c` | With listings of 8 s, a busy node's failover took 11 to 16 s, in spite of [the fix](bug-341-long-wal-and-slow-listings.md). | Not traced. | `a_node_that_has_been_busy_throughout_slow_listings_fails_over_in_time`. Its failover takes 14 to 18 s. |
+| 762 | A tester of the tools | 55 s after 20 streams had expired, an export wrote no deletion. | The export follows the feed, which tells of an expiry only within `--reclaim-within`. | None. The export is a command on the real clock, and the feed keeps its own promise. |
+| 771 | A tester of the tools | One line over `--max-record-size` kept `freshet append` busy for 74 to 112 s, where 2 s are usual. | Each `StreamQueue::halve` sends all later appends again, and those wait 2 s at the owner for their rejected predecessor. | None. The client's tests run on real sockets and real time. |
+| 772 | A tester of the tools | `restore --as` left every stream out, if its new prefix had been erased up to 10 s before the backup. | `erased_outcome` compares the new name's erasures with the original's time of change. | `an_erasure_of_the_new_prefix_just_before_the_backup_keeps_no_stream_out` |
+
+## Bug 676 is gone
+
+The same review found that a node with 3,000 idle tails refused patient appends after a stall of 3 s. The tails filled the pool beyond the backlog's share, so the door left sockets unread, and after a second it refused their changes.
+That refusal was removed in `d4b3e73b`, which lets the owner judge a late change. Of 1,400 appends, 0.4.0 refused 399 in each of two runs, and this release none.
+The test is `patient_appends_outlast_a_short_stall_beside_thousands_of_idle_tails`. It was written afterwards, and has not been run on the earlier code.
