@@ -351,10 +351,10 @@ impl OutcomeTally {
         }
         if self.has_skipped() {
             eprintln!(
-                "Use --as to restore the skipped streams beside the live ones, or run this again with \
-                 --overwrite --at {time}\n\
-                 An overwrite deletes the live streams. `freshet ls --deleted` then shows those that can be \
-                 brought back, which forks and restores' copies of other streams cannot."
+                "An overwrite deletes the live streams. `freshet ls --deleted` then shows those that can be \
+                 brought back, which forks and restores' copies of other streams cannot.\n\
+                 Use --as to restore the skipped streams beside the live ones, or run this again with \
+                 --overwrite --at {time}"
             );
         }
         ensure!(
