@@ -26,7 +26,7 @@ async fn the_status_shows_a_writer_in_each_zone_and_a_standby() {
     assert!(status.contains("4 nodes, 3 writers, "), "{status}");
     let release = shell.text("--version").await.replace("freshet ", "");
     assert_eq!(status.matches(&release).count(), 4, "{status}");
-    assert!(status.contains("the cluster's version is 3\n"), "{status}");
+    assert!(status.contains("the cluster's version is 4\n"), "{status}");
     assert!(shell.text("cluster finalise-upgrade").await.contains("no node supports a later"));
     cluster.stop().await.unwrap();
 }
