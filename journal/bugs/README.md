@@ -637,6 +637,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 708](bug-708-usage-stopped-after-its-restore.md): nodes recorded no usage after that stream was restored.
 - [Bug 710](bug-710-key-ignored-by-put-and-delete.md): `PUT`, `PATCH` and `DELETE` ignored `Idempotency-Key`.
 - [Bug 711](bug-711-stored-commit-called-refused.md): a group's commit that had been stored was called refused.
+- [Bug 712](bug-712-gaps-in-the-check-of-late-changes.md): the new check of late changes let five kinds through, and refused three others.
 - [Bug 720](bug-720-undelete-said-too-little.md): `undelete` took too much, and said too little.
 - [Bug 721](bug-721-purge-waited-for-rare-checkpoints.md): a purge waited for rare checkpoints.
 - [Bug 722](bug-722-wrong-boot-expired-streams-for-good.md): a boot with a wrong clock expired streams for good.
@@ -644,6 +645,12 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 730](bug-730-retried-deletion-after-a-later-stream.md): a retried deletion came after the name's later stream.
 - [Bug 731](bug-731-export-kept-erased-metadata.md): an export never told of the erasure of a stream with only metadata.
 - [Bug 732](bug-732-fenced-receiver-moved-cursors.md): a fenced receiver's answer moved its cursors.
+- [Bug 741](bug-741-blocking-graph-hung-the-worker.md): a blocking graph hung its worker.
+- [Bug 742](bug-742-job-failed-with-the-run-that-began-it.md): a job failed with the run that began it.
+- [Bug 743](bug-743-old-worker-wrote-a-subgraphs-memory.md): a worker of 0.4.0 wrote a subgraph's memory.
+- [Bug 744](bug-744-old-subgraph-expired-under-its-history.md): a subgraph of 0.4.0 expired under its history.
+- [Bug 745](bug-745-stale-subgraph-wrote-under-the-newer-claim.md): a stale run's subgraph wrote under the newer claim.
+- [Bug 746](bug-746-refused-update-took-effect.md): a refused update took effect.
 - [Bug 750](bug-750-edit-dropped-words-never-shown.md): an edit dropped words that its page had never shown.
 - [Bug 751](bug-751-questions-failed-in-a-busy-chat.md): questions failed in a busy chat.
 - [Bug 752](bug-752-approval-in-an-earlier-answer-never-ran.md): an approval in an earlier answer never ran its tool.
@@ -654,3 +661,5 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 761](bug-761-rust-handles-dropped-their-guards.md): the Rust client's handles dropped their guards in silence.
 - [Bug 764](bug-764-second-undelete-hid-older-streams.md): a second `undelete` hid the older streams.
 - [Bug 768](bug-768-retry-hid-an-undo.md): a retried change no longer told of its undo.
+- [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
+- [Client tests that failed now and then](unsteady-client-tests.md)

@@ -20,6 +20,7 @@ Each entry has its method, its runs, and what disturbed them. [The benchmarks](.
 - [The last check](the-last-check.md): clients' records under faults, every earlier bug's script and fresh seeds, and what became of each missed time.
 - [The promise check again](the-promise-check-again.md): P1 to P5 hold on a quiet machine, and eight other rules do not.
 - [Seeds at peak load](peak-seeds.md): why they failed by chance, and what gives them room.
+- [Trials after 0.4.0](trials-after-0-4-0.md)
 
 ## Speed, cost and scale
 
