@@ -10,7 +10,7 @@ use std::sync::Arc;
 use freshet_admission::{MemoryPermit, Patience, Tenant};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
-use freshet_core::stream::{Answer, Op, Refusal, Shortage};
+use freshet_core::stream::{Answer, Info, Op, Refusal, Shortage};
 use freshet_core::view::{StreamDetails, View, keep_newest};
 use freshet_core::{HashRange, NodeEpoch, StreamName};
 use freshet_membership::context::NodeContext;
@@ -275,17 +275,29 @@ impl ListClient {
         tenant: Tenant,
         name: StreamName,
     ) -> Result<Option<(ListedStream, StreamDetails)>, Refusal> {
-        match self.calls.submit(tenant, name.clone(), CallKind::Do(Op::Inspect)).await {
-            Ok(Answer::Found(mut info)) => {
-                let mut activity = *info.activity.take().unwrap_or_default();
-                let meta = activity.annotations.meta.take();
-                let details = StreamDetails { id: info.id, meta, deleted: Vec::new() };
-                Ok(Some((ListedStream::new(name, info, activity), details)))
-            }
+        Ok(self.inspect(tenant, name.clone()).await?.map(|info| as_listed(name, info)))
+    }
+
+    /// Gives `None` if the name has no stream.
+    pub(super) async fn inspect(
+        &self,
+        tenant: Tenant,
+        name: StreamName,
+    ) -> Result<Option<Info>, Refusal> {
+        match self.calls.submit(tenant, name, CallKind::Do(Op::Inspect)).await {
+            Ok(Answer::Found(info)) => Ok(Some(info)),
             Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(None),
             Err(refusal) => Err(refusal),
         }
     }
+}
+
+/// What a listing would give for an inspected stream.
+pub(super) fn as_listed(name: StreamName, mut info: Info) -> (ListedStream, StreamDetails) {
+    let mut activity = *info.activity.take().unwrap_or_default();
+    let meta = activity.annotations.meta.take();
+    let details = StreamDetails { id: info.id, meta, deleted: Vec::new() };
+    (ListedStream::new(name, info, activity), details)
 }
 
 /// Cuts `ranges` at the shards' boundaries, and groups the parts by owner. Those that have no live

@@ -7,6 +7,9 @@ use freshet_core::cluster::Plan;
 use freshet_host::{Event, Network};
 use freshet_node::Node;
 use freshet_rig::faults::Faults;
+use freshet_rig::pauses::Pausable;
+use freshet_rig::ttl_in_outages::join_as_earlier_release;
+use freshet_rig::undo::{delete_and_keep, list_deleted};
 use freshet_rig::{Rig, owns, plan_shard, soon};
 use futures::future::join_all;
 use http_body_util::BodyExt;
@@ -78,6 +81,45 @@ async fn a_live_view_gives_each_change_and_fills_the_place_of_a_deleted_stream()
         create(&nodes[0], other, "other").await;
     }
     assert!(is_quiet(&mut lines).await);
+}
+
+/// The view's node is paused, so it never finds the name free.
+#[tokio::test(start_paused = true)]
+async fn a_live_view_fills_the_place_of_a_name_whose_older_stream_has_come_back() {
+    for is_finalised in [true, false] {
+        let mut rig = Rig::new();
+        if !is_finalised {
+            rig.seal(join_as_earlier_release(&rig).await).await;
+        }
+        let owner = &rig.start(1).await[0];
+        rig.config.weight = 0;
+        let (relay, machine) = Pausable::start(&mut rig).await;
+        create(owner, "ann/x", "o").await;
+        delete_and_keep(owner, &StreamName::new("ann/x").unwrap()).await;
+        let older = list_deleted(owner).await[0].deletion();
+        for title in ["a", "b", "x"] {
+            create(owner, &format!("ann/{title}"), title).await;
+        }
+        let view = json!({"prefix": "ann/", "meta": true, "limit": 2});
+        let mut lines = watch(&relay, json!({"views": [view]})).await;
+        assert_eq!(next_titles(&mut lines).await, (true, "xb".into()));
+
+        let paused = machine.pause();
+        change(owner, "delete", json!({"stream": "ann/x"})).await;
+        assert_eq!(post(owner, "/v1/undelete?prefix=ann/", json!([older])).await.status(), 200);
+        drop(paused);
+        assert_eq!(next_titles(&mut lines).await, (true, "ba".into()), "{is_finalised}");
+
+        retitle(owner, "ann/x", "O").await;
+        let mut update = next_titles(&mut lines).await;
+        // The deletion and the undo may each have led to a listing.
+        if update == (true, "ba".into()) {
+            update = next_titles(&mut lines).await;
+        }
+        assert!(update.1.starts_with('O'), "{update:?}");
+        retitle(owner, "ann/x", "P").await;
+        assert_eq!(next_titles(&mut lines).await, (false, "P".into()));
+    }
 }
 
 #[tokio::test(start_paused = true)]

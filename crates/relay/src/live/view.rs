@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use freshet_admission::{Patience, Tenant, cost};
-use freshet_core::StreamName;
+use freshet_core::cluster::ClusterVersion;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::Refusal;
 use freshet_core::view::{StreamInView, ViewError, ViewQuery, ViewUpdate};
+use freshet_core::{StreamName, Timestamp};
 use freshet_host::Instant;
 use freshet_membership::timing::relay::{LONGEST_VIEW_LISTING_PAUSE, VIEW_RETRY_PAUSE};
 use futures::future::try_join_all;
@@ -16,7 +17,7 @@ use futures::future::try_join_all;
 use super::hints::{ViewHints, ViewKey};
 use super::marks::{StalePart, ViewMarks};
 use crate::forks::FanOut;
-use crate::list::ListClient;
+use crate::list::{ListClient, as_listed};
 use crate::view::{in_view, page_of_view};
 
 /// Gives the updates that keep a copy of a view up to date. `docs/views.md` says what it promises.
@@ -31,6 +32,8 @@ pub struct LiveView {
     must_list: bool,
     /// Keeps a view under a busy prefix from listing without a break.
     lists_from: Instant,
+    /// The latest time of a change in the client's copy.
+    newest: Timestamp,
 }
 
 impl LiveView {
@@ -42,7 +45,8 @@ impl LiveView {
     ) -> Self {
         let marks = Arc::new(ViewMarks::new(query));
         let key = hints.add(marks.clone());
-        Self { hints, lists, marks, key, tenant, must_list: false, lists_from: Instant::default() }
+        let (lists_from, newest) = Default::default();
+        Self { hints, lists, marks, key, tenant, must_list: false, lists_from, newest }
     }
 
     /// Ready once [`Self::next`] has something to read.
@@ -74,9 +78,12 @@ impl LiveView {
             match read {
                 Ok(Some(streams)) => {
                     self.must_list = false;
+                    let kept = if names.is_some() { self.newest } else { Timestamp::default() };
+                    self.newest =
+                        streams.iter().map(|it| it.listed.changed_ms).fold(kept, Ord::max);
                     return Ok(ViewUpdate { is_whole: names.is_none(), streams });
                 }
-                // Only a listing can tell which stream takes the place of one that has gone.
+                // Only a listing can tell which stream takes the place of one that has gone or fallen.
                 Ok(None) => names = None,
                 Err(ViewError::Refused(Refusal::Unavailable | Refusal::Overloaded(_))) => {
                     host.sleep_about(VIEW_RETRY_PAUSE).await
@@ -104,7 +111,7 @@ impl LiveView {
         Ok(page?.streams)
     }
 
-    /// Gives `None` if any of the streams is gone.
+    /// Gives `None` if any of the streams is gone, or may have fallen in the view's order.
     async fn read_streams(
         &self,
         names: &[StreamName],
@@ -115,15 +122,20 @@ impl LiveView {
         let cost = cost::REQUEST + cost::BATCH_ITEM * calls;
         context.admission.scheduler.acquire_cpu(self.tenant, Patience::Waits, cost).await;
         let _memory = FanOut::new(context, requester).reserve(names.len()).await?;
-        let read = async |name: &StreamName| match self
-            .lists
-            .apply_expiry(self.tenant, name.clone())
-            .await?
-        {
-            Some((listed, details)) => {
-                in_view(&self.lists, requester, view, listed, &details).await.map(Some)
+        // Before version 4, an inspection does not tell of an undo.
+        let tells_of_undo = context.map().version() >= ClusterVersion::V4;
+        let read = async |name: &StreamName| {
+            let Some(info) = self.lists.inspect(self.tenant, name.clone()).await? else {
+                return Ok(None);
+            };
+            let undeleted = info.undeleted();
+            let (listed, details) = as_listed(name.clone(), info);
+            // A name's time falls only if an older stream has come back, and has not changed since.
+            let may_be_back = !tells_of_undo || undeleted > Some(listed.changed_ms);
+            if may_be_back && listed.changed_ms < self.newest {
+                return Ok(None);
             }
-            None => Ok(None),
+            in_view(&self.lists, requester, view, listed, &details).await.map(Some)
         };
         let streams: Option<Vec<_>> =
             try_join_all(names.iter().map(read)).await?.into_iter().collect();
