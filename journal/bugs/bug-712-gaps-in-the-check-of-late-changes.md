@@ -15,4 +15,4 @@
 
 **Cost.** The events take up to a hundredth of `--memory`, which no pool is charged. A producer's late close is refused if its own first append has created the stream meanwhile, over another connection.
 
-The tester also showed that a request is dated by the end of its head, where the manual said its first byte. A client that is still sending has not given up, so the manual was changed.
+The tester also showed that a request is dated by the end of its head, where the manual said its first byte. That is [bug 781](bug-781-head-in-pieces-was-dated-by-its-end.md).

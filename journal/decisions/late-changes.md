@@ -48,6 +48,8 @@ A tester then found [more wrong guesses](../bugs/bug-712-gaps-in-the-check-of-la
 
 ## What is left
 
+Some of these are [open bugs](../bugs/bug-782-what-the-check-of-late-changes-leaves.md).
+
 - A proxy's or the network's hold looks like a new request, and so does a pause of under 250 ms.
 - A late create is refused for its own batch's deletion if the shard has moved in between, or the owner has forgotten that deletion. A tombstone does not say whose it is.
 - An erasure of a prefix that begins on time, and is then held for under 2 s, deletes the streams that have been created meanwhile.

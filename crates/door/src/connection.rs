@@ -54,6 +54,8 @@ pub(crate) struct DoorConnection {
     /// Set when a read has found the socket full and long unread. Bytes that were sent since the first time may then have
     /// waited on the client's side for TCP's window, and they come until the second.
     pub backed_up: Option<(Instant, Instant)>,
+    /// The earliest arrival of the head of which only a part has been decoded.
+    pub head_since: Option<Instant>,
     /// Whether its further requests are [refused unread](crate::storm).
     pub is_refused: bool,
     pub conduct: ClientConduct,
@@ -133,10 +135,8 @@ impl DoorConnection {
         self.has_flooded |= self.turn_requests.max(self.requests.len() as u32) > FLOOD_REQUESTS;
         let order = self.order;
         self.order.request = order.request.wrapping_add(1);
-        let (received_at, earliest) = match &self.backlog {
-            Some(share) => (share.received_at, share.behind_since),
-            None => (self.queued_at.unwrap_or(now), self.earliest_arrival(now)),
-        };
+        let (received_at, decoded_since) = self.times_of_decoded_input(now);
+        let earliest = self.head_since.take().map_or(decoded_since, |it| it.min(decoded_since));
         Arrival {
             received_at,
             request: RequestArrival { earliest, order },
@@ -145,6 +145,20 @@ impl DoorConnection {
             has_accept_backlog: now < self.backlog_until,
             declared_bytes: head.declared_bytes(),
         }
+    }
+
+    /// When the bytes that are being decoded were received, and their earliest arrival.
+    fn times_of_decoded_input(&self, now: Instant) -> (Instant, Instant) {
+        match &self.backlog {
+            Some(share) => (share.received_at, share.behind_since),
+            None => (self.queued_at.unwrap_or(now), self.earliest_arrival(now)),
+        }
+    }
+
+    /// Notes that the input has run out. If it ends inside a head, that request has arrived with it.
+    pub fn note_end_of_input(&mut self, now: Instant) {
+        let since = || self.head_since.unwrap_or_else(|| self.times_of_decoded_input(now).1);
+        self.head_since = self.framing.is_inside_head().then(since);
     }
 
     /// The earliest time at which the bytes that are read next can have been kept waiting by this node.

@@ -193,7 +193,9 @@ impl<A: Application> Turns<A> {
         let Self { door, application, clients, buffer, workspace, .. } = self;
         let mut input = door.framing(connection).receive(workspace, &buffer[..count]);
         while door.read_cost < CONNECTION_COST && door.may_decode(connection, tenant) {
-            let Some(event) = door.framing(connection).next_event(&mut input) else { return };
+            let Some(event) = door.framing(connection).next_event(&mut input) else {
+                return door.note_end_of_input(connection);
+            };
             match event {
                 ClientEvent::Request { id, head, body } => {
                     if clients.len() <= connection as usize {

@@ -95,6 +95,7 @@ impl Door {
             queued_at: None,
             behind_since: has_waited.then_some(waiting_since),
             backed_up: None,
+            head_since: None,
             is_refused: false,
             conduct: ClientConduct::new(now),
             backlog: None,
@@ -321,6 +322,10 @@ impl Door {
 
     pub(crate) fn has_events(&self, index: u32) -> bool {
         self.connections[index as usize].has_events()
+    }
+
+    pub(crate) fn note_end_of_input(&mut self, index: u32) {
+        self.connections[index as usize].note_end_of_input(self.now);
     }
 
     pub(crate) fn framing(&mut self, index: u32) -> &mut framing::Framer {

@@ -270,6 +270,71 @@ async fn a_producers_late_trim_does_not_follow_its_first_append_into_a_later_str
     assert_eq!(json_of(get(node, "/v1/stream/chat").await).await, json!([1, 2, 8]));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_head_comes_in_pieces_arrives_with_the_first() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+    let literal = |name: &str, value: &str| {
+        [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
+    };
+    let fields = [(":method", "DELETE"), (":scheme", "http"), (":path", "/v1/stream/chat")];
+    let block = fields.map(|(name, value)| literal(name, value)).concat();
+    let headers_frame = |id| [&[0, 0, block.len() as u8, 1, 5, 0, 0, 0, id], &block[..]].concat();
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let text = b"DELETE /v1/stream/chat HTTP/1.1\r\nhost: node\r\n\r\n".to_vec();
+    let protocols =
+        [(&[][..], text.clone(), text), (&preface[..], headers_frame(1), headers_frame(3))];
+    for (opening, broken, whole) in protocols {
+        assert_eq!(ask(node, "PUT", "chat", &[], "").await.status(), 201);
+        let mut client = connect(&port).await;
+        client.write_all(opening).await.unwrap();
+        rig.host.sleep(SECOND).await;
+        client.write_all(&broken[..12]).await.unwrap();
+        rig.host.sleep(SECOND).await;
+        assert_eq!(ask(node, "DELETE", "chat", &[], "").await.status(), 204);
+        assert_eq!(ask(node, "PUT", "chat", &[], "[1, 2]").await.status(), 201);
+        // The pieces between the first and the last do not date it either.
+        for piece in [&broken[12..20], &broken[20..]] {
+            rig.host.sleep(SECOND).await;
+            client.write_all(piece).await.unwrap();
+        }
+        rig.host.sleep(SECOND).await;
+        assert_eq!(ask(node, "GET", "chat", &[], "").await.status(), 200);
+
+        // The connection's next request has a date of its own.
+        client.write_all(&whole).await.unwrap();
+        rig.host.sleep(SECOND).await;
+        assert_eq!(ask(node, "GET", "chat", &[], "").await.status(), 404);
+    }
+}
+
+/// Whether a later stream outlives a deletion that has lain in a paused node for so long, and whose client has given up.
+async fn outlives_a_deletion_held_for(pause: Duration) -> bool {
+    let (rig, owner, relay, machine) = owner_and_relay().await;
+    create(&relay, &name(0)).await;
+    let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
+    let mut client = connect(&port).await;
+    rig.host.sleep(SECOND).await;
+
+    let paused = machine.pause();
+    let request = format!("DELETE /v1/stream/{} HTTP/1.1\r\nhost: node\r\n\r\n", name(0));
+    client.write_all(request.as_bytes()).await.unwrap();
+    rig.host.sleep(pause).await;
+    owner.call(name(0), Op::Delete).await.unwrap();
+    create(&owner, &name(0)).await;
+    drop(paused);
+    status(&mut client).await;
+    read_all(&owner, &name(0)).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 782")]
+async fn a_deletion_that_is_held_for_a_moment_spares_a_later_stream() {
+    assert!(outlives_a_deletion_held_for(SECOND).await);
+    assert!(outlives_a_deletion_held_for(SECOND / 20).await, "bug 782: the later stream is gone");
+}
+
 /// The stream is replaced before the append is submitted, and the append turns late only at the owner.
 #[tokio::test(start_paused = true)]
 async fn what_happens_just_after_its_arrival_counts_against_a_change_that_turns_late() {
@@ -381,6 +446,57 @@ async fn an_erasure_that_turns_late_spares_a_later_stream_and_reports_no_success
     assert_eq!(response.status(), 503);
     assert_eq!(response.headers()["freshet-outcome"], "unknown");
     assert!(read_all(&owner, &name(1)).await.is_ok());
+}
+
+/// Whether a stream outlives an erasure of its prefix that arrived 0.3 s before it, and waits for the database.
+async fn outlives_an_erasure_delayed_by(delay: Duration) -> bool {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    rig.config.weight = 0;
+    let (relay, faults) = rig.start_faulty().await;
+    create(&relay, &name(0)).await;
+    faults.delay_database(delay);
+    let meanwhile = async {
+        rig.host.sleep(SECOND * 3 / 10).await;
+        create(&owner, &name(1)).await;
+    };
+    let erasure = Request::post("/v1/erase?prefix=streams/").body(String::new()).unwrap();
+    join(crate::http::send(&relay, erasure), meanwhile).await;
+    read_all(&owner, &name(1)).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 783")]
+async fn an_erasure_of_a_prefix_that_is_held_for_a_second_spares_a_later_stream() {
+    assert!(outlives_an_erasure_delayed_by(SECOND * 3 / 2).await);
+    assert!(outlives_an_erasure_delayed_by(SECOND / 2).await, "bug 783: the later stream is gone");
+}
+
+/// The owner stores the deletion and dies. The create is too far behind in the batch to have been sent by then.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 784")]
+async fn a_batch_creates_the_stream_that_it_has_deleted_through_a_failover() {
+    let mut rig = Rig::new();
+    let (owner, faults) = rig.start_faulty().await;
+    rig.config.weight = 0;
+    let relay = rig.start(1).await.remove(0);
+    join_all((0..2).map(async |stream| create(&relay, &name(stream)).await)).await;
+    rig.host.sleep(SECOND).await;
+    let unheard = faults.hold_answers("put log/");
+    let mut items = vec![json!({"delete": {"stream": name(0)}})];
+    items.resize(5000, json!({"inspect": {"stream": name(1)}}));
+    items.push(json!({"create": {"stream": name(0)}}));
+    let failover = async {
+        unheard.caught(1).await;
+        drop(owner);
+        rig.host.sleep(SECOND).await;
+        rig.config.weight = 1;
+        rig.start(1).await
+    };
+    let (results, _new_owner) = join(batch(&relay, json!(items)), failover).await;
+    let code = &results[5000]["error"]["code"];
+    assert_ne!(code, "unavailable", "bug 784: the create is refused");
+    assert!(code.is_null() && read_all(&relay, &name(0)).await.is_ok(), "{code}");
 }
 
 /// Such a cluster does not store when a stream began, so it refuses the deletion for its age.
