@@ -661,5 +661,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 761](bug-761-rust-handles-dropped-their-guards.md): the Rust client's handles dropped their guards in silence.
 - [Bug 764](bug-764-second-undelete-hid-older-streams.md): a second `undelete` hid the older streams.
 - [Bug 768](bug-768-retry-hid-an-undo.md): a retried change no longer told of its undo.
+- [Bug 780](bug-780-view-kept-an-older-undone-stream.md): a live view stayed wrong after an older stream of a name came back.
+- [Bug 781](bug-781-head-in-pieces-was-dated-by-its-end.md): a request whose head came in pieces was dated by the last.
+- [Bugs 782 to 784](bug-782-what-the-check-of-late-changes-leaves.md): what the check of late changes leaves.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)
