@@ -1,6 +1,6 @@
 # Forks without a transaction
 
-**Status:** in use.
+**Status:** in use. Most aborts now need [no tombstone](aborting-a-fork.md).
 
 ## The problem
 

@@ -28,6 +28,6 @@ pub use freshet_relay::streams::Streams;
 pub use freshet_relay::timeline::Timeline;
 pub use freshet_relay::{
     AnswerInbox, AnsweredCall, BatchedCall, CallFuture, Feed, FeedPage, LiveView, OrderedCalls,
-    OutcomesFuture, PageRest, RetryFeed, SubmittedCalls, Tail, TailSet, UnsentCall,
+    OutcomesFuture, PageRest, PageStart, RetryFeed, SubmittedCalls, Tail, TailSet, UnsentCall,
 };
 pub use node::{Environment, Gauges, Node};

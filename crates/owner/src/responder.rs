@@ -110,8 +110,9 @@ fn fork_reply_bytes(reply: &ForkReply) -> usize {
             fork_refs.chain(page.lineage.as_ref().map(Lineage::distant_bytes)).sum()
         }
         ForkReply::Taken(_, lineage) => lineage.distant_bytes(),
-        ForkReply::RefAdded { distant, originals, .. } => {
-            distant.iter().map(Ancestor::bytes).sum::<usize>() + size_of_val(&originals[..])
+        ForkReply::RefAdded { distant, originals, annotations, .. } => {
+            let meta = annotations.meta.as_ref().map_or(0, |meta| meta.as_str().len());
+            distant.iter().map(Ancestor::bytes).sum::<usize>() + size_of_val(&originals[..]) + meta
         }
         ForkReply::Inherited { sources, .. } => {
             let distant = sources.iter().skip(1);

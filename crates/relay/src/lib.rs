@@ -51,7 +51,7 @@ pub use self::calls::{
 };
 use self::calls::{CallTable, DeferredCalls};
 use self::feed::FeedClient;
-pub use self::feed::{Feed, FeedPage, PageRest};
+pub use self::feed::{Feed, FeedPage, PageRest, PageStart};
 pub use self::feed::{RetryFeed, commit, group_status, parking};
 pub use self::forks::{Erasure, FanOut, link_restored_fork, originals, relatives};
 use self::forks::{ForkCreator, ForkRefChecker, InheritedReader, PrefixFencer};

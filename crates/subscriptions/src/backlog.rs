@@ -2,6 +2,7 @@
 //!
 //! They may wait for a worker that never comes back. So they are charged to the pool for responses,
 //! which may evict them. The dispatcher then reads them again, from its saved position.
+//! That position moves with each change that is saved, so an eviction undoes no progress.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -10,7 +11,7 @@ use freshet_admission::{Holder, MemoryPermit, Registration, Tenant, cost};
 use freshet_core::feed::StreamChange;
 use freshet_core::{Seq, Span, Timestamp};
 use freshet_host::{Host, Instant};
-use freshet_node::Node;
+use freshet_node::{Feed, FeedPage, Node, PageRest, PageStart};
 use parking_lot::Mutex;
 
 use super::config::SubscriptionConfig;
@@ -31,6 +32,7 @@ struct HeldChanges {
     /// Those that have yet to be compared with the pattern.
     unmatched: VecDeque<TailObservation>,
     matching: VecDeque<TailObservation>,
+    page: PageStart,
     memory: MemoryPermit,
     advanced_at: Instant,
 }
@@ -44,17 +46,13 @@ pub struct ObservedChanges {
 
 impl ChangeBacklog {
     /// A record from before `recent_from` is older than the subscription.
-    pub fn new(
-        node: &Node,
-        tenant: Tenant,
-        changes: &[StreamChange],
-        recent_from: Timestamp,
-    ) -> Arc<Self> {
+    pub fn new(node: &Node, tenant: Tenant, page: FeedPage, recent_from: Timestamp) -> Arc<Self> {
         let first_recent = |change: &StreamChange| {
             let old = change.spans.iter().take_while(|span| span.timestamp < recent_from);
             old.last().map_or(Seq(0), Span::end)
         };
-        let unmatched = VecDeque::from_iter(changes.iter().map(|change| TailObservation {
+        let rest = PageRest::from(page);
+        let unmatched = VecDeque::from_iter(rest.changes().map(|change| TailObservation {
             name: change.name.clone(),
             stream: (!change.deleted).then_some(change.id),
             undeleted: change.undeleted,
@@ -63,13 +61,19 @@ impl ChangeBacklog {
             tail: if change.deleted { Default::default() } else { change.next },
             salts: change.salts.clone(),
         }));
+        let page = rest.into_start();
         let bytes =
             |it: &TailObservation| 2 * size_of::<TailObservation>() + it.name.as_str().len();
         let pool = &node.admission().responses;
-        let memory = pool.charge(tenant, unmatched.iter().map(bytes).sum());
+        let memory = pool.charge(tenant, page.bytes() + unmatched.iter().map(bytes).sum::<usize>());
         let host = node.host().clone();
-        let held =
-            HeldChanges { unmatched, matching: VecDeque::new(), memory, advanced_at: host.now() };
+        let held = HeldChanges {
+            unmatched,
+            matching: VecDeque::new(),
+            page,
+            memory,
+            advanced_at: host.now(),
+        };
         Arc::new_cyclic(|this: &Weak<Self>| {
             let _registration = pool.register(this.clone());
             Self { host, tenant, held: Mutex::new(Some(held)), _registration }
@@ -104,6 +108,14 @@ impl ChangeBacklog {
         let matching = &held.as_ref()?.matching;
         let count = matching.iter().take_while(|seen| state.observe(seen)).count();
         Some(ObservedChanges { count, is_all: count == matching.len() })
+    }
+
+    /// The position of the backlog's `feed` after the first `count` changes, if there are more. Returns `None` after an
+    /// eviction.
+    pub fn position_after(&self, count: usize, feed: &Feed) -> Option<String> {
+        let held = self.held.lock();
+        let HeldChanges { matching, page, .. } = held.as_ref()?;
+        Some(feed.position_within(page, &matching.get(count)?.name))
     }
 
     /// Drops the changes that have been saved.

@@ -184,9 +184,9 @@ impl WakeDispatcher {
         state.feed_saves += u64::from(observed.count > 0);
         self.open_feed(store.streams, state).await?;
         let is_position_due = self.position_saved_at.elapsed() >= IDLE_SUBSCRIPTION_SAVE_INTERVAL;
-        let saves_position = observed.is_all && (observed.count > 0 || is_position_due);
-        if saves_position {
-            state.position = self.feed.as_ref().map(Feed::position);
+        let saves_position = observed.count > 0 || observed.is_all && is_position_due;
+        if saves_position && let Some(position) = self.position_after(observed) {
+            state.position = Some(position);
         }
         let polled = state.explicit_streams().filter(|name| !state.config.matches(name));
         let polled = Vec::from_iter(polled.cloned());
@@ -337,6 +337,15 @@ impl WakeDispatcher {
         })
     }
 
+    /// The feed's position after the `observed` changes, unless the rest of them has just been evicted.
+    fn position_after(&self, observed: ObservedChanges) -> Option<String> {
+        let feed = self.feed.as_ref()?;
+        match observed.is_all {
+            true => Some(feed.position()),
+            false => self.backlog.as_ref()?.position_after(observed.count, feed),
+        }
+    }
+
     async fn open_feed(
         &mut self,
         streams: Streams<'_>,
@@ -423,9 +432,7 @@ impl WakeDispatcher {
 
     /// Makes the page's changes of matching streams the backlog, if it has any.
     async fn keep_matching(&mut self, page: FeedPage, config: &SubscriptionConfig) {
-        let backlog =
-            ChangeBacklog::new(&self.service.node, self.tenant, &page.changes, self.recent_from);
-        drop(page);
+        let backlog = ChangeBacklog::new(&self.service.node, self.tenant, page, self.recent_from);
         while let Some(cost) = backlog.match_some(config) {
             self.pay(cost).await;
         }

@@ -7,6 +7,7 @@
 //! When that node is gone or `cut_off`, another takes over (`takeover`). A restored copy
 //! is away from its `home`, and sends nothing by itself.
 
+mod answer;
 mod backlog;
 mod config;
 mod cut_off;

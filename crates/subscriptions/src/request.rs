@@ -9,6 +9,7 @@ use http::StatusCode;
 use super::config::MAX_TEXT_BYTES;
 use super::handlers::SubscriptionHandler;
 use super::service::SubscriptionService;
+use super::state::MAX_REPORT_BYTES;
 use super::store::{StateStream, WORKING_BYTES};
 use freshet_request::auth::{Access, AuthResult, Right, SUBSCRIPTION_PREFIX};
 use freshet_request::error::ApiError;
@@ -16,8 +17,10 @@ use freshet_request::handler::{RequestContext, Upload};
 use freshet_request::response::ResponseBuilder;
 use freshet_request::{notation, stream_path};
 
-/// Room for an acknowledgement of every link, with the longest names.
+/// The limit on any body but a wake's report. It has room for the most named streams, however they are escaped.
 const MAX_BODY_BYTES: usize = 256 << 10;
+/// About how many times larger a body of acknowledgements is when decoded.
+const DECODED_GROWTH: usize = 2;
 
 pub enum SubscriptionRequest {
     PublicKeys,
@@ -115,8 +118,11 @@ impl SubscriptionRequest {
                 .static_header(Name::CacheControl, "public, max-age=300")
                 .body(service.keys().jwks().to_string()));
         };
-        let body = upload.read(MAX_BODY_BYTES, context).await?;
-        let _memory = context.reserve_response(WORKING_BYTES).await?;
+        let is_report = matches!(operation, Acknowledge { .. } | Release { .. });
+        let limit_bytes = if is_report { MAX_REPORT_BYTES } else { MAX_BODY_BYTES };
+        let body = upload.read(limit_bytes, context).await?;
+        let _memory =
+            context.reserve_response(WORKING_BYTES.max(DECODED_GROWTH * body.len())).await?;
         access.check_current().await?;
         let store = StateStream { streams: service.node.streams(context.requester()), name: &name };
         let handler = SubscriptionHandler { service, store, access, context };

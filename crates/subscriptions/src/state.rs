@@ -14,7 +14,7 @@ use freshet_core::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::config::SubscriptionConfig;
+use super::config::{MAX_EXPLICIT_STREAMS, SubscriptionConfig};
 use freshet_request::tenancy::Principal;
 use freshet_request::timing::{
     MAX_WAKE_RETRY_PAUSE, MIN_WAKE_RETRY_PAUSE, SUBSCRIPTION_CLOCK_ERROR, UNCLAIMED_WAKE_LASTS,
@@ -24,6 +24,12 @@ use freshet_request::timing::{
 /// The most links in the state. A pattern may match any number of streams: a link with nothing
 /// pending makes room for another, since the feed says where a stream's new records begin.
 pub const MAX_LINKS: usize = 256;
+/// The longest report of a wake, in a callback or in the answer to a webhook.
+pub const MAX_REPORT_BYTES: usize = 3 << 20;
+// A worker may send every stream of a wake back, and acknowledge it too. JSON may make six bytes of each in a name.
+const _: () = assert!(
+    2 * (MAX_LINKS + MAX_EXPLICIT_STREAMS) * (6 * StreamName::MAX_BYTES + 1024) < MAX_REPORT_BYTES
+);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SubscriptionState {

@@ -1,7 +1,9 @@
 //! The stream that holds a subscription's state: each record is the whole state, and the last counts.
 
 use freshet_core::listing::ListedStream;
-use freshet_core::stream::{Answer, Append, ContentType, Create, Info, Op, Refusal, Start, Terms};
+use freshet_core::stream::{
+    Answer, Append, ContentType, Create, Info, Op, Read, Refusal, Start, Terms,
+};
 use freshet_core::{Bodies, Offset, Salts, Seq, Span, StreamId, StreamName, Timestamp};
 use freshet_node::{RESTORED_HEADER, Streams};
 use futures::future::try_join_all;
@@ -118,10 +120,13 @@ impl StateStream<'_> {
     /// The last record that is not lost, and the state of the stream when that was read.
     async fn last_record(self) -> Result<(StoredState, Info), Refusal> {
         let mut from = Start::Last(1);
+        let mut stream = None;
         let mut last = StoredState::default();
         loop {
-            from = match self.streams.call(self.name.clone(), Op::read(from)).await {
+            let read = Op::Read(Read { from, stream, paging: None });
+            from = match self.streams.call(self.name.clone(), read).await {
                 Ok(Answer::Read(chunk)) => {
+                    stream = Some(chunk.info.id);
                     last = chunk.spans.iter().rev().find_map(StoredState::last_in).unwrap_or(last);
                     if chunk.is_up_to_date() {
                         return Ok((last, chunk.info));
@@ -143,42 +148,47 @@ impl StateStream<'_> {
             return Ok(true);
         }
         let number = loaded.next;
-        if !self.compare_and_append(loaded.next_append(&record)).await? {
+        let Some(same_stream) = self.compare_and_append(loaded.next_append(&record)).await? else {
             return Ok(false);
-        }
+        };
         loaded.next = number + 1;
         loaded.record = record;
         loaded.is_marked_as_restored = false;
         if number.0.is_multiple_of(TRIM_EVERY) {
             // If this fails, a later trim makes up for it.
-            let _ = self.streams.call(self.name.clone(), Op::Trim { before: number }).await;
+            let trim = Op::Trim { before: number };
+            let _ = self.streams.call_conditional(self.name.clone(), trim, same_stream).await;
         }
         Ok(true)
     }
 
     /// Deletes the subscription. Returns false if another change has come first.
     ///
-    /// A deletion can have no condition. So the stream is closed first, and counts as deleted from then on.
+    /// A deletion cannot depend on the stream's last record. So the stream is closed first, and counts as deleted from then on.
     pub async fn withdraw(self, loaded: &LoadedState) -> Result<bool, Refusal> {
         let close = Append { close: true, ..loaded.next_append(&loaded.record) };
-        if !self.compare_and_append(close).await? {
-            return Ok(false);
-        }
-        match self.streams.call(self.name.clone(), Op::Delete).await {
-            Ok(_) | Err(Refusal::NotFound) => Ok(true),
+        let Some(same_stream) = self.compare_and_append(close).await? else { return Ok(false) };
+        match self.streams.call_conditional(self.name.clone(), Op::Delete, same_stream).await {
+            Ok(_) | Err(Refusal::NotFound | Refusal::OtherStream) => Ok(true),
             Err(refusal) => Err(refusal),
         }
     }
 
-    async fn compare_and_append(self, append: Append) -> Result<bool, Refusal> {
+    /// Returns the terms that keep a further change out of any later subscription with this ID, or `None` if another
+    /// change has come first.
+    async fn compare_and_append(self, append: Append) -> Result<Option<Terms>, Refusal> {
         match self.streams.call(self.name.clone(), Op::Append(append)).await {
-            Ok(_) => Ok(true),
+            Ok(Answer::Appended(ack)) => {
+                let offsets = ack.offsets().ok_or(Refusal::Unknown)?;
+                Ok(Some(Terms::requiring(Some(offsets.end))))
+            }
+            Ok(_) => Err(Refusal::Unknown),
             Err(
                 Refusal::NotNext { .. }
                 | Refusal::NotFound
                 | Refusal::WrongContentType { .. }
                 | Refusal::Closed { .. },
-            ) => Ok(false),
+            ) => Ok(None),
             Err(refusal) => Err(refusal),
         }
     }

@@ -13,16 +13,13 @@ use ipnet::IpNet;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::redirect::Policy;
 use reqwest::{Client, Url};
-use serde_json::Value;
 use tokio::sync::OnceCell;
 
+use super::answer::AnswerOutline;
 use super::config::MAX_TEXT_BYTES;
 use freshet_request::auth::ip_address;
 
 pub type DeliveryError = Box<dyn Error + Send + Sync>;
-
-/// The longest answer that is looked at for `{"done": true}`.
-const MAX_ANSWER_BYTES: usize = 16 << 10;
 
 /// The ranges of IANA's special-purpose registries that are not the public internet's, or that embed
 /// an IPv4 address, and Azure's address for its platform. The last three are all of IPv6 outside
@@ -112,14 +109,13 @@ impl WebhookSender {
         if !response.status().is_success() {
             return Err(format!("the receiver answered {}", response.status()).into());
         }
-        let mut answer = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(reqwest::Error::without_url)? {
-            if answer.len() + chunk.len() > MAX_ANSWER_BYTES {
-                return Ok(false);
-            }
-            answer.extend(chunk);
+        let mut answer = AnswerOutline::default();
+        while answer.may_be_object()
+            && let Some(chunk) = response.chunk().await.map_err(reqwest::Error::without_url)?
+        {
+            answer.add(&chunk)?;
         }
-        Ok(serde_json::from_slice(&answer).is_ok_and(|it: Value| it["done"] == true))
+        Ok(answer.says_done())
     }
 
     async fn client_for(&self, url: &Url) -> reqwest::Result<&Client> {

@@ -57,15 +57,26 @@ impl Answer {
         }
     }
 
-    /// What an inspection has found of the stream's annotations.
+    /// What an inspection, or a new fork reference, has found of the stream's annotations.
     pub fn annotations(&self) -> Option<&Annotations> {
-        let Self::Found(info) = self else { return None };
-        Some(&info.activity.as_ref()?.annotations)
+        match self {
+            Self::Found(info) => Some(&info.activity.as_ref()?.annotations),
+            Self::Fork(reply) if let ForkReply::RefAdded { annotations, .. } = &**reply => {
+                Some(annotations)
+            }
+            _ => None,
+        }
     }
 
     pub fn annotations_mut(&mut self) -> Option<&mut Annotations> {
-        let Self::Found(info) = self else { return None };
-        Some(&mut info.activity.as_mut()?.annotations)
+        match self {
+            Self::Found(info) => Some(&mut info.activity.as_mut()?.annotations),
+            Self::Fork(reply) => match &mut **reply {
+                ForkReply::RefAdded { annotations, .. } => Some(annotations),
+                _ => None,
+            },
+            _ => None,
+        }
     }
 
     /// Completes a decoded answer with the tag that came beside it.

@@ -133,7 +133,8 @@ fn add_ref(
         let point = fork_ref.records.end;
         let originals =
             unnamed.map(|end| end.at_most(point)).chain(head.salts_to_pass_on(point)).collect();
-        ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched }
+        let annotations = head.activity().annotations;
+        ForkReply::RefAdded { fork_ref, depth, distant, originals, at: head.touched, annotations }
     };
     if head.unfinished_restore(context.era()).is_some() {
         return refuse(Refusal::Unavailable);
@@ -141,7 +142,13 @@ fn add_ref(
     let point = point.unwrap_or(head.next);
     let fork_refs = head.fork_links.as_ref().map(|links| &links.fork_refs);
     if let Some(fork_ref) = fork_refs.and_then(|refs| refs.get(&id)) {
-        answer_with(ref_added(fork_ref.clone()))
+        // The step has been resent. The head's annotations fit the reference only if it would get the same records now.
+        // Otherwise the relay gives this reference up.
+        if head.annotations.is_none() || fork_ref.records == (head.first..point) {
+            answer_with(ref_added(fork_ref.clone()))
+        } else {
+            refuse(Refusal::Unknown)
+        }
     } else if head.is_soft_deleted() {
         refuse(Refusal::Gone)
     } else if point < head.first {

@@ -20,6 +20,11 @@ pub(super) fn records_before(seq: Seq) -> u64 {
     seq.0 % SKIPPED_NUMBERS
 }
 
+/// Whether more skips come before the number `later` than before `earlier`.
+pub fn has_skip_between(earlier: Seq, later: Seq) -> bool {
+    skips_before(earlier) < skips_before(later)
+}
+
 /// A number that none of the last `count` of these `records` precedes.
 ///
 /// It is the number of the first of them if any position is `known` between that record and the skip before it.

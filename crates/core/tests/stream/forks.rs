@@ -1,11 +1,13 @@
 //! A fork reference is dropped only when its fork cannot exist, whatever arrives late.
 
 use freshet_core::listing::NameRange;
-use freshet_core::stream::fork::{Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage};
-use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal};
+use freshet_core::stream::fork::{Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage, copy_id};
+use freshet_core::stream::{
+    AbortedForks, Annotations, Answer, Context, Create, Decision, Expiry, Op, Refusal,
+};
 use freshet_core::{
-    HashSeed, LogPosition, LogicalTime, NodeEpoch, Seq, StreamId, StreamName, Timestamp, codec,
-    stand_in,
+    BatchNo, HashSeed, LogPosition, LogicalTime, NodeEpoch, Seq, StreamEpoch, StreamId, StreamName,
+    StreamTag, Timestamp, codec, stand_in,
 };
 
 use crate::owner::{Owner, create, records};
@@ -188,4 +190,72 @@ fn every_name_has_a_stand_in_that_an_erasure_of_its_prefix_finds() {
         let after = stand_in::range_for(&NameRange { after: Some(name), ..names }).after;
         assert!(after <= Some(stored));
     }
+}
+
+#[test]
+fn a_resent_step_gets_no_annotations_that_are_newer_than_its_fork_refs_records() {
+    let mut owner = Owner::with_stream(Expiry::Never);
+    owner.append(records(2)).unwrap();
+    let own = Annotations { meta: None, snapshot: Some(Seq(1)) };
+    owner.head.annotations = Some(Box::new(own.clone()));
+    let step = fork_ref(owner.head.id, 0);
+    for _ in 0..2 {
+        assert_eq!(owner.take(step.clone()).unwrap().annotations(), Some(&own));
+    }
+    owner.append(records(1)).unwrap();
+    assert_eq!(owner.take(step), Err(Refusal::Unknown));
+}
+
+/// What an owner that has these `aborts` decides about a free name, at the logical time `after`.
+fn decide_at(aborts: &mut AbortedForks, step: &ForkStep, after: (u64, u64)) -> Decision {
+    let owner = Owner::default();
+    let after = LogicalTime { epoch: StreamEpoch(after.0), batch: BatchNo(after.1) };
+    let context = Context { after, ..owner.context(None) };
+    aborts.decide(&owner.head, step.clone(), true, &context)
+}
+
+#[test]
+fn a_fork_that_was_aborted_without_a_tombstone_is_created_by_no_owner() {
+    let (creation, resolve) = probe(&mut Owner::default());
+    let aborted = Decision::Answer(Ok(ForkReply::Aborted.into()));
+    let refused = Decision::Answer(Err(Refusal::Unavailable));
+    let mut aborts = AbortedForks::default();
+    assert!(matches!(decide_at(&mut aborts, &creation, (0, 1)), Decision::Log(..)));
+    assert_eq!(decide_at(&mut aborts, &resolve, (0, 1)), aborted);
+    assert_eq!(decide_at(&mut aborts, &creation, (0, 1)), refused);
+    assert_eq!(decide_at(&mut AbortedForks::default(), &creation, (1, 1)), refused);
+
+    // Nor once later aborts have taken its place.
+    let since = LogicalTime { batch: BatchNo(5), ..LogicalTime::default() };
+    let later = |serial| ForkStep::Resolve { id: StreamId { serial, ..ID }, since, seen: SEEN };
+    for serial in 0..AbortedForks::MAX_RECENT as u64 {
+        assert_eq!(decide_at(&mut aborts, &later(100 + serial), (0, 6)), aborted);
+    }
+    assert_eq!(decide_at(&mut aborts, &creation, (0, 6)), refused);
+    // An owner that can forget none of them logs a tombstone, which ends the open batch.
+    assert!(matches!(decide_at(&mut aborts, &later(0), (0, 6)), Decision::Log(..)));
+    assert_eq!(decide_at(&mut aborts, &later(1), (0, 7)), aborted);
+}
+
+/// Whether the abort of the fork with this `id` logs a tombstone.
+fn is_aborted_by_a_tombstone(id: StreamId, is_finalised: bool) -> bool {
+    let owner = Owner::default();
+    let resolve = ForkStep::Resolve { id, since: owner.moment(), seen: SEEN };
+    let decision =
+        AbortedForks::default().decide(&owner.head, resolve, is_finalised, &owner.context(None));
+    matches!(decision, Decision::Log(..))
+}
+
+#[test]
+fn a_tombstone_aborts_a_fork_only_until_the_upgrade_is_finalised() {
+    assert!(is_aborted_by_a_tombstone(ID, false));
+    assert!(!is_aborted_by_a_tombstone(ID, true));
+}
+
+/// A fix must stop the restore's import in another way.
+#[test]
+#[should_panic(expected = "bug 733")]
+fn a_forks_restore_that_is_cut_short_is_no_deletion() {
+    let copy = copy_id(StreamTag(1), &StreamName::new("f").unwrap(), None);
+    assert!(!is_aborted_by_a_tombstone(copy, true), "bug 733");
 }

@@ -184,7 +184,7 @@ impl World {
         else {
             panic!()
         };
-        let ForkReply::RefAdded { fork_ref, depth, distant, originals, at } = *reply else {
+        let ForkReply::RefAdded { fork_ref, depth, distant, originals, at, .. } = *reply else {
             panic!()
         };
         let lineage = Lineage {

@@ -117,7 +117,7 @@ impl Owner {
         self.ask(Op::Inspect).is_ok()
     }
 
-    fn context(&self, first_sent: Option<LogicalTime>) -> Context<'static> {
+    pub fn context(&self, first_sent: Option<LogicalTime>) -> Context<'static> {
         let moment = self.moment();
         Context {
             fenced: LogicalTime::default(),

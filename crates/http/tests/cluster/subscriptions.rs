@@ -125,7 +125,7 @@ async fn expect_pause_until_put(node: &Node) {
     assert_eq!(stored_state(node).await["root_url"], "http://copy/v1/stream/__ds/");
 }
 
-async fn stored_state(node: &Node) -> Value {
+pub async fn stored_state(node: &Node) -> Value {
     let states = read_all(node, &StreamName::new(STATE).unwrap()).await.unwrap();
     serde_json::from_str(states.last().unwrap()).unwrap()
 }

@@ -12,9 +12,9 @@ use freshet_core::cluster::{ClusterMap, ClusterVersion};
 use freshet_core::erasure_log;
 use freshet_core::stream::fork::{ForkReply, ForkStep};
 use freshet_core::stream::{
-    self, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info, KeepTerms, KnownPast,
-    LateRule, Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp, StreamHead, TailState,
-    UndoHorizon,
+    self, AbortedForks, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info,
+    KeepTerms, KnownPast, LateRule, Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp,
+    StreamHead, TailState, UndoHorizon,
 };
 use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
 use freshet_host::{Event, Instant};
@@ -51,6 +51,7 @@ pub(super) struct Sequencer {
     pub fork_ref_memory: Arc<ForkRefMemory>,
     pub reader: StreamReader,
     pub name_events: NameEvents,
+    pub aborted_forks: Mutex<AbortedForks>,
     pub reorder_deadlines: ReorderDeadlines,
     pub presence_timers: PresenceTimers,
     pub relay_outage: RelayOutage,
@@ -317,14 +318,19 @@ impl Sequencer {
                 if matches!(*step, ForkStep::Undelete { .. }) {
                     self.wal.await_checkpoint(context.after.batch);
                 }
-                let (last_loss, undo) =
-                    self.context.map_watcher.peek(|map| (map.last_loss(), map.undo_horizon()));
+                let (last_loss, undo, version) = self
+                    .context
+                    .map_watcher
+                    .peek(|map| (map.last_loss(), map.undo_horizon(), map.version()));
                 let stored = shard.manifest.runs.last().map(Run::rank).unwrap_or_default();
-                stream::decide_fork_step(
-                    &stream.head,
-                    *step,
-                    &Context { stored, last_loss, undo, ..*context },
-                )
+                let context = Context { stored, last_loss, undo, ..*context };
+                match *step {
+                    step @ (ForkStep::Create { .. } | ForkStep::Resolve { .. }) => {
+                        let is_finalised = version >= ClusterVersion::V4;
+                        self.aborted_forks.lock().decide(&stream.head, step, is_finalised, &context)
+                    }
+                    step => stream::decide_fork_step(&stream.head, step, &context),
+                }
             }
             CallKind::Unsubscribe => unreachable!("it needs no decision"),
         }

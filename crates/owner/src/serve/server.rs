@@ -89,6 +89,7 @@ impl StreamServer {
             fork_ref_memory: streams.fork_ref_memory.clone(),
             reader,
             name_events: NameEvents::new(context.config.memory_bytes),
+            aborted_forks: Default::default(),
             reorder_deadlines: ReorderDeadlines::default(),
             presence_timers: PresenceTimers::default(),
             relay_outage: RelayOutage::default(),

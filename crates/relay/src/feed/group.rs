@@ -12,10 +12,11 @@ use freshet_core::feed::{
     PositionInHistory, WorkerCommit,
 };
 use freshet_core::stream::{
-    Answer, Append, Chunk, ContentType, Create, Op, Outcome, Refusal, Settings, Shortage, Start,
+    Answer, Append, Chunk, ContentType, Create, Op, Outcome, Read, Refusal, Settings, Shortage,
+    Start, Terms,
 };
 use freshet_core::timing::{DEFAULT_WORKER_LEASE_S, MAX_WORKER_LEASE_S};
-use freshet_core::{Bodies, HashRange, Seq, Span, StreamId, Timestamp};
+use freshet_core::{Bodies, HashRange, Offset, Seq, Span, StreamId, Timestamp};
 use freshet_membership::timing::relay::GROUP_LAG_REFRESH_INTERVAL;
 use freshet_peer::admission::{NORMAL, Requester};
 use freshet_peer::wire::CallKind;
@@ -52,6 +53,8 @@ struct GroupState {
     group: Group,
     /// The records that were read. The state includes all of them.
     records: Range<Seq>,
+    /// The end of those records. No later stream of the group's name accepts it.
+    end: Offset,
 }
 
 /// Starts a task that writes a snapshot if one is due, when this is dropped and `is_armed`. So a worker
@@ -247,14 +250,14 @@ impl<'a> GroupStream<'a> {
         start: Option<&FeedStart>,
     ) -> Result<Group, FeedError> {
         let mut trigger = SnapshotTrigger { stream: self, is_armed: true };
-        let appended = match (self.append(records).await, start) {
+        let appended = match (self.append(records, Terms::default()).await, start) {
             (Err(FeedError::Refused(Refusal::NotFound)), Some(start)) => {
                 self.create(start).await?;
-                self.append(records).await?
+                self.append(records, Terms::default()).await?
             }
             (appended, _) => appended?,
         };
-        let GroupState { group, records } = self.read_after_append().await?;
+        let GroupState { group, records, .. } = self.read_after_append().await?;
         self.note_lag(&group);
         trigger.is_armed = appended.start.0.next_multiple_of(SNAPSHOT_EVERY) < appended.end.0
             || records.end - records.start >= 2 * SNAPSHOT_EVERY;
@@ -278,18 +281,25 @@ impl<'a> GroupStream<'a> {
         });
     }
 
-    /// Writes a snapshot and trims the stream, unless another node has lately done so.
+    /// Writes a snapshot and trims the stream, unless another node has lately done so. Both changes name the
+    /// stream that has been read, since the group may have been deleted and created again meanwhile.
     async fn snapshot_if_due(&self) -> Result<(), FeedError> {
-        let GroupState { group, records: Range { start, end } } = self.read().await?;
-        if end - start >= SNAPSHOT_EVERY / 2 {
-            self.append(&[GroupRecord::snapshot(end, group)]).await?;
-            self.call(Op::Trim { before: end }).await?;
+        let GroupState { group, records, end } = self.read().await?;
+        if records.end - records.start >= SNAPSHOT_EVERY / 2 {
+            let terms = Terms::requiring(Some(end));
+            self.append(&[GroupRecord::snapshot(end.seq, group)], terms.clone()).await?;
+            self.call_conditional(Op::Trim { before: end.seq }, terms).await?;
         }
         Ok(())
     }
 
     async fn call(&self, op: Op) -> Outcome {
-        self.client.calls.submit(self.requester, self.name.group.clone(), CallKind::Do(op)).await
+        self.call_conditional(op, Terms::default()).await
+    }
+
+    async fn call_conditional(&self, op: Op, terms: Terms) -> Outcome {
+        let name = self.name.group.clone();
+        self.client.calls.submit_conditional(self.requester, name, CallKind::Do(op), terms).await
     }
 
     fn bodies(&self, records: &[GroupRecord]) -> Result<Bodies, FeedError> {
@@ -319,16 +329,17 @@ impl<'a> GroupStream<'a> {
     }
 
     /// Returns the records' numbers.
-    async fn append(&self, records: &[GroupRecord]) -> Result<Range<Seq>, FeedError> {
+    async fn append(&self, records: &[GroupRecord], terms: Terms) -> Result<Range<Seq>, FeedError> {
         let bodies = self.bodies(records)?;
         let append = Append { content_type: content_type(), bodies, ..Append::default() };
-        let mut outcome = self.call(Op::Append(append.clone())).await;
+        let mut outcome = self.call_conditional(Op::Append(append.clone()), terms.clone()).await;
         // A salvage that loses the stream's creation gives it the default type. Its signed snapshot
         // still shows that it is this group's.
         let content_type = ContentType::default();
         if outcome == Err(Refusal::WrongContentType { expected: content_type.clone() }) {
             self.read_after_append().await?;
-            outcome = self.call(Op::Append(Append { content_type, ..append })).await;
+            outcome =
+                self.call_conditional(Op::Append(Append { content_type, ..append }), terms).await;
         }
         match outcome {
             Ok(Answer::Appended(ack)) => Ok(ack.records.ok_or(Refusal::Unavailable)?),
@@ -351,17 +362,19 @@ impl<'a> GroupStream<'a> {
     }
 
     /// Reads the stream. The commits of a long one are folded into the snapshot a chunk at a time.
+    /// All chunks are of one stream: if that is deleted meanwhile, the group is not found.
     async fn read(&self) -> Result<GroupState, FeedError> {
         let mut commits = Vec::<(Seq, Timestamp, GroupRecord)>::new();
         let mut snapshot = None::<(Seq, Group)>;
         let mut from = Start::Oldest;
+        let mut stream = None;
         let mut start = None;
         let mut unfolded_bytes = 0;
         let mut foreign_bytes = 0;
         let mut records = 0;
         let mut memory = Vec::new();
-        let Range { start, end } = loop {
-            let chunk = match self.call(Op::read(from)).await {
+        let (start, end) = loop {
+            let chunk = match self.call(Op::Read(Read { from, stream, paging: None })).await {
                 Ok(Answer::Read(chunk)) => chunk,
                 Ok(_) => unreachable!("a read is answered with a chunk"),
                 // A later snapshot has been written, which makes up for the trimmed records.
@@ -377,6 +390,7 @@ impl<'a> GroupStream<'a> {
                 }
                 Err(refusal) => return Err(refusal.into()),
             };
+            stream = Some(chunk.info.id);
             memory.push(self.reserve_for(&chunk)?);
             let first = *start.get_or_insert(chunk.start);
             for span in &chunk.spans {
@@ -396,7 +410,7 @@ impl<'a> GroupStream<'a> {
                 }
             }
             if chunk.is_up_to_date() {
-                break first..chunk.end();
+                break (first, chunk.info.offset(chunk.end()));
             }
             // A snapshot that was written late may end before the records that are left.
             if let Some((end, group)) = snapshot.as_mut().filter(|(end, _)| *end >= first) {
@@ -412,7 +426,7 @@ impl<'a> GroupStream<'a> {
         };
         let (snapshot_end, mut group) = snapshot.ok_or(FeedError::NotThisGroup)?;
         self.fold(&mut group, snapshot_end, commits, &mut records).await;
-        Ok(GroupState { group, records: start..end })
+        Ok(GroupState { group, records: start..end.seq, end })
     }
 
     /// Applies the commits and parkings from the number `from` on, and counts them among the `records`.

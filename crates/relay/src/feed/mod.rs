@@ -12,6 +12,6 @@ mod turns;
 
 pub(crate) use self::client::FeedClient;
 pub use self::group::{commit, group_status, parking};
-pub use self::page::{FeedPage, PageRest};
+pub use self::page::{FeedPage, PageRest, PageStart};
 pub use self::reader::Feed;
 pub use self::retries::RetryFeed;

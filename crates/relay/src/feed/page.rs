@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use freshet_admission::MemoryPermit;
 use freshet_core::feed::{FeedProgress, StreamChange};
-use freshet_core::{HashSeed, NameHash};
+use freshet_core::{HashSeed, NameHash, StreamName};
 use freshet_peer::feed_cursor::FeedCursor;
 
 /// Some changes of a feed, or none if only its position has moved.
@@ -26,22 +26,37 @@ pub struct FeedPage {
 /// The changes of a page that its reader has not had yet.
 pub struct PageRest {
     changes: VecDeque<StreamChange>,
+    pub(super) start: PageStart,
+    _memory: MemoryPermit,
+}
+
+/// Where a page began. With it, the name of any change of the page stands for a position.
+pub struct PageStart {
     before: Vec<FeedCursor>,
     seed: HashSeed,
-    _memory: MemoryPermit,
 }
 
 impl From<FeedPage> for PageRest {
     fn from(FeedPage { mut changes, before, seed, memory, .. }: FeedPage) -> Self {
         // The sort is stable, so each name's changes keep their order.
         changes.sort_by_cached_key(|it| (index_of(&before, seed.hash(&it.name)), it.name.clone()));
-        Self { changes: changes.into(), before, seed, _memory: memory }
+        Self { changes: changes.into(), start: PageStart { before, seed }, _memory: memory }
     }
 }
 
 impl PageRest {
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
+    }
+
+    /// The changes in the order that positions follow.
+    pub fn changes(&self) -> impl Iterator<Item = &StreamChange> {
+        self.changes.iter()
+    }
+
+    /// Drops the changes, and frees their memory.
+    pub fn into_start(self) -> PageStart {
+        self.start
     }
 
     /// Takes the next `count` changes, and any further ones under the name of the last.
@@ -53,11 +68,22 @@ impl PageRest {
         }
         taken
     }
+}
 
-    /// Takes these changes out of a progress from `after` the page, in a range of hashes that begins at `start`.
-    /// Returns `None` if none of them is in that range.
-    pub(super) fn take_back(&self, start: NameHash, after: &FeedProgress) -> Option<FeedProgress> {
-        let next = &self.changes.front()?.name;
+impl PageStart {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.before[..])
+    }
+
+    /// Takes the changes from the name `next` on out of a progress from `after` the page, in a range of hashes that
+    /// begins at `start`. Returns `None` if none of them is in that range.
+    pub(super) fn take_back(
+        &self,
+        next: &StreamName,
+        start: NameHash,
+        after: &FeedProgress,
+    ) -> Option<FeedProgress> {
         let index = index_of(&self.before, start);
         let before =
             self.before.get(index).filter(|it| it.hashes.contains(start))?.progress.as_ref()?;

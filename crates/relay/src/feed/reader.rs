@@ -13,7 +13,7 @@ use freshet_core::feed::{
     Segment,
 };
 use freshet_core::stream::Refusal;
-use freshet_core::{BatchNo, HashRange, LogPosition, NodeEpoch, StreamEpoch};
+use freshet_core::{BatchNo, HashRange, LogPosition, NodeEpoch, StreamEpoch, StreamName};
 use freshet_host::Instant;
 use freshet_membership::context::NodeContext;
 use freshet_membership::timing::relay::{
@@ -25,7 +25,7 @@ use freshet_peer::watched_stems::StemUpdate;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::client::{FeedClient, PollOutcome, PollWaiter};
-use super::page::{FeedPage, PageRest};
+use super::page::{FeedPage, PageRest, PageStart};
 use super::stems::SentStems;
 use super::turns::OwnerTurns;
 use crate::peers::PeerLink;
@@ -233,9 +233,17 @@ impl Feed {
 
     /// The position after all pages so far, but for the `rest` of the last.
     pub fn position_before(&self, rest: &PageRest) -> String {
+        match rest.changes().next() {
+            Some(next) => self.position_within(&rest.start, &next.name),
+            None => self.position(),
+        }
+    }
+
+    /// The position after all pages so far, but for the last one's [changes](PageRest::changes) from the name `next` on.
+    pub fn position_within(&self, page: &PageStart, next: &StreamName) -> String {
         self.client
             .signer(&self.query.prefix)
-            .write_position_in(self.summary_before(Some(rest)), &self.history)
+            .write_position_in(self.summary_before(Some((page, next))), &self.history)
     }
 
     /// Whether the pages so far hold every change that was acknowledged before the feed was opened.
@@ -249,10 +257,11 @@ impl Feed {
 
     /// A position outlives the database. One that is restored from a backup may use the positions after
     /// the last progress marker again, so a watermark names none beyond an epoch that has been in use.
-    fn summary_before(&self, rest: Option<&PageRest>) -> FeedPosition {
+    fn summary_before(&self, rest: Option<(&PageStart, &StreamName)>) -> FeedPosition {
         let segment = |cursor: &FeedCursor| {
             let after = cursor.progress.as_ref().expect("an open feed has found its start");
-            let earlier = rest.and_then(|rest| rest.take_back(cursor.hashes.start, after));
+            let earlier =
+                rest.and_then(|(page, next)| page.take_back(next, cursor.hashes.start, after));
             let mut progress = earlier.unwrap_or_else(|| after.clone());
             for watermark in progress.watermarks_mut() {
                 watermark.epoch = watermark.epoch.min(self.newest_epoch);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use freshet_admission::Patience;
 use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
+use freshet_core::stream::skips::has_skip_between;
 use freshet_core::stream::{
     Answer, Create, Info, Op, Outcome, Read, Refusal, Start, Terms, add_salts,
 };
@@ -132,10 +133,13 @@ impl ForkCreator {
         }
         settings.expiry = fork.expiry.unwrap_or(settings.expiry);
         settings.retention = fork.retention.or(settings.retention);
-        let annotations = source.activity.clone().unwrap_or_default().annotations;
+        let mut annotations = source.activity.clone().unwrap_or_default().annotations;
         // Metadata that is too large must be refused before the source has a reference.
         annotations.for_fork(source.next, fork.meta.as_ref())?;
         let (point, partial_record) = self.find_fork_point(requester, fork, &source).await?;
+        if let Some(point) = point {
+            self.check_outside_skip(requester, &fork.source, &source, point).await?;
+        }
 
         let id = self.calls.next_id();
         let check = ForkRefCheck { source: fork.source.clone(), fork: name.clone(), id, since };
@@ -144,7 +148,16 @@ impl ForkCreator {
         let add_ref = ForkStep::AddRef { source: source.id, id, fork: name.clone(), since, point };
         let added = fork_step(&self.calls, requester, &fork.source, add_ref).await;
         let (fork_ref, depth, distant, originals, at) = match added {
-            Ok(ForkReply::RefAdded { fork_ref, depth, distant, originals, at }) => {
+            Ok(ForkReply::RefAdded {
+                fork_ref,
+                depth,
+                distant,
+                originals,
+                at,
+                annotations: latest,
+            }) => {
+                // The source may have been written since its inspection.
+                annotations.absorb(latest);
                 (fork_ref, depth, distant, originals, at)
             }
             // The reference may exist, but the fork does not, so the client can safely retry.
@@ -184,6 +197,27 @@ impl ForkCreator {
                 Ok(Some(created))
             }
             Err(Refusal::Exists | Refusal::Unavailable) => Ok(None),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// Refuses a fork `point` among the numbers that a loss has skipped. The fork would inherit a part of a skip, and
+    /// its records can be [counted](freshet_core::stream::skips) only if every skip is whole.
+    async fn check_outside_skip(
+        &self,
+        requester: Requester,
+        name: &StreamName,
+        source: &Info,
+        point: Seq,
+    ) -> Result<(), Refusal> {
+        if point <= source.first || !has_skip_between(point, source.next) {
+            return Ok(());
+        }
+        let from = Start::PeekAt(Seq(point.0 - 1));
+        let read = Op::Read(Read { from, stream: Some(source.id), paging: None });
+        match self.calls.submit(requester, name.clone(), CallKind::Do(read)).await {
+            Err(lost @ Refusal::Lost { next, .. }) if has_skip_between(point, next) => Err(lost),
+            Ok(_) | Err(Refusal::Lost { .. } | Refusal::Trimmed { .. }) => Ok(()),
             Err(refusal) => Err(refusal),
         }
     }

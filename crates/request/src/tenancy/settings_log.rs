@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
+use freshet_core::stream::{Answer, Append, Op, Refusal, Start, Terms};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use tokio::time::{sleep, timeout};
@@ -79,8 +79,8 @@ pub async fn change_settings(
         let advice = format!("{MAX_SUBJECTS} subjects have settings; `freshet tenant forget` some");
         return Err(ApiError::conflict(advice));
     }
-    let end =
-        append(node, Append { if_next: position, ..SETTINGS_LOG.append_of(&[change]) }).await?;
+    let record = Append { if_next: position, ..SETTINGS_LOG.append_of(&[change]) };
+    let end = append(node, record, Terms::default()).await?;
     let is_applied = timeout(APPLY_SETTINGS_TIMEOUT, tenants.has_applied(end)).await;
     is_applied.map_err(|_| ApiError::unavailable("the change is stored, but not yet in force"))?;
     if let Err(refusal) = compact_if_due(tenants, node).await {
@@ -91,6 +91,7 @@ pub async fn change_settings(
 
 /// Appends every subject's settings anew, and trims all that came before. Each append depends on the
 /// log's end, so a change that comes between stops the compaction, and is never overwritten.
+/// No step reaches a later log, if this one is deleted meanwhile.
 async fn compact_if_due(tenants: &Tenants, node: &Node) -> Result<(), Refusal> {
     let Answer::Found(log) = SETTINGS_LOG.call(node, Op::Inspect).await? else { return Ok(()) };
     let subjects = tenants.with_settings(|table| table.0.len());
@@ -101,11 +102,13 @@ async fn compact_if_due(tenants: &Tenants, node: &Node) -> Result<(), Refusal> {
     let snapshot = tenants.with_settings(|table| {
         Vec::from_iter(table.0.iter().map(|(subject, &it)| SettingsChange::to(subject, it)))
     });
+    let same_log = Terms::requiring(Some(log.offset(log.next)));
     let mut end = log.next;
     for part in snapshot.chunks(records_per_append(&snapshot)) {
-        end = append(node, Append { if_next: Some(end), ..SETTINGS_LOG.append_of(part) }).await?;
+        let records = Append { if_next: Some(end), ..SETTINGS_LOG.append_of(part) };
+        end = append(node, records, same_log.clone()).await?;
     }
-    SETTINGS_LOG.call(node, Op::Trim { before: log.next }).await.map(drop)
+    SETTINGS_LOG.call_conditional(node, Op::Trim { before: log.next }, same_log).await.map(drop)
 }
 
 /// How many of these changes fit in one append, whichever they are.
@@ -115,8 +118,8 @@ fn records_per_append(changes: &[SettingsChange]) -> usize {
 }
 
 /// Returns the end of the appended records.
-async fn append(node: &Node, append: Append) -> Result<Seq, Refusal> {
-    match SETTINGS_LOG.call(node, Op::Append(append)).await? {
+async fn append(node: &Node, append: Append, terms: Terms) -> Result<Seq, Refusal> {
+    match SETTINGS_LOG.call_conditional(node, Op::Append(append), terms).await? {
         Answer::Appended(ack) => Ok(ack.records.ok_or(Refusal::Unknown)?.end),
         _ => Err(Refusal::Unknown),
     }

@@ -1,7 +1,9 @@
 //! The cluster's own streams, whose records are JSON.
 
+use freshet_admission::Tenant;
 use freshet_core::stream::{
     Append, Chunk, ContentType, Create, Expiry, Op, Outcome, Refusal, Retention, Settings, Start,
+    Terms,
 };
 use freshet_core::{Bodies, StreamName};
 use freshet_node::{Node, Tail};
@@ -28,11 +30,16 @@ impl<'a> SystemStream<'a> {
     }
 
     pub async fn call(self, node: &Node, op: Op) -> Outcome {
-        match (node.call(self.stream_name(), op.clone()).await, op) {
+        self.call_conditional(node, op, Terms::default()).await
+    }
+
+    pub async fn call_conditional(self, node: &Node, op: Op, terms: Terms) -> Outcome {
+        let streams = node.streams(Tenant::DEFAULT);
+        match (streams.call_conditional(self.stream_name(), op.clone(), terms.clone()).await, op) {
             // A salvage that loses the stream's creation gives it another type.
             (Err(Refusal::WrongContentType { expected }), Op::Append(append)) => {
                 let append = Append { content_type: expected, ..append };
-                node.call(self.stream_name(), Op::Append(append)).await
+                streams.call_conditional(self.stream_name(), Op::Append(append), terms).await
             }
             (outcome, _) => outcome,
         }

@@ -17,7 +17,7 @@ pub struct ForkRef {
     /// copy is narrowed once the fork is soft-deleted.
     pub records: Range<Seq>,
     /// A logical time of the fork's shard, from before this reference was added. The fork cannot be
-    /// created if its name has been deleted since then, so logging a tombstone aborts its creation.
+    /// created if its name has been deleted since then, or if its shard has had another owner.
     pub since: LogicalTime,
     /// The ranges within `records` that a narrowed reference does not keep, in order.
     gaps: Vec<Range<Seq>>,

@@ -8,7 +8,7 @@
 //! 3. The fork is created, with a [`Lineage`] that points to the source.
 //!
 //! A crash between the steps leaves a reference too many, never one too few. A later
-//! [`ForkRefCheck`] asks the fork's owner, which aborts a creation that has not happened yet, as in
+//! [`ForkRefCheck`] asks the fork's owner, which [aborts](super::AbortedForks) a creation that has not happened yet, as in
 //! two-phase commit with presumed abort. Only then does the source drop the reference.
 //!
 //! A fork that is soft-deleted keeps its reference for the sake of its own forks. A check then narrows

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Ancestor, ForkRef, Lineage, Relatives, SourceRange};
-use crate::stream::{ContentType, Create, Info};
+use crate::stream::{Annotations, ContentType, Create, Info};
 use crate::{LogPosition, LogicalTime, Offset, Seq, StreamId, StreamName, Timestamp};
 
 /// A request to the owner of a fork's name, or to the owner of its source.
@@ -100,6 +100,10 @@ pub enum ForkReply {
         /// The fork's [originals](super::StreamAncestry::originals).
         originals: Vec<Offset>,
         at: Timestamp,
+        /// The source's, from the head that has given the reference its records. Peers get these beside the answer's
+        /// bytes. An owner of release 0.4.0 sends none.
+        #[serde(skip)]
+        annotations: Annotations,
     },
     /// The fork exists.
     Alive,
