@@ -13,6 +13,10 @@ use super::waits::wait;
 
 /// A stream counts as touched for this long after its new owner has first answered.
 const AFTERMATH: Micros = 2 * SECOND;
+/// A change that is decided sooner is never late.
+const LATE_AFTER: Micros = SECOND / 4;
+/// A late change may be refused for what has happened so long before its arrival.
+const ARRIVAL_IN_DOUBT_FOR: Micros = SECOND;
 /// A second with fewer appends than this has no 99th percentile to speak of.
 const FEWEST_SAMPLES: u64 = 100;
 
@@ -106,11 +110,32 @@ fn other_failures(observations: &Observations, story: &Story, run: &Interval) ->
         let errors = seen.filter(|it| match it.op.request {
             // A tail's own leaving is written down as unknown.
             Request::Tail { .. } => it.op.reply == Reply::Unavailable,
-            _ => !it.op.is_served(),
+            _ => !it.op.is_served() && !is_refused_as_late(&it.op, &observations.attempts),
         });
         failures.extend(errors.map(|attempt| format!("a client saw an error: {attempt:?}")));
     }
     failures
+}
+
+/// Whether the promise on late changes demands this refusal, or allows it: the change has waited, and another request
+/// has deleted or created its stream since it arrived, or just before.
+fn is_refused_as_late(op: &Operation, attempts: &[Attempt]) -> bool {
+    let since_arrival = op.start.saturating_sub(ARRIVAL_IN_DOUBT_FOR)..op.end;
+    let is_rival = |other: &Operation| {
+        let has_taken_effect = match other.reply {
+            Reply::Deleted => true,
+            // A creation stands only in the way of a change that can destroy or replace something.
+            Reply::Created(_) => !matches!(op.request, Request::Create { .. }),
+            _ => false,
+        };
+        has_taken_effect
+            && other.stream == op.stream
+            && overlap(&since_arrival, &(other.start..other.end))
+    };
+    op.reply == Reply::Unavailable
+        && !op.is_read()
+        && op.end - op.start >= LATE_AFTER
+        && attempts.iter().any(|it| is_rival(&it.op))
 }
 
 fn is_through_hurt(Attempt { op, via }: &Attempt, story: &Story) -> bool {

@@ -22,7 +22,7 @@ pub struct Story {
     pub excused: Vec<Interval>,
     /// Since when stored data has really been damaged.
     pub damaged_from: Option<Micros>,
-    /// No request may fail at all.
+    /// No request may fail, but for a late change whose stream has been deleted or created meanwhile.
     pub is_seamless: bool,
     /// The longest that a client may wait, if that is less than the promises allow.
     pub wait_limit: Option<Micros>,
