@@ -39,6 +39,12 @@ struct Cluster {
     faults: Arc<Faults>,
 }
 
+/// Waits until no record depends on a WAL. That of a recovered node may stay in the bucket until the next sweep.
+async fn until_checkpointed(rig: &Rig, node: &Node) {
+    rig.until_replayed(node).await;
+    rig.until_trimmed_where(|epoch| node.map().members.contains_key(&epoch)).await;
+}
+
 impl Cluster {
     async fn start(rig: Rig) -> Self {
         let node = rig.start(1).await.remove(0);
@@ -80,7 +86,7 @@ impl Cluster {
     async fn accept_loss(self) -> Self {
         let lost = self.scratch_name(&self.victim);
         let Self { rig, node, victim, faults } = self;
-        rig.until_trimmed().await;
+        until_checkpointed(&rig, &node).await;
         let (_no_checkpoint, dead) = (faults.hold("put runs/"), victim.epoch().unwrap());
         let kept = WalMark::now(&*rig.store, dead).await;
         create(&node, &lost).await;
@@ -98,7 +104,7 @@ impl Cluster {
         let Self { rig, node, victim, .. } = self;
         let (source, fork) = (self.scratch_name(node), self.scratch_name(victim));
         create(node, &source).await;
-        rig.until_trimmed().await;
+        until_checkpointed(rig, node).await;
         create(victim, &fork).await;
         let vault = Vault::of(rig);
         let reading = vault.catch_cut_of(victim);
