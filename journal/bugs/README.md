@@ -571,9 +571,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 603](bug-603-cancelled-in-an-unread-socket.md): a cancelled first append destroyed a later stream's records.
 - [Bug 604](bug-604-late-deletion-of-a-batch.md): a deletion that had waited 15 s deleted a later stream.
 - [Bug 605](bug-605-done-but-called-refused.md): an erasure or an undo that was done was called refused.
+- [Bug 606](bug-606-fork-had-older-annotations.md): a fork of a busy stream had older metadata and an older snapshot.
 - [Bug 607](bug-607-group-missed-erasures-after-a-restore.md): a restored group never heard of the streams that were left out as erased.
 - [Bug 608](bug-608-live-view-kept-erased-names.md): a live view kept erased names in the bucket.
 - [Bug 609](bug-609-only-keyed-append-called-a-repeat.md): after a failover, a key's only append was called a repeat.
+- [Bug 610](bug-610-fork-cut-short-was-a-deletion.md): a fork that was cut short counted as a deletion.
 - [Bug 611](bug-611-second-restore-suspended-a-tenant.md): a restore trims the settings that its original has compacted away.
 - [Bug 612](bug-612-parking-cancelled-a-retry.md): parking a stream's next change cancelled a retry.
 - [Bug 613](bug-613-removed-name-was-used-for-ever.md): no address stands in for a name that has left DNS.
@@ -645,6 +647,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 730](bug-730-retried-deletion-after-a-later-stream.md): a retried deletion came after the name's later stream.
 - [Bug 731](bug-731-export-kept-erased-metadata.md): an export never told of the erasure of a stream with only metadata.
 - [Bug 732](bug-732-fenced-receiver-moved-cursors.md): a fenced receiver's answer moved its cursors.
+- [Bug 733](bug-733-restore-cut-short-is-a-deletion.md): a fork's restore that is cut short counts as a deletion.
 - [Bug 741](bug-741-blocking-graph-hung-the-worker.md): a blocking graph hung its worker.
 - [Bug 742](bug-742-job-failed-with-the-run-that-began-it.md): a job failed with the run that began it.
 - [Bug 743](bug-743-old-worker-wrote-a-subgraphs-memory.md): a worker of 0.4.0 wrote a subgraph's memory.
@@ -658,9 +661,14 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 754](bug-754-silent-name-server-stalled-typescript.md): a silent name server stalled the TypeScript client.
 - [Bug 755](bug-755-a-frozen-node-that-no-probe-reaches.md): a call waits 15 s at a frozen node that no probe reaches.
 - [Bug 756](bug-756-a-resent-configure-is-done-twice.md): a browser's own resend does a `configure` twice.
+- [Bug 760](bug-760-fork-within-a-skip.md): a fork at a lost record's offset counted lost numbers as records.
 - [Bug 761](bug-761-rust-handles-dropped-their-guards.md): the Rust client's handles dropped their guards in silence.
 - [Bug 764](bug-764-second-undelete-hid-older-streams.md): a second `undelete` hid the older streams.
+- [Bug 766](bug-766-full-wake-got-413.md): a full wake could not be acknowledged.
+- [Bug 767](bug-767-done-ignored-in-a-long-answer.md): `{"done": true}` was ignored in a long answer.
 - [Bug 768](bug-768-retry-hid-an-undo.md): a retried change no longer told of its undo.
+- [Bug 769](bug-769-deleted-groups-snapshot-in-its-successor.md): a deleted group's snapshot landed in its successor.
+- [Bug 770](bug-770-evicted-backlog-went-in-circles.md): an evicted backlog made a subscription go round in circles.
 - [Bug 780](bug-780-view-kept-an-older-undone-stream.md): a live view stayed wrong after an older stream of a name came back.
 - [Bug 781](bug-781-head-in-pieces-was-dated-by-its-end.md): a request whose head came in pieces was dated by the last.
 - [Bugs 782 to 784](bug-782-what-the-check-of-late-changes-leaves.md): what the check of late changes leaves.

@@ -151,6 +151,7 @@ Each entry has its status, the problem, the options with their numbers, and what
 - [A stream can have several lives](lives-of-a-stream.md)
 - [The newest run claims its thread](the-newest-run-claims-its-thread.md)
 - [The owner decides what is kept, and a short list releases it](what-is-kept.md)
+- [A fork is aborted in its owner's memory](aborting-a-fork.md)
 
 ## CPU, memory and scale
 
