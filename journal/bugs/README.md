@@ -662,6 +662,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 755](bug-755-a-frozen-node-that-no-probe-reaches.md): a call waits 15 s at a frozen node that no probe reaches.
 - [Bug 756](bug-756-a-resent-configure-is-done-twice.md): a browser's own resend does a `configure` twice.
 - [Bug 760](bug-760-fork-within-a-skip.md): a fork at a lost record's offset counted lost numbers as records.
+- [Bug 757](bug-757-replaced-chat-dropped-turns.md): a replaced chat dropped turns that it had never shown.
+- [Bug 758](bug-758-remount-during-a-post-lost-the-question.md): a chat that was mounted again during a post lost the question or its answer.
+- [Bug 759](bug-759-a-load-reset-an-open-chat.md): a load whose result was not used reset an open chat.
 - [Bug 761](bug-761-rust-handles-dropped-their-guards.md): the Rust client's handles dropped their guards in silence.
 - [Bug 764](bug-764-second-undelete-hid-older-streams.md): a second `undelete` hid the older streams.
 - [Bug 766](bug-766-full-wake-got-413.md): a full wake could not be acknowledged.
@@ -674,3 +677,6 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bugs 782 to 784](bug-782-what-the-check-of-late-changes-leaves.md): what the check of late changes leaves.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)
+- [Bug 773](bug-773-reloaded-asker-got-no-call.md): a reloaded tab got no call that was made while it loaded.
+- [Bug 774](bug-774-regeneration-dropped-an-unseen-file.md): a regeneration dropped a file that its page had never shown.
+- [Bug 775](bug-775-key-refused-for-its-metadata.md): a keyed append with a small number in its metadata got `key_reused` from the other client.

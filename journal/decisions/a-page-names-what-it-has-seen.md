@@ -15,5 +15,11 @@ Each time, something was inferred from the page's present state that was true on
 | Who posts the next step? | End a watched answer with an abort | Not built. `onFinish` would report an abort, and version 7 of the SDK then holds back the user's own approval too. |
 | | Refuse the post in the transport | Not built. It looks just like a user's "continue". |
 | | **Wrap `sendAutomaticallyWhen`** | Chosen, though the field is private. |
+| Which `Chat` has posted? | The latest with that ID | Built, and replaced: bugs [757](../bugs/bug-757-replaced-chat-dropped-turns.md) and [758](../bugs/bug-758-remount-during-a-post-lost-the-question.md). |
+| | The one whose list of messages the request has | Not built. A resumption has no messages. |
+| | **Wrap the chat's `transport`** | Chosen, though that field is private too. |
+| Does a page show a load? | Every load of its ID | Built, and replaced: [bug 759](../bugs/bug-759-a-load-reset-an-open-chat.md). |
+| | Compare the messages at the next post | Not built. An edit has cut them off by then. |
+| | **Compare them when the chat is given messages** | Chosen. |
 
 A wrong guess: making an earlier answer's approval run seemed to concern only the post. In 4 of 40 seeds of a search, pages that had not loaded that answer then resumed it at their end.

@@ -15,7 +15,6 @@ import {
 
 import { CallLedger } from "./chat-call-ledger.js";
 import {
-  limitAutomaticPosts,
   type PageChat,
   wholeAnswer,
   withDecisionsMade,
@@ -23,6 +22,7 @@ import {
 } from "./chat-delivery.js";
 import { ChatFollower, type FollowedChat } from "./chat-follower.js";
 import { ChatHistory } from "./chat-history.js";
+import { limitAutomaticPosts, noticeGivenMessages, senderOf, signRequests } from "./chat-hooks.js";
 import { AnswerReader } from "./chat-reader.js";
 import {
   CHAT_HAS_GONE_ON,
@@ -35,7 +35,7 @@ import {
   type TurnAddress,
 } from "./chat-records.js";
 import type { SeenHistory } from "./chat-seen.js";
-import { ChatState, type FollowedTurn, type SendOptions } from "./chat-state.js";
+import { ChatLoad, ChatState, type FollowedTurn, type SendOptions } from "./chat-state.js";
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
 import { checkOptions } from "./options.js";
@@ -82,7 +82,12 @@ export class FreshetChatTransport<
   readonly #streamOf: (chatId: string) => string;
   readonly #stallMs: number;
   readonly #stopApi: string;
+  /** The state of each of the SDK's chats that has been attached. */
+  readonly #pages = new WeakMap<object, ChatState<Message>>();
+  /** By chat ID: the state of the page that has last been attached or has last posted. The tab's calls go to that page. */
   readonly #chats = new Map<string, ChatState<Message>>();
+  /** By chat ID: the application's latest load. */
+  readonly #loads = new Map<string, ChatLoad<Message>>();
   readonly #ledger = new CallLedger();
 
   constructor({
@@ -100,24 +105,27 @@ export class FreshetChatTransport<
   }
 
   /**
-   * Shows the transport the SDK's chat that uses it, in place of any earlier chat with that ID, which stops
-   * reading and following as if its tab had been reloaded. A resumption
-   * needs this, since the SDK tells a transport nothing of the page then. Call it again after giving the chat
-   * messages that this transport has not loaded.
+   * Shows the transport the SDK's chat that uses it. A resumption needs this, since the SDK tells a transport nothing
+   * of the page then. An earlier chat with that ID stops reading its answer, and leaves the answer's calls to this chat.
    */
   attach(chat: PageChat<Message>): void {
-    let state = this.#stateOf(chat.id);
-    if (state.page !== chat) {
-      // A chat may have posted before it is attached.
-      if (state.page || !state.posting)
-        this.#chats.set(chat.id, (state = state.handOver(chat.messages)));
-      state.page = chat;
-      limitAutomaticPosts(chat, (messages) => {
-        const current = this.#stateOf(chat.id);
-        return current.page === chat && current.mayGoOnFrom(messages);
-      });
-    }
+    const earlier = this.#stateOf(chat.id);
+    const known = this.#pages.get(chat);
+    // A chat may have posted before it is attached.
+    const hasPosted = !earlier.page && earlier.posting;
+    const state = known ?? (hasPosted ? earlier : this.#newState(chat.id));
+    this.#chats.set(chat.id, state);
+    if (state !== earlier) earlier.giveWay();
+    const noteGiven = () => state.noteGiven(chat.messages, this.#loads.get(chat.id));
+    if (known) return noteGiven();
+
+    if (state !== earlier) state.succeed(earlier, chat.messages, this.#loads.get(chat.id));
     state.seen.noteMessages(chat.messages);
+    state.page = chat;
+    this.#pages.set(chat, state);
+    signRequests(chat);
+    noticeGivenMessages(chat, noteGiven);
+    limitAutomaticPosts(chat, (messages) => state.mayGoOnFrom(messages));
   }
 
   /**
@@ -134,9 +142,7 @@ export class FreshetChatTransport<
     const ending = new AbortController();
     const [stream, state] = [this.#streamOf(chat.id), this.#stateOf(chat.id)];
     const follower = new ChatFollower(this.#client, stream, state, chat, ending.signal);
-    const { signal } = ending;
-    state.replaced.signal.addEventListener("abort", () => ending.abort(), { signal });
-    follower.run().catch((error) => signal.aborted || onError(error));
+    follower.run().catch((error) => ending.signal.aborted || onError(error));
     return () => ending.abort();
   }
 
@@ -152,13 +158,11 @@ export class FreshetChatTransport<
     if (!(size >= 1 && Math.floor(size) === size)) throw new RangeError("give a size of 1 or more");
     const history = new ChatHistory<Message>(this.#client, this.#streamOf(chatId));
     const newest = await history.messagesBefore(new Set(), size);
-    // The state may pass to another of the SDK's chats between two pages.
-    const chat = () => this.#stateOf(chatId);
-    chat().reset(history, newest.messages, newest.turns);
-    chat().hasAllMessages = false;
-    chat().reloaded = undefined;
-    const toPage = ({ messages, hasOlder, turns }: typeof newest, later: Message[]) => {
-      chat().noteLoaded(messages, turns);
+    const load = new ChatLoad(history, newest.messages, newest.turns);
+    this.#loads.set(chatId, load);
+    // An attached chat tells when it is given these messages. A chat that is not attached cannot.
+    if (!this.#stateOf(chatId).page) this.#stateOf(chatId).show(load);
+    const toPage = ({ messages, hasOlder }: typeof newest, later: Message[]) => {
       if (!hasOlder) return { messages };
       const given = [...messages, ...later];
       // Calls take turns, since they share what has been read.
@@ -167,12 +171,14 @@ export class FreshetChatTransport<
       return { messages, older };
     };
     const loadBefore = async (given: Message[]): Promise<ChatPage<Message>> => {
-      while (!chat().hasAllMessages) {
+      while (!load.shownIn?.hasAllMessages) {
         // If a follower has loaded the page again since, the older messages must be as new as the page's.
-        const { reloaded } = chat();
+        const reloaded = load.shownIn?.reloaded;
         const ids = new Set([...given, ...(reloaded?.messages ?? [])].map(({ id }) => id));
         const page = await (reloaded?.history ?? history).messagesBefore(ids, size);
-        if (chat().reloaded === reloaded) return toPage(page, given);
+        if (load.shownIn?.reloaded !== reloaded) continue;
+        load.add(page.messages, page.turns);
+        return toPage(page, given);
       }
       return { messages: [] };
     };
@@ -212,7 +218,9 @@ export class FreshetChatTransport<
   }
 
   override async sendMessages({ abortSignal, ...options }: SendOptions<Message>) {
-    const chat = this.#stateOf(options.chatId);
+    const chat = this.#stateBehind(options);
+    this.#chats.set(options.chatId, chat);
+    const { signal: replaced } = chat.replaced;
     const { messages, confirm } = chat.prepare(options);
     const [seen, unfinished] = [chat.seen.snapshot(), new Map(chat.unfinished)];
     chat.openRequests++;
@@ -229,18 +237,18 @@ export class FreshetChatTransport<
     });
     chat.posting = Promise.allSettled([chat.posting, posted]).then(() => void chat.openRequests--);
     const answer = unlessAborted(posted, abortSignal).then(({ stream, turn }) =>
-      this.#answerStream(chat, stream, turn),
+      this.#answerStream(chat, stream, turn, replaced),
     );
     const ended = answer.then(({ ended }) => unlessAborted(ended, abortSignal));
     chat.reading = Promise.allSettled([chat.posting, ended]).then(() => {});
     return (await answer).chunks;
   }
 
-  override async reconnectToStream({
-    chatId,
-  }: Parameters<ChatTransport<Message>["reconnectToStream"]>[0]) {
-    const chat = this.#stateOf(chatId);
-    const stream = this.#streamOf(chatId);
+  override async reconnectToStream(
+    request: Parameters<ChatTransport<Message>["reconnectToStream"]>[0],
+  ) {
+    const chat = this.#stateBehind(request);
+    const stream = this.#streamOf(request.chatId);
     const { page } = chat;
     if (!page) throw new Error("Call transport.attach(chat) before the chat resumes.");
     // Two readers of an answer would overwrite each other's copies, and both would post its continuation.
@@ -254,7 +262,9 @@ export class FreshetChatTransport<
         const newest = chat.unread ? undefined : await history.newestTurn();
         if (chat.reading !== reading) continue;
         if (newest && !chat.unread) chat.adopt(newest, page.messages);
-        return chat.unread ? this.#answerStream(chat, stream, chat.unread, page).chunks : null;
+        return chat.unread
+          ? this.#answerStream(chat, stream, chat.unread, chat.replaced.signal, page).chunks
+          : null;
       }
     } finally {
       chat.openRequests--;
@@ -337,8 +347,24 @@ export class FreshetChatTransport<
   }
 
   #stateOf(chatId: string): ChatState<Message> {
-    if (!this.#chats.has(chatId)) this.#chats.set(chatId, new ChatState());
+    if (!this.#chats.has(chatId)) this.#chats.set(chatId, this.#newState(chatId));
     return this.#chats.get(chatId)!;
+  }
+
+  /** The state of the chat that has made `request`. A chat that is not attached is known only by its ID. */
+  #stateBehind(request: { chatId: string }): ChatState<Message> {
+    const sender = senderOf(request);
+    return (sender && this.#pages.get(sender)) ?? this.#stateOf(request.chatId);
+  }
+
+  #newState(chatId: string): ChatState<Message> {
+    const state: ChatState<Message> = new ChatState(({ posted }) => {
+      const [request] = requestsOf(posted);
+      return (
+        this.#chats.get(chatId) === state && request !== undefined && this.#ledger.has(request)
+      );
+    });
+    return state;
   }
 
   /** A turn's chunks, and when the page has stopped reading them. If the page is `resuming`, they make the whole answer. */
@@ -346,6 +372,7 @@ export class FreshetChatTransport<
     chat: ChatState<Message>,
     stream: string,
     turn: FollowedTurn<Message>,
+    replaced: AbortSignal,
     resuming?: PageChat<Message>,
   ): { chunks: ReadableStream<UIMessageChunk>; ended: Promise<void> } {
     const { number, tokens, offset, posted } = turn;
@@ -353,7 +380,8 @@ export class FreshetChatTransport<
     const options = { offset, stallMs: this.#stallMs, signal: cancelled.signal };
     const reader = new AnswerReader(this.#client, { stream, turn: number, tokens }, options);
     const continued = continuedBy(posted);
-    const [request] = requestsOf(posted);
+    const isOwn = !resuming || chat.isOwn(turn);
+    const [request] = isOwn ? requestsOf(posted) : [];
     const take = (call: string) =>
       request !== undefined && !cancelled.signal.aborted && this.#ledger.take(request, call);
     chat.seen.noteReading(turn, () => reader.shown(continued));
@@ -382,7 +410,7 @@ export class FreshetChatTransport<
     let chunks = answer();
     if (resuming) {
       if (continued) chat.noteStored(continued);
-      chat.noteResumption(resuming.messages, request !== undefined && this.#ledger.has(request));
+      chat.noteResumption(resuming.messages, isOwn);
       const callsShown = (id: string) => {
         chat.seen.noteMessages(resuming.messages);
         return chat.seen.callsOf(id);
@@ -392,7 +420,6 @@ export class FreshetChatTransport<
     let end: () => void;
     const ended = new Promise<void>((resolve) => (end = resolve));
     const leave = () => cancelled.abort();
-    const { signal: replaced } = chat.replaced;
     if (replaced.aborted) leave();
     replaced.addEventListener("abort", leave);
     void ended.then(() => replaced.removeEventListener("abort", leave));

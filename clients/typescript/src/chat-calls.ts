@@ -78,13 +78,27 @@ export function isBehind(copy: UIMessage, stored: UIMessage): boolean {
   return texts(copy) < texts(stored) || !callsOf(stored).every(isKept);
 }
 
-/** Like `isBehind`, but a copy that ends within a text lacks the rest of that too. */
+/** Like `isBehind`, but a copy must also have the end of each text, and every other part, such as a file or data. */
 export function lacksPartOf(copy: UIMessage, stored: UIMessage): boolean {
-  return isBehind(copy, stored) || lettersOf(copy) < lettersOf(stored);
+  const own = attachmentsOf(copy);
+  const hasAttachments = attachmentsOf(stored).every((it) => own.includes(it));
+  return isBehind(copy, stored) || lettersOf(copy) < lettersOf(stored) || !hasAttachments;
 }
 
 export function lettersOf({ parts }: UIMessage): number {
-  return parts.reduce((sum, part) => sum + (part.type === "text" ? part.text.length : 0), 0);
+  const texts = parts.filter((part) => part.type === "text" || part.type === "reasoning");
+  return texts.reduce((sum, { text }) => sum + text.length, 0);
+}
+
+/** The JSON of the parts that come whole, with the keys in order, since a page's messages may have been through a database. */
+function attachmentsOf({ parts }: UIMessage): string[] {
+  const inOrder = (_: string, value: unknown) =>
+    value && typeof value === "object" && !Array.isArray(value)
+      ? Object.fromEntries(Object.entries(value).sort(([one], [other]) => (one < other ? -1 : 1)))
+      : value;
+  return parts
+    .filter((it) => !isToolUIPart(it) && !["text", "reasoning", "step-start"].includes(it.type))
+    .map((it) => JSON.stringify({ ...it, providerMetadata: undefined }, inOrder));
 }
 
 /** The approvals on which a route runs tools, when it continues `answer`. */

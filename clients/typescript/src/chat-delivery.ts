@@ -27,21 +27,6 @@ type Chunks = AsyncIterable<UIMessageChunk>;
 const NOTHING: UIMessageChunk = { type: "message-metadata", messageMetadata: undefined };
 const MAX_CHUNKS_UNAPPLIED = 16;
 
-type SendCondition<Message> = (options: { messages: Message[] }) => boolean | PromiseLike<boolean>;
-
-/**
- * Lets a chat's `sendAutomaticallyWhen` hold only where `isAllowed`. The SDK asks it after a resumed answer too, and
- * would post the next step of another tab's turn. A transport could not tell that post from a user's.
- */
-export function limitAutomaticPosts<Message extends UIMessage>(
-  page: PageChat<Message>,
-  isAllowed: (messages: Message[]) => boolean,
-): void {
-  const options = page as { sendAutomaticallyWhen?: SendCondition<Message> };
-  const isDue = options.sendAutomaticallyWhen;
-  if (isDue) options.sendAutomaticallyWhen = (it) => isAllowed(it.messages) && isDue(it);
-}
-
 /** Passes on chunks, but has the page run only the calls that it may `take`. */
 export async function* withEachCallOnce(
   chunks: Chunks,

@@ -11,7 +11,7 @@ import { callsOf, withCallsOf } from "./chat-calls.js";
 import type { PageChat } from "./chat-delivery.js";
 import { ChatHistory, type ChatPosition } from "./chat-history.js";
 import { isChatRecord, isOvertaken } from "./chat-records.js";
-import type { ChatState } from "./chat-state.js";
+import { ChatLoad, type ChatState } from "./chat-state.js";
 import type { Freshet } from "./client.js";
 import { hasCode, isTransient } from "./error.js";
 import type { StreamRecord } from "./records.js";
@@ -116,8 +116,7 @@ export class ChatFollower<Message extends UIMessage> {
       if (turns.length === 0) return history.end;
       if (this.#isBusy || state.reading !== reading || page.messages[0]?.id !== first) continue;
 
-      state.reset(history, messages, turns);
-      state.noteLoaded(messages, turns);
+      state.reset(new ChatLoad(history, messages, turns));
       state.reloaded = { history, messages };
       state.hasAllMessages ||= isWhole;
       // The page keeps the results and the decisions that it has yet to post.

@@ -22,13 +22,19 @@ export class SeenHistory {
   /** The answers that the page has begun to read, and has not read to their ends, by turn. */
   readonly #readings = new Map<string | number, Reading>();
 
-  /** What the page has seen at the moment of this call. Nothing that the page is shown later gets into the result. */
-  async snapshot(): Promise<SeenHistory> {
+  /** What the page has seen, without the answers that it is reading. */
+  copy(): SeenHistory {
     const copy = new SeenHistory();
     copy.#questions = new Map(this.#questions);
     copy.#answers = new Map(this.#answers);
     copy.#turns = new Map(this.#turns);
     copy.#requests = new Set(this.#requests);
+    return copy;
+  }
+
+  /** What the page has seen at the moment of this call. Nothing that the page is shown later gets into the result. */
+  async snapshot(): Promise<SeenHistory> {
+    const copy = this.copy();
     const partial = await Promise.all(Array.from(this.#readings.values(), (shown) => shown()));
     copy.noteMessages(partial.flatMap((it) => it ?? []));
     return copy;

@@ -34,11 +34,35 @@ export type FollowedTurn<Message> = Pick<Turn<Message>, "number" | "tokens" | "p
   offset?: string;
 };
 
+let loads = 0;
+
+/** One load of a chat. It says nothing of a page until that page shows its messages. */
+export class ChatLoad<Message extends UIMessage> {
+  /** A later load has a higher number. */
+  readonly number = ++loads;
+  readonly history: ChatHistory<Message>;
+  /** What each of its pages has brought, with the newest first. */
+  readonly pages: [Message[], Turn<Message>[]][] = [];
+  /** The state of the page that the older messages are for. */
+  shownIn: ChatState<Message> | undefined;
+
+  constructor(history: ChatHistory<Message>, messages: Message[], turns: Turn<Message>[]) {
+    this.history = history;
+    this.add(messages, turns);
+  }
+
+  add(messages: Message[], turns: Turn<Message>[]): void {
+    // The SDK adds to a page's list of messages in place.
+    this.pages.push([[...messages], turns]);
+    this.shownIn?.noteLoaded(messages, turns);
+  }
+}
+
 export class ChatState<Message extends UIMessage> {
   /** The SDK's chat, once it has been attached. */
   page: PageChat<Message> | undefined;
-  /** Is aborted once another of the SDK's chats has taken the page's place. */
-  readonly replaced = new AbortController();
+  /** Is aborted, and renewed, when another of the SDK's chats is attached. That ends the page's present reading. */
+  replaced = new AbortController();
   seen = new SeenHistory();
   /** The turn whose answer the page has not read to its end, or that a load has left out. It may have finished since. */
   unread: FollowedTurn<Message> | undefined;
@@ -66,39 +90,97 @@ export class ChatState<Message extends UIMessage> {
   #newestTurn: number | null = null;
   /** While the page's latest answer is one that another tab has asked for: its `#additions` when it began to read that. */
   #addedBeforeWatching: string[] | undefined;
-  /** The latest load: its history, and what each of its pages has brought, with the newest first. */
-  #loaded: { history: ChatHistory<Message>; pages: [Message[], Turn<Message>[]][] } | undefined;
+  /** The latest load that the page has shown, its follower's included. */
+  #loaded: ChatLoad<Message> | undefined;
+  /** The load from which the application takes older messages for the page. */
+  #paged: ChatLoad<Message> | undefined;
+  /** Whether the calls of a turn's answer are this page's to run, and its tab has yet to read them all. */
+  readonly isOwn: (turn: FollowedTurn<Message>) => boolean;
 
-  /** Begins again, for a page that has loaded the newest `messages`, which `turns` have made. */
-  reset(history: ChatHistory<Message>, messages: Message[], turns: Turn<Message>[]): void {
+  constructor(isOwn: (turn: FollowedTurn<Message>) => boolean) {
+    this.isOwn = isOwn;
+  }
+
+  /** Notes that the application has given the page the messages `shown`, which may be those of the chat's `latest` load. */
+  noteGiven(shown: Message[], latest: ChatLoad<Message> | undefined): void {
+    const isNew = latest && latest.number > (this.#loaded?.number ?? 0);
+    if (isNew && endsWith(shown, latest.pages[0]![0])) this.show(latest);
+    this.seen.noteMessages(shown);
+  }
+
+  /** Begins again, for a page that shows the application's `load`. */
+  show(load: ChatLoad<Message>): void {
+    this.reset(load);
+    [this.#paged, load.shownIn] = [load, this];
+    [this.reloaded, this.hasAllMessages] = [undefined, false];
+  }
+
+  /** Begins again, for a page that shows `load`. */
+  reset(load: ChatLoad<Message>): void {
+    const [messages, turns] = load.pages[0]!;
     const newest = turns.at(-1);
-    this.#loaded = { history, pages: [] };
+    this.#loaded = load;
     this.turnsRead.clear();
     this.openingQuestion = undefined;
     this.#addedBeforeWatching = undefined;
     // The SDK would put an answer that the page does not show behind the page's last message.
     const continued = newest && continuedBy(newest.posted);
     const isShown = !continued || messages.some(({ id }) => id === continued.id);
-    this.unread = isShown && !newest?.isDone ? newest : undefined;
+    this.unread =
+      isShown && newest && (!newest.isDone || this.#awaitsCall(newest)) ? newest : undefined;
     this.#newestTurn = newest?.number ?? -1;
     this.unfinished.clear();
     this.#storedCalls.clear();
     this.#unconfirmed = [];
     this.seen = new SeenHistory();
+    for (const page of load.pages) this.noteLoaded(...page);
   }
 
-  /** Ends this page, and returns the state of a new one with the messages `shown`. That has seen the latest load only if it shows that. */
-  handOver(shown: Message[]): ChatState<Message> {
+  /** Whether a turn's answer has a call that waits for this page. An answer ends at such a call, so it is finished by then. */
+  #awaitsCall(turn: Turn<Message>): boolean {
+    return this.isOwn(turn) && callsOf(turn.answer).some((it) => it.state === "input-available");
+  }
+
+  /** Ends the page's present reading, and leaves the next step of that answer to another page. */
+  giveWay(): void {
     this.replaced.abort();
-    const next = new ChatState<Message>();
-    [next.posting, next.stopping] = [this.posting, this.stopping];
-    const [newest] = this.#loaded?.pages ?? [];
-    const last = newest?.[0].at(-1);
-    if (!newest || !(last ? isSameMessage(last, shown.at(-1)) : shown.length === 0)) return next;
-    next.reset(this.#loaded!.history, ...newest);
-    for (const page of this.#loaded!.pages) next.noteLoaded(...page);
-    [next.reloaded, next.hasAllMessages] = [this.reloaded, this.hasAllMessages];
-    return next;
+    this.replaced = new AbortController();
+    if (this.page) this.noteResumption(this.page.messages, false);
+  }
+
+  /**
+   * Begins a page with the messages `shown`, which comes after the page `earlier`. It waits for the earlier page's posts.
+   * If it shows the messages of those that have not succeeded, they are its own from now on.
+   */
+  succeed(
+    earlier: ChatState<Message>,
+    shown: Message[],
+    latest: ChatLoad<Message> | undefined,
+  ): void {
+    const isSame = !!earlier.page && endsWith(shown, earlier.page.messages);
+    const posts = isSame ? [...earlier.#unconfirmed] : [];
+    if (posts.length === 0) this.noteGiven(shown, latest);
+    else {
+      this.#unconfirmed = [...posts];
+      this.#newestTurn = earlier.#newestTurn;
+      this.openingQuestion = earlier.openingQuestion;
+      this.seen = earlier.seen.copy();
+      for (const entry of earlier.#storedCalls) this.#storedCalls.set(...entry);
+      for (const entry of earlier.unfinished) this.unfinished.set(...entry);
+    }
+    if (!this.#paged && earlier.#paged) {
+      [this.#paged, earlier.#paged.shownIn] = [earlier.#paged, this];
+      if (isSame) [this.reloaded, this.hasAllMessages] = [earlier.reloaded, earlier.hasAllMessages];
+    }
+    this.stopping = earlier.stopping;
+    if (!earlier.posting) return;
+    this.openRequests++;
+    this.reading = this.posting = earlier.posting.then(() => {
+      const stored = posts.filter((it) => !earlier.#unconfirmed.includes(it));
+      this.#unconfirmed = this.#unconfirmed.filter((it) => !stored.includes(it));
+      if (stored.length > 0) this.#newestTurn = earlier.#newestTurn;
+      this.openRequests--;
+    });
   }
 
   /** The position up to which a page with the messages `shown` has the chat, if these come from the latest load. */
@@ -131,8 +213,6 @@ export class ChatState<Message extends UIMessage> {
   }
 
   noteLoaded(messages: Message[], turns: Turn<Message>[]): void {
-    // The SDK adds to a page's list of messages in place.
-    this.#loaded?.pages.push([[...messages], turns]);
     for (const message of messages) this.noteStored(message);
     this.seen.noteMessages(messages);
     for (const turn of turns) this.seen.noteTurn(turn, turn.isDone);
@@ -155,7 +235,7 @@ export class ChatState<Message extends UIMessage> {
     // Only the response to the page's last request may have been lost.
     const lost = this.#unconfirmed.slice(-1).flatMap(requestsOf);
     if (requestsOf(turn.posted).some((it) => lost.includes(it))) this.#unconfirmed = [];
-    else if (!addsTo(shown, turn)) return;
+    else if (!addsTo(shown, turn, this.#awaitsCall(turn))) return;
     this.unread = turn;
   }
 
@@ -253,14 +333,21 @@ export class ChatState<Message extends UIMessage> {
   }
 }
 
-/** Whether a turn's answer belongs among the messages `shown`, and has more than they do. No chunk can bring a question. */
+/** Whether `shown` ends with `messages`. Only an empty page shows an empty chat. */
+function endsWith(shown: UIMessage[], messages: UIMessage[]): boolean {
+  if (messages.length === 0) return shown.length === 0;
+  return messages.every((it, place) => isSameMessage(it, shown.at(place - messages.length)));
+}
+
+/** Whether a turn's answer belongs among the messages `shown`, and has more than they do or a call to run. No chunk can bring a question. */
 function addsTo<Message extends UIMessage>(
   shown: Message[],
   { posted, answer, isDone }: Turn<Message>,
+  awaitsCall: boolean,
 ): boolean {
   const continued = continuedBy(posted);
   const copy = shown.find(({ id }) => id === (continued ?? answer)?.id);
   const fits = copy !== undefined || (!continued && isSameMessage(posted, shown.at(-1)));
-  if (!fits || !isDone) return fits;
+  if (!fits || !isDone || awaitsCall) return fits;
   return !!answer && (!copy || lacksPartOf(copy, answer));
 }

@@ -247,17 +247,17 @@ export class AtomicAppend implements Operation<AppendResult, AppendReply> {
     const { stream } = this;
     const producer = this.#key === undefined ? `,"producer":${takeStamp()}` : "";
     const own = joinRecords(this.records, this.#isJson);
-    let [records, deletion, isRespelt] = [own, lastDeletion, false];
+    let [records, fields, deletion, isRespelt] = [own, this.#fields, lastDeletion, false];
     const encode = () =>
-      `{"append":{"stream":${JSON.stringify(stream)},${records}${producer},"last_deletion":"${deletion}"${this.#fields}}}`;
+      `{"append":{"stream":${JSON.stringify(stream)},${records}${producer},"last_deletion":"${deletion}"${fields}}}`;
     const correct = (refusal: FreshetError, inDoubt: boolean) => {
       const mayOpenAgain = this.looksUp === "name" && !inDoubt && !resendsRequests();
       if (mayOpenAgain) deletion = laterDeletion(refusal, undefined) ?? deletion;
       // A node compares the bytes of a key's appends, and the first may have come from the Python client.
       if (refusal.code === "key_reused" && !isRespelt)
-        [records, isRespelt] = [asPythonSpells(own), true];
+        [records, fields, isRespelt] = [asPythonSpells(own), asPythonSpells(fields), true];
       // That spelling is longer, and a node may find it too large.
-      if (refusal.code === "invalid") records = own;
+      if (refusal.code === "invalid") [records, fields] = [own, this.#fields];
       return encode();
     };
     return { stream, effect: "idempotent", json: encode(), correct };

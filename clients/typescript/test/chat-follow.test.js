@@ -10,7 +10,7 @@ import {
 import { FreshetChatTransport } from "freshet-client/ai";
 
 import { startCluster, until } from "../../../testing/clients/rig.js";
-import { App, call, Chat, decide, gist, Link, words } from "./chat-rig.js";
+import { App, call, Chat, decide, gate, gist, held, Link, words } from "./chat-rig.js";
 
 test("a page that follows its chat", { timeout: 120_000, concurrency: true }, async (t) => {
   const cluster = await startCluster(t, ["--nodes=1"]);
@@ -198,7 +198,7 @@ test("a page that follows its chat", { timeout: 120_000, concurrency: true }, as
       await rig.laptop.sendMessage({ text: "important" });
       await shows(witness, "first", "ok", "important", "ok");
       // Whatever the page is given now, its user has not seen that at the click.
-      await phone.transport.loadMessages(phone.id);
+      phone.messages = await phone.transport.loadMessages(phone.id);
       started.open();
       await phone.resumeStream();
       assert.deepEqual(gist(await rig.app.history()), ["first", "ok", "important", "ok"]);
@@ -263,15 +263,3 @@ test("a page that follows its chat", { timeout: 120_000, concurrency: true }, as
     }),
   ]);
 });
-
-/** A promise that its `open` resolves. */
-function gate() {
-  let open;
-  return Object.assign(new Promise((resolve) => (open = resolve)), { open });
-}
-
-/** A model's answer, which it gives once `opened` has resolved. */
-async function* held(opened, ...calls) {
-  await opened;
-  yield* [...words("held"), ...calls];
-}

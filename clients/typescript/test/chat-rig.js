@@ -50,6 +50,18 @@ export function decide(chat, toolCallId, approved, reason) {
   return chat.addToolApprovalResponse({ id, approved, reason });
 }
 
+/** A promise that its `open` resolves. */
+export function gate() {
+  let open;
+  return Object.assign(new Promise((resolve) => (open = resolve)), { open });
+}
+
+/** A model's answer, which it gives once `opened` has resolved. */
+export async function* held(opened, ...calls) {
+  await opened;
+  yield* [...words("held"), ...calls];
+}
+
 /** A device's network, for a client's `fetch`. Cutting it breaks the open requests too. */
 export class Link {
   #cut = new AbortController();

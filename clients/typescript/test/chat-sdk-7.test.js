@@ -12,9 +12,11 @@ const { validateUIMessages } = await import("ai");
 const { App, call, callsIn, decide, gist, words } = await import("./chat-rig.js");
 const { searchDevices } = await import("./chat-devices.js");
 const { searchFollowers } = await import("./chat-followers.js");
+const { testPages } = await import("./chat-pages.js");
 
 searchDevices(7);
 searchFollowers(7);
+testPages(7);
 
 test(
   "a page that resumes an answer shows its user's decisions",

@@ -39,6 +39,18 @@ export const scriptingCases = {
     }
   },
 
+  async "a key matches its repeat in either client's spelling of the metadata"({ connect, cluster, stream }) {
+    const call = await connect();
+    for (const [seq, meta] of ['{"cost":0.00002}', '{"cost":2e-05}'].entries()) {
+      const key = `key-${seq}`;
+      const headers = { authorization: `Bearer ${cluster.token()}`, "content-type": "application/json", "freshet-create": "true" };
+      const init = { method: "POST", headers: { ...headers, "idempotency-key": key, "freshet-meta": meta }, body: "1" };
+      assert.ok((await fetch(`${cluster.urls[0]}/v1/stream/${stream}`, init)).ok);
+      assert.deepEqual(await call("append", { stream, records: [1], key, meta: JSON.parse(meta) }), [seq, seq + 1]);
+      await assert.rejects(call("append", { stream, records: [1], key, meta: { cost: 0.00003 } }), { code: "key_reused" });
+    }
+  },
+
   async "a tail resumes by its offset, which a restored cluster can refuse"({ connect, network, direct, stream }) {
     const call = await connect();
     await direct.append(stream, [1], { create: true, close: true });

@@ -243,21 +243,22 @@ class AtomicAppend(Operation[Appended]):
         values, headers = zip(*self.records)
         producer = f'"producer":{take_stamp(self.stream)},' if self._key is None else ""
         records = own = join_records(values, headers, self._is_json)
-        is_respelt = False
+        fields, is_respelt = self._fields, False
 
         def encode() -> str:
             return (
-                f'{{"append":{{"stream":{quote(self.stream)},{producer}{records}{self._fields}'
+                f'{{"append":{{"stream":{quote(self.stream)},{producer}{records}{fields}'
                 f',"last_deletion":{quote(last_deletion)}}}}}'
             )
 
         def correct(refusal: FreshetError, in_doubt: bool) -> str:
-            nonlocal last_deletion, records, is_respelt
+            nonlocal last_deletion, records, fields, is_respelt
             if isinstance(refusal, DeletedSince) and self.looks_up == "name" and not in_doubt:
                 last_deletion = refusal.last_deletion
             # A node compares the bytes of a key's appends, and the first may be TypeScript's.
             if refusal.code == "key_reused" and not is_respelt:
-                records, is_respelt = as_typescript_spells(own), True
+                records, fields = as_typescript_spells(own), as_typescript_spells(fields)
+                is_respelt = True
             return encode()
 
         return Item(self.stream, "idempotent", encode(), correct=correct)
