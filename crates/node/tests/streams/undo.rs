@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::erasure::RestoredFork;
+use freshet_core::erasure::{PrefixError, RestoredFork};
 use freshet_core::feed::FeedStart;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::fork::{Fork, copy_id};
@@ -362,6 +362,20 @@ async fn a_kept_neighbour_neither_blocks_an_erasure_nor_goes_with_it() {
     }
     node.streams(Tenant::DEFAULT).erase_prefix("users/4", None, &|_| true).await.unwrap();
     assert_eq!(Vec::from_iter(list_deleted(node).await.into_iter().map(|it| it.name)), [neighbour]);
+}
+
+/// An undo takes such a prefix as it is, and so would bring back what seems to have been erased.
+#[tokio::test(start_paused = true)]
+async fn a_kept_stream_refuses_an_erasure_whose_prefix_ends_in_a_separator_other_than_a_slash() {
+    let rig = Rig::new();
+    let node = &rig.start(2).await[0];
+    let kept = StreamName::new("chat:42:a").unwrap();
+    create(node, &kept).await;
+    delete_and_keep(node, &kept).await;
+    let erased = node.streams(Tenant::DEFAULT).erase_prefix("chat:42:", None, &|_| true).await;
+    assert!(
+        matches!(erased, Err(PrefixError::InsideSegment { neighbour, .. }) if neighbour == kept)
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -70,10 +70,11 @@ impl PageBuilder {
                 streams.extend(self.add_deleted(name, &head, view.since, &moment));
                 continue;
             }
-            // An erasure takes whole segments, and no deleted stream beside those stands in its way.
+            // An erasure takes whole segments, and no deleted stream beside those stands in its way. But `chat:42:`
+            // can only mean the names that begin with it, so their erasure must not seem to succeed.
             if self.with_soft_deleted
                 && head.is_free()
-                && name.is_within(&self.prefix)
+                && (name.is_within(&self.prefix) || !self.prefix.ends_with(char::is_alphanumeric))
                 && let Some(kept) = head.kept_streams().last()
             {
                 head = StreamHead::of_kept(kept).unwrap_or_default();
