@@ -675,6 +675,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 780](bug-780-view-kept-an-older-undone-stream.md): a live view stayed wrong after an older stream of a name came back.
 - [Bug 781](bug-781-head-in-pieces-was-dated-by-its-end.md): a request whose head came in pieces was dated by the last.
 - [Bugs 782 to 784](bug-782-what-the-check-of-late-changes-leaves.md): what the check of late changes leaves.
+- [Bug 785](bug-785-erasure-passed-over-kept-streams.md): an erasure succeeded, and left the kept streams that began with its prefix.
+- [Bug 786](bug-786-an-old-owner-keeps-no-overwritten-stream.md): an owner of 0.4.0 keeps no stream that a restore overwrites.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)
 - [Bug 773](bug-773-reloaded-asker-got-no-call.md): a reloaded tab got no call that was made while it loaded.

@@ -90,8 +90,9 @@ impl Frozen {
     }
 
     /// Runs a command of `freshet`, which must succeed.
-    pub async fn run(&self, line: &str) {
-        succeed(&mut self.command(line)).await;
+    /// Gives what the command has printed.
+    pub async fn run(&self, line: &str) -> String {
+        succeed(&mut self.command(line)).await
     }
 
     pub async fn refuses(&self, line: &str, words: &str) {
@@ -125,10 +126,11 @@ impl Frozen {
     }
 }
 
-async fn succeed(command: &mut Command) {
+async fn succeed(command: &mut Command) -> String {
     let output = command.output().await.unwrap();
     let arguments = Vec::from_iter(command.as_std().get_args());
     assert!(output.status.success(), "{arguments:?}: {output:?}");
+    String::from_utf8_lossy(&output.stdout).into()
 }
 
 fn files_below(path: &Path) -> Vec<PathBuf> {

@@ -89,6 +89,21 @@ async fn kept_streams_from_the_last_release_come_back_before_and_after_finalisin
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "bug 786")]
+async fn an_owner_from_the_last_release_keeps_the_stream_that_a_restore_overwrites() {
+    let mut frozen = Frozen::on_sqlite(LAST_RELEASE).await;
+    frozen.program = programs::last_release().unwrap();
+    let _node = frozen.start().await;
+    frozen.program = programs::freshet().unwrap();
+    frozen.run("backup --backups=new-backups").await;
+    frozen.run("restore --backups=new-backups --prefix=logged/annotated --overwrite").await;
+    frozen.run("rm compacted/annotated").await;
+    let kept = frozen.run("ls --deleted").await;
+    assert!(kept.contains("compacted/annotated"), "{kept}");
+    assert!(kept.contains("logged/annotated"), "bug 786: the overwritten stream is not kept");
+}
+
 /// A rollback restores the earlier release's streams as they were, so each adoption of its archive stands for one upgrade.
 #[tokio::test]
 async fn a_second_upgrade_of_a_cluster_refuses_the_offsets_of_the_first() {
