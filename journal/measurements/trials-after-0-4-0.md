@@ -1,6 +1,6 @@
 # Trials after 0.4.0
 
-Four testers searched the programs of `d69c9b20`, each for 30 to 45 minutes, with the promises and the known bugs. Five more then each read a group of fixes, and tried to break those on real processes.
+Four testers searched the programs of `d69c9b20`, each for 30 to 45 minutes, with the promises and the known bugs. Seven more then each read a group of fixes, and tried to break those on real processes.
 The machine's load average was 60 to 95 on 32 cores, so nobody judged times. Each find has a script that gives no harm without its trigger.
 
 ## The searches
@@ -17,7 +17,9 @@ The machine's load average was 60 to 95 on 32 cores, so nobody judged times. Eac
 | Fixes | Broken by | Held |
 |---|---|---|
 | Late changes | Seven cases, of which four were regressions: [bug 712](../bugs/bug-712-gaps-in-the-check-of-late-changes.md) | Seven runs of 266 cases through pauses, stalled links, failovers, moves and both releases. None of 140 changes that a failover had held was refused. |
-| LangGraph and AG-UI | Seven cases, of which two were regressions | 180 random graphs matched LangGraph's own saver, 60 of them begun by 0.4.0. 234 stale runs, 42 deletions, and 125 runs through faults. |
+| LangGraph and AG-UI | Seven cases, of which two were regressions: bugs 741 to 746, and the rest of 651 | 180 random graphs matched LangGraph's own saver, 60 of them begun by 0.4.0. 234 stale runs, 42 deletions, and 125 runs through faults. |
+| Chats and clients | Six cases, of which two were regressions: bugs 757 to 759, and 773 to 775 | 19 freezes with 111,909 records, none lost or stored twice. 500 keyed values matched across both clients. |
+| The undo and its readers | A live view and an erasure of a prefix, which were regressions, and an overwrite beside 0.4.0's nodes: bugs 780, 785 and 786 | 186 races of a fork with a deletion; about 950 batches through faults; purges of 59 kept streams; every consumer with 0.4.0's clients, and on a mixed cluster |
 | The upgrade from 0.4.0, and bugs 611, 613, 614, 616, 707 to 709 and 763 | The first fixes of [611](../bugs/bug-611-second-restore-suspended-a-tenant.md) and [616](../bugs/bug-616-two-stops-put-off-every-ttl.md) lost a revocation and streams. The manual's way back failed after a skipped release. | Three upgrades with rollbacks, under load, kills and pauses. 6,958 answers were the same as 0.4.0's. |
 
 ## Changed tests, as those testers read them
@@ -31,10 +33,17 @@ The machine's load average was 60 to 95 on 32 cores, so nobody judged times. Eac
 | `dd158f9e` | Stricter for `update_state`. It no longer covers a bare `aput` after an empty load. |
 | `86dec2cb`, `5db62d05` | As strict |
 | `5dbafb97` | The feed's test of an undone deletion went with the look-ahead, and `repeats.test.js` has its case. The test of metadata now accepts a repeat, as the manual does. |
+| `6d3cd0a9` | Seven files are stricter, and the adaptations of the rig, lab, load and simulation are as strict. `damage.rs` takes either answer to a deletion. |
+| `794b23f4`; `19f861d1` | As strict; looser on purpose, since the header is now accepted beside a producer's |
+
+Two of the review's checkers need mending. That of the consumers takes a view's return to an older stream of a name for a step back, and expects no deletion of a stream with only metadata. That of the tools expects every loss to end every undo, and no overwrite to be kept.
 
 ## Leads that nobody has tried
 
-- A chat's `loadPage` as a prefetch may reset what an open chat has seen.
+- A SIGTERM gave `unknown` to 2 of 600 batches. One of 5,700 fresh changes through a kill, a fork, was refused.
+- After about 8,000 erased names, streams that were kept before a rebuild may return.
+- With `records: false`, a feed's filter may leave an earlier stream with the last word.
+- A sweep that meets stale markers leaves a recovered node's WAL until the next, by default a day later.
 - A whole restore may bring back old suspensions if the tenants' log was compacted to nothing.
 - "The change is stored, but not yet in force" is a 503, so a stored change of a tenant could exit with 6.
 - Tokens of a provider whose clock is ahead may escape a revocation.
