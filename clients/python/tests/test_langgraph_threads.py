@@ -137,6 +137,17 @@ class Fence(WithSavers):
     async def test_a_late_subgraph_does_not_join_a_newer_run_with_the_same_control(self):
         await self.check_late_subgraph(control=RunControl())
 
+    async def test_a_node_with_a_timeout_calls_a_subgraph_in_a_thread_whose_id_is_no_text(self):
+        inner = chain(step("inner")).compile()
+
+        async def call(state):
+            return await inner.ainvoke(state)
+
+        outer = StateGraph(State).add_node("outer", call, timeout=600).add_edge(START, "outer")
+        thread = {"configurable": {"thread_id": uuid.uuid4()}}
+        result = await outer.compile(await self.saver()).ainvoke({"steps": []}, thread)
+        self.assertEqual(result["steps"], ["inner"])
+
     async def check_late_subgraph(self, **options):
         saver, older, newer = await self.saver(), Pause("older"), Pause("newer")
         thread, inner = {"configurable": {"thread_id": 7}}, chain(step("inner")).compile()

@@ -5,6 +5,7 @@ has LangGraph's runtime. That config is the run's own copy, which LangGraph pass
 writes, tasks and subgraphs. So the run's first load leaves a `Run` in it.
 """
 
+from inspect import getclosurevars, isfunction
 from weakref import WeakValueDictionary
 
 from langchain_core.runnables import RunnableConfig
@@ -68,6 +69,9 @@ def take_held(config: RunnableConfig) -> list[Write]:
 def _outermost_runtime(config: RunnableConfig) -> object:
     """A task's config leads to the loop that runs the task. Each call of a graph has its own runtime."""
     while is_nested(config) and (call := config["configurable"].get(_CALL_KEY)):
+        # LangGraph wraps the call of a task that has a timeout.
+        while isfunction(call):
+            call = getclosurevars(call).nonlocals["call"]
         config = call.keywords["schedule_task"].__self__.config
     return config["configurable"][_RUNTIME_KEY]
 
