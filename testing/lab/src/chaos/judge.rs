@@ -120,12 +120,20 @@ fn other_failures(observations: &Observations, story: &Story, run: &Interval) ->
 /// Whether the promise on late changes demands this refusal, or allows it: the change has waited, and another request
 /// has deleted or created its stream since it arrived, or just before.
 fn is_refused_as_late(op: &Operation, attempts: &[Attempt]) -> bool {
+    // A creation stands only in the way of a change that can destroy or replace something.
+    let only_adds = match &op.request {
+        Request::Create { .. } | Request::Fork { .. } => true,
+        Request::Append(append) => !append.close && !append.trim,
+        Request::Trim { .. } | Request::Delete | Request::Claim | Request::Configure { .. } => {
+            false
+        }
+        _ => return false,
+    };
     let since_arrival = op.start.saturating_sub(ARRIVAL_IN_DOUBT_FOR)..op.end;
     let is_rival = |other: &Operation| {
         let has_taken_effect = match other.reply {
             Reply::Deleted => true,
-            // A creation stands only in the way of a change that can destroy or replace something.
-            Reply::Created(_) => !matches!(op.request, Request::Create { .. }),
+            Reply::Created(_) => !only_adds,
             _ => false,
         };
         has_taken_effect
@@ -133,7 +141,6 @@ fn is_refused_as_late(op: &Operation, attempts: &[Attempt]) -> bool {
             && overlap(&since_arrival, &(other.start..other.end))
     };
     op.reply == Reply::Unavailable
-        && !op.is_read()
         && op.end - op.start >= LATE_AFTER
         && attempts.iter().any(|it| is_rival(&it.op))
 }
