@@ -26,9 +26,15 @@ use freshet_storage::backup::{self, BackupError, BackupProgress, BackupStore, Ea
 use freshet_storage::{Put, Store};
 use futures::future::join_all;
 
+/// Waits until no record depends on a WAL. That of a recovered node may stay in the bucket until the next sweep.
+async fn until_checkpointed(rig: &Rig, node: &Node) {
+    rig.until_replayed(node).await;
+    rig.until_trimmed_where(|epoch| node.map().members.contains_key(&epoch)).await;
+}
+
 /// Waits for a trim, and deletes the node's WAL objects, as if their ring had been left.
 async fn collect_wal(rig: &Rig, node: &Node) {
-    rig.until_trimmed().await;
+    until_checkpointed(rig, node).await;
     let mut trimmed = wal_objects(&*rig.store).await;
     trimmed.retain(|it| Some(it.node) == node.epoch() && !it.batches.is_empty());
     assert!(!trimmed.is_empty());

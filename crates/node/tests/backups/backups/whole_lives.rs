@@ -25,7 +25,7 @@ use freshet_storage::backup::Backup;
 
 use self::clients::{Clients, below};
 use self::model::Model;
-use super::{Vault, churning, collect_wal};
+use super::{Vault, churning, collect_wal, until_checkpointed};
 
 const FIRST_SEED: u64 = 1_799_000_000_000_000_000;
 const STEPS: usize = 24;
@@ -37,12 +37,6 @@ struct Cluster {
     node: Node,
     victim: Node,
     faults: Arc<Faults>,
-}
-
-/// Waits until no record depends on a WAL. That of a recovered node may stay in the bucket until the next sweep.
-async fn until_checkpointed(rig: &Rig, node: &Node) {
-    rig.until_replayed(node).await;
-    rig.until_trimmed_where(|epoch| node.map().members.contains_key(&epoch)).await;
 }
 
 impl Cluster {
