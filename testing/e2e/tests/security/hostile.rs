@@ -159,9 +159,14 @@ async fn tenants_that_fill_the_node_with_tails_keep_no_other_from_connecting_or_
 async fn more_uploads_than_a_small_node_has_memory_for_all_wait_their_turn() {
     use_all_allowed_files();
     let node = small_node().await;
-    let append = format!("POST /v1/stream/t \"{}\"", "x".repeat(64 << 10));
-    node.ask("PUT /v1/stream/t []").expect(201).await;
-    join_all((0..400).map(|_| node.ask(&append).expect(204))).await;
+    // Each has a stream of its own, since a full WAL refuses an append that a later one to its stream has overtaken.
+    let append = |stream| format!("POST /v1/stream/t{stream} \"{}\"", "x".repeat(64 << 10));
+    let creates = Vec::from_iter((0..400).map(|it| format!("PUT /v1/stream/t{it} []")));
+    for some in creates.chunks(20) {
+        join_all(some.iter().map(|create| node.ask(create).expect(201))).await;
+    }
+    let appends = Vec::from_iter((0..400).map(append));
+    join_all(appends.iter().map(|append| node.ask(append).expect(204))).await;
     assert_unharmed(&node).await;
 }
 
