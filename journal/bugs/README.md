@@ -654,6 +654,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 744](bug-744-old-subgraph-expired-under-its-history.md): a subgraph of 0.4.0 expired under its history.
 - [Bug 745](bug-745-stale-subgraph-wrote-under-the-newer-claim.md): a stale run's subgraph wrote under the newer claim.
 - [Bug 746](bug-746-refused-update-took-effect.md): a refused update took effect.
+- [Bug 747](bug-747-node-with-a-timeout-could-call-no-graph.md): a LangGraph node with a timeout could call no graph.
 - [Bug 750](bug-750-edit-dropped-words-never-shown.md): an edit dropped words that its page had never shown.
 - [Bug 751](bug-751-questions-failed-in-a-busy-chat.md): questions failed in a busy chat.
 - [Bug 752](bug-752-approval-in-an-earlier-answer-never-ran.md): an approval in an earlier answer never ran its tool.
@@ -661,10 +662,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 754](bug-754-silent-name-server-stalled-typescript.md): a silent name server stalled the TypeScript client.
 - [Bug 755](bug-755-a-frozen-node-that-no-probe-reaches.md): a call waits 15 s at a frozen node that no probe reaches.
 - [Bug 756](bug-756-a-resent-configure-is-done-twice.md): a browser's own resend does a `configure` twice.
-- [Bug 760](bug-760-fork-within-a-skip.md): a fork at a lost record's offset counted lost numbers as records.
 - [Bug 757](bug-757-replaced-chat-dropped-turns.md): a replaced chat dropped turns that it had never shown.
 - [Bug 758](bug-758-remount-during-a-post-lost-the-question.md): a chat that was mounted again during a post lost the question or its answer.
 - [Bug 759](bug-759-a-load-reset-an-open-chat.md): a load whose result was not used reset an open chat.
+- [Bug 760](bug-760-fork-within-a-skip.md): a fork at a lost record's offset counted lost numbers as records.
 - [Bug 761](bug-761-rust-handles-dropped-their-guards.md): the Rust client's handles dropped their guards in silence.
 - [Bug 764](bug-764-second-undelete-hid-older-streams.md): a second `undelete` hid the older streams.
 - [Bug 766](bug-766-full-wake-got-413.md): a full wake could not be acknowledged.
@@ -672,13 +673,14 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 768](bug-768-retry-hid-an-undo.md): a retried change no longer told of its undo.
 - [Bug 769](bug-769-deleted-groups-snapshot-in-its-successor.md): a deleted group's snapshot landed in its successor.
 - [Bug 770](bug-770-evicted-backlog-went-in-circles.md): an evicted backlog made a subscription go round in circles.
+- [Bug 773](bug-773-reloaded-asker-got-no-call.md): a reloaded tab got no call that was made while it loaded.
+- [Bug 774](bug-774-regeneration-dropped-an-unseen-file.md): a regeneration dropped a file that its page had never shown.
+- [Bug 775](bug-775-key-refused-for-its-metadata.md): a keyed append with a small number in its metadata got `key_reused` from the other client.
 - [Bug 780](bug-780-view-kept-an-older-undone-stream.md): a live view stayed wrong after an older stream of a name came back.
 - [Bug 781](bug-781-head-in-pieces-was-dated-by-its-end.md): a request whose head came in pieces was dated by the last.
 - [Bugs 782 to 784](bug-782-what-the-check-of-late-changes-leaves.md): what the check of late changes leaves.
 - [Bug 785](bug-785-erasure-passed-over-kept-streams.md): an erasure succeeded, and left the kept streams that began with its prefix.
 - [Bug 786](bug-786-an-old-owner-keeps-no-overwritten-stream.md): an owner of 0.4.0 keeps no stream that a restore overwrites.
+- [Bug 787](bug-787-overtaken-append-is-refused.md): a patient append that another has overtaken is refused at once.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)
-- [Bug 773](bug-773-reloaded-asker-got-no-call.md): a reloaded tab got no call that was made while it loaded.
-- [Bug 774](bug-774-regeneration-dropped-an-unseen-file.md): a regeneration dropped a file that its page had never shown.
-- [Bug 775](bug-775-key-refused-for-its-metadata.md): a keyed append with a small number in its metadata got `key_reused` from the other client.

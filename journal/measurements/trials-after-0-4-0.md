@@ -1,6 +1,6 @@
 # Trials after 0.4.0
 
-Four testers searched the programs of `d69c9b20`, each for 30 to 45 minutes, with the promises and the known bugs. Seven more then each read a group of fixes, and tried to break those on real processes.
+Four testers searched the programs of `d69c9b20`, each for 30 to 45 minutes, with the promises and the known bugs. Seven more then each read a group of fixes for 15 to 30 minutes, and tried to break those on real processes.
 The machine's load average was 60 to 95 on 32 cores, so nobody judged times. Each find has a script that gives no harm without its trigger.
 
 ## The searches
@@ -21,6 +21,10 @@ The machine's load average was 60 to 95 on 32 cores, so nobody judged times. Eac
 | Chats and clients | Six cases, of which two were regressions: bugs 757 to 759, and 773 to 775 | 19 freezes with 111,909 records, none lost or stored twice. 500 keyed values matched across both clients. |
 | The undo and its readers | A live view and an erasure of a prefix, which were regressions, and an overwrite beside 0.4.0's nodes: bugs 780, 785 and 786 | 186 races of a fork with a deletion; about 950 batches through faults; purges of 59 kept streams; every consumer with 0.4.0's clients, and on a mixed cluster |
 | The upgrade from 0.4.0, and bugs 611, 613, 614, 616, 707 to 709 and 763 | The first fixes of [611](../bugs/bug-611-second-restore-suspended-a-tenant.md) and [616](../bugs/bug-616-two-stops-put-off-every-ttl.md) lost a revocation and streams. The manual's way back failed after a skipped release. | Three upgrades with rollbacks, under load, kills and pauses. 6,958 answers were the same as 0.4.0's. |
+| Forks, and the second fixes of 611, 616 and the late changes | Nothing | 4,508 forks that raced with hang-ups and their sources' deletions, through about 65 faults. Five new kinds of stop beside a cut-off node. |
+| The second fixes of the chats and the saver | Four cases, of which two were regressions: bugs 747, and 776 to 778 | 315 random graphs; 90 takeovers; 14 scenarios of chats |
+
+Nobody has tried to break the fixes of bugs 747, 760, 766, 767, 769, 770, 776 to 778 and 785.
 
 ## Changed tests, as those testers read them
 
@@ -35,6 +39,9 @@ The machine's load average was 60 to 95 on 32 cores, so nobody judged times. Eac
 | `5dbafb97` | The feed's test of an undone deletion went with the look-ahead, and `repeats.test.js` has its case. The test of metadata now accepts a repeat, as the manual does. |
 | `6d3cd0a9` | Seven files are stricter, and the adaptations of the rig, lab, load and simulation are as strict. `damage.rs` takes either answer to a deletion. |
 | `794b23f4`; `19f861d1` | As strict; looser on purpose, since the header is now accepted beside a producer's |
+| `f65746d8`, `4a376a7c`, `0c89e016` | As strict |
+| `8c9c091c` | Sound, and as strict. Its stated cause may keep deleted records to the edge of `--reclaim-within`. |
+| `a04602b8` | The reason is right, but a creation also excused plain appends and forks, and a look-up counted as a change. Both were mended afterwards. A change that names its stream is still excused, and the excuse has no longest wait of its own. |
 
 Two of the review's checkers need mending. That of the consumers takes a view's return to an older stream of a name for a step back, and expects no deletion of a stream with only metadata. That of the tools expects every loss to end every undo, and no overwrite to be kept.
 
@@ -47,6 +54,7 @@ Two of the review's checkers need mending. That of the consumers takes a view's 
 - A whole restore may bring back old suspensions if the tenants' log was compacted to nothing.
 - "The change is stored, but not yet in force" is a 503, so a stored change of a tenant could exit with 6.
 - Tokens of a provider whose clock is ahead may escape a revocation.
+- After a gentle stop of all nodes beside a cut-off one, a recovery by a tool may end the wait for that node's clients.
 - A parked retry's offsets after a restore. Tails that stay open across an accepted loss.
 - A new provider's key took 8.8 s to work while the discovery document hung, where 0.4.0 took 0.9 s.
 - An undo stalls its prefix's feed for 5 to 6 s, which the manual does not say.
