@@ -171,6 +171,30 @@ async fn more_uploads_than_a_small_node_has_memory_for_all_wait_their_turn() {
 }
 
 #[tokio::test]
+async fn as_many_uploads_to_one_stream_are_stored_unless_the_full_wal_has_let_a_later_one_pass() {
+    use_all_allowed_files();
+    let node = small_node().await;
+    let append = format!("POST /v1/stream/t \"{}\"", "x".repeat(64 << 10));
+    node.ask("PUT /v1/stream/t []").expect(201).await;
+    let mut stored = 0;
+    for response in join_all((0..400).map(|_| node.ask(&append).send())).await {
+        let response = response.unwrap();
+        let (status, text) = (response.status(), response.text().await.unwrap());
+        stored += usize::from(status == 204);
+        assert!(
+            status == 204 || status == 429 && text.contains("write-ahead log"),
+            "{status}: {text}"
+        );
+    }
+    let head = node.ask("HEAD /v1/stream/t").expect(200).await;
+    assert_eq!(
+        head.headers()["stream-next-offset"].as_bytes()[..16],
+        *format!("{stored:016}").as_bytes()
+    );
+    assert_unharmed(&node).await;
+}
+
+#[tokio::test]
 async fn endless_headers_and_endless_bodies_are_cut_off() {
     let node = small_node().await;
     let filler = "1".repeat(0x10000);
