@@ -682,5 +682,6 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 785](bug-785-erasure-passed-over-kept-streams.md): an erasure succeeded, and left the kept streams that began with its prefix.
 - [Bug 786](bug-786-an-old-owner-keeps-no-overwritten-stream.md): an owner of 0.4.0 keeps no stream that a restore overwrites.
 - [Bug 787](bug-787-overtaken-append-is-refused.md): a patient append that another has overtaken is refused at once.
+- [Bug 788](bug-788-recovered-wal-waits-for-the-next-sweep.md): a recovered node's WAL can wait for the next daily sweep.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)

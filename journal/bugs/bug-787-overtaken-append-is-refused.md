@@ -6,4 +6,4 @@ With nine runs at once on four cores, that test failed in 3 of 24 runs, and in 1
 **The cause,** by reading. A relay keeps all plain appends to one stream in order, whoever has sent them. If the WAL refuses one and then takes a later one that was already on its way, `DeferredCalls::send` cannot send the first again, and passes the refusal on.
 That is right for the appends of one connection, and needless for those of different ones. A fix must tell the two apart, and none has been tried.
 
-**The test** is about the memory for uploads, and now gives each append a stream of its own. The bug has no test yet, since that race has only been seen on real threads.
+**The test** is about the memory for uploads, and now gives each append a stream of its own. A second test keeps the one stream, accepts only this refusal, and counts the stored records. The bug has no test that is expected to fail, since that race has only been seen on real threads.

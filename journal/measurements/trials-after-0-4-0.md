@@ -42,6 +42,9 @@ Nobody has tried to break the fixes of bugs 747, 760, 766, 767, 769, 770, 776 to
 | `f65746d8`, `4a376a7c`, `0c89e016` | As strict |
 | `8c9c091c` | Sound, and as strict. Its stated cause may keep deleted records to the edge of `--reclaim-within`. |
 | `a04602b8` | The reason is right, but a creation also excused plain appends and forks, and a look-up counted as a change. Both were mended afterwards. A change that names its stream is still excused, and the excuse has no longest wait of its own. |
+| `e334fefb` | Stricter than `a04602b8`, with the same two gaps left |
+| `b8aa41a3` | The backups' checks are as strict. The old wait also caught [bug 788](../bugs/bug-788-recovered-wal-waits-for-the-next-sweep.md). |
+| `eb1af269` | **Not as strict:** it changed a workload to avoid [bug 787](../bugs/bug-787-overtaken-append-is-refused.md), though the manual allows that refusal. The case of one stream was put back as that reader proposed, and accepts only that refusal. |
 
 Two of the review's checkers need mending. That of the consumers takes a view's return to an older stream of a name for a step back, and expects no deletion of a stream with only metadata. That of the tools expects every loss to end every undo, and no overwrite to be kept.
 
@@ -50,7 +53,6 @@ Two of the review's checkers need mending. That of the consumers takes a view's 
 - A SIGTERM gave `unknown` to 2 of 600 batches. One of 5,700 fresh changes through a kill, a fork, was refused.
 - After about 8,000 erased names, streams that were kept before a rebuild may return.
 - With `records: false`, a feed's filter may leave an earlier stream with the last word.
-- A sweep that meets stale markers leaves a recovered node's WAL until the next, by default a day later.
 - A whole restore may bring back old suspensions if the tenants' log was compacted to nothing.
 - "The change is stored, but not yet in force" is a 503, so a stored change of a tenant could exit with 6.
 - Tokens of a provider whose clock is ahead may escape a revocation.
