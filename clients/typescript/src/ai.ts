@@ -84,7 +84,7 @@ export class FreshetChatTransport<
   readonly #stopApi: string;
   /** The state of each of the SDK's chats that has been attached. */
   readonly #pages = new WeakMap<object, ChatState<Message>>();
-  /** By chat ID: the state of the page that has last been attached or has last posted. The tab's calls go to that page. */
+  /** By chat ID: the state of the page that has last taken over or has last posted. The tab's calls go to that page. */
   readonly #chats = new Map<string, ChatState<Message>>();
   /** By chat ID: the application's latest load. */
   readonly #loads = new Map<string, ChatLoad<Message>>();
@@ -106,7 +106,8 @@ export class FreshetChatTransport<
 
   /**
    * Shows the transport the SDK's chat that uses it. A resumption needs this, since the SDK tells a transport nothing
-   * of the page then. An earlier chat with that ID stops reading its answer, and leaves the answer's calls to this chat.
+   * of the page then. An earlier chat with that ID stops reading its answer, and leaves the answer's calls to this chat,
+   * if this one is new and has the results and the decisions that the earlier one has yet to post.
    */
   attach(chat: PageChat<Message>): void {
     const earlier = this.#stateOf(chat.id);
@@ -114,8 +115,12 @@ export class FreshetChatTransport<
     // A chat may have posted before it is attached.
     const hasPosted = !earlier.page && earlier.posting;
     const state = known ?? (hasPosted ? earlier : this.#newState(chat.id));
-    this.#chats.set(chat.id, state);
-    if (state !== earlier) earlier.giveWay();
+    // A chat that is only attached again interrupts no other. Nor does one that could not post the next step.
+    const staysWithEarlier = earlier.isReading && (known || earlier.hasAddedBeyond(chat.messages));
+    if (state !== earlier && !staysWithEarlier) {
+      this.#chats.set(chat.id, state);
+      earlier.giveWay();
+    }
     const noteGiven = () => state.noteGiven(chat.messages, this.#loads.get(chat.id));
     if (known) return noteGiven();
 
@@ -140,7 +145,7 @@ export class FreshetChatTransport<
     const { onError = console.error } = options;
     this.attach(chat);
     const ending = new AbortController();
-    const [stream, state] = [this.#streamOf(chat.id), this.#stateOf(chat.id)];
+    const [stream, state] = [this.#streamOf(chat.id), this.#pages.get(chat)!];
     const follower = new ChatFollower(this.#client, stream, state, chat, ending.signal);
     follower.run().catch((error) => ending.signal.aborted || onError(error));
     return () => ending.abort();

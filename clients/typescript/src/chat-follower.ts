@@ -90,11 +90,8 @@ export class ChatFollower<Message extends UIMessage> {
 
   /** A question that the page has failed to post would be lost in a reload, so the page stays as it is until then. */
   get #isBusy(): boolean {
-    const { status } = this.#page;
-    const { openRequests, hasUnsentQuestion } = this.#state;
-    return (
-      status === "submitted" || status === "streaming" || openRequests > 0 || hasUnsentQuestion
-    );
+    const { isReading, openRequests, hasUnsentQuestion } = this.#state;
+    return isReading || openRequests > 0 || hasUnsentQuestion;
   }
 
   async #untilIdle(): Promise<void> {

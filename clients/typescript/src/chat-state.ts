@@ -122,7 +122,7 @@ export class ChatState<Message extends UIMessage> {
     this.#loaded = load;
     this.turnsRead.clear();
     this.openingQuestion = undefined;
-    this.#addedBeforeWatching = undefined;
+    if (!this.isReading) this.#addedBeforeWatching = undefined;
     // The SDK would put an answer that the page does not show behind the page's last message.
     const continued = newest && continuedBy(newest.posted);
     const isShown = !continued || messages.some(({ id }) => id === continued.id);
@@ -206,6 +206,17 @@ export class ChatState<Message extends UIMessage> {
     return shown.flatMap((message) =>
       this.#advancedCalls(message).map((it) => `${message.id} ${it.toolCallId} ${it.state}`),
     );
+  }
+
+  /** Whether the page has a result or a decision to post that the messages `others` lack. */
+  hasAddedBeyond(others: Message[]): boolean {
+    const shared = this.#additions(others);
+    return this.#additions(this.page?.messages ?? []).some((it) => !shared.includes(it));
+  }
+
+  /** Whether the page waits for an answer or reads one. */
+  get isReading(): boolean {
+    return this.page?.status === "submitted" || this.page?.status === "streaming";
   }
 
   get hasUnsentQuestion(): boolean {

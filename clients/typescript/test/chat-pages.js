@@ -2,14 +2,32 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
+import { lastAssistantMessageIsCompleteWithToolCalls } from "ai";
 import { FreshetChatTransport } from "freshet-client/ai";
 
+import { expectFailure } from "../../../testing/clients/expected-failure.js";
 import { startCluster, until } from "../../../testing/clients/rig.js";
 import { App, call, Chat, gate, gist, held, words } from "./chat-rig.js";
 
 const shows = (chat, ...texts) =>
   until(() => chat.status === "ready" && `${gist(chat.messages)}` === `${texts}`);
+
+const GOES_ON = { sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls };
+
+/** An answer that begins with `first`, and ends with `rest` once `opened` has resolved. */
+async function* paused(first, opened, ...rest) {
+  yield* first;
+  await opened;
+  yield* rest;
+}
+
+/** Gives `isMet` 3 s to come true, for a test that expects it not to. */
+async function comesTrue(isMet) {
+  for (let look = 0; look < 30 && !isMet(); look++) await sleep(100);
+  return isMet();
+}
 
 const CASES = {
   async "a chat drops nothing that only a later chat has shown"({ app, mount }) {
@@ -104,6 +122,81 @@ const CASES = {
       assert.deepEqual(chat.called, expected);
     }
   },
+
+  async "a chat goes on from its result, though another is mounted before the answer ends"(rig) {
+    const [pane, opened] = [await rig.mount([], GOES_ON), gate()];
+    rig.app.script.push(paused([call("locate"), ...words("here")], opened));
+    const asked = pane.sendMessage({ text: "one" });
+    await until(() => pane.texts[1] === "here");
+    await pane.addToolOutput({ tool: "locate", toolCallId: "locate", output: "Oslo" });
+    const dialog = await rig.mount(undefined, GOES_ON);
+    rig.follow(dialog);
+    opened.open();
+    await asked;
+    const expected = ["one", "[locate output-available]hereok"];
+    assert.deepEqual(gist(await rig.app.history()), expected);
+    await shows(dialog, ...expected);
+    assert.deepEqual([pane.called, dialog.called], [["locate"], []]);
+  },
+
+  async "a watching chat that is attached again leaves the call to the one that has asked"(rig) {
+    const [side, pane, opened] = [await rig.mount(), await rig.mount(), gate()];
+    rig.follow(side);
+    rig.app.script.push(paused(words("here"), opened, call("locate")));
+    const asked = pane.sendMessage({ text: "one" });
+    await until(() => side.texts[1] === "here");
+    rig.transport.attach(side);
+    opened.open();
+    await asked;
+    await shows(side, "one", "here[locate input-available]");
+    assert.deepEqual([pane.called, side.called], [["locate"], []]);
+  },
+
+  async "a watching tab that is given a load does not post the next step"(rig) {
+    const [asker, opened] = [await rig.app.open(), gate()];
+    rig.app.tools.weather = { execute: () => "rain" };
+    rig.app.script.push(paused(words("here"), opened, call("weather")));
+    const asked = asker.sendMessage({ text: "one" });
+    await until(() => asker.texts[1] === "here");
+    const watcher = await rig.mount(undefined, GOES_ON);
+    const resumed = watcher.resumeStream();
+    await until(() => watcher.texts[1] === "here");
+    watcher.messages = await rig.transport.loadMessages(rig.app.id);
+    opened.open();
+    await Promise.all([asked, resumed]);
+    assert.deepEqual(gist(await rig.app.history()), ["one", "here[weather output-available]"]);
+  },
+
+  async "a call goes back to the asker if the chat that has taken it over stops"(rig) {
+    const [pane, opened] = [await rig.mount(), gate()];
+    rig.follow(pane);
+    rig.app.script.push(paused(words("here"), opened, call("locate")));
+    void pane.sendMessage({ text: "one" });
+    await until(() => pane.texts[1] === "here");
+    const dialog = await rig.mount();
+    void dialog.resumeStream();
+    await until(() => dialog.texts[1] === "here");
+    await dialog.stop();
+    await until(() => dialog.status === "ready");
+    opened.open();
+    await rig.app.history();
+    await expectFailure("bug 776", "a_call_goes_back_to_the_chat_that_has_asked", async () =>
+      assert.ok(await comesTrue(() => pane.called.length === 1), "bug 776"),
+    );
+  },
+
+  async "a chat follows again once another has stored its failed question"(rig) {
+    const pane = await rig.mount();
+    rig.follow(pane);
+    rig.transport.fetch = async () => Response.error();
+    await pane.sendMessage({ text: "one" });
+    rig.transport.fetch = rig.app.route;
+    await (await rig.mount(structuredClone(pane.messages))).sendMessage({ text: "two" });
+    assert.deepEqual(gist(await rig.app.history()), ["one", "two", "ok"]);
+    await expectFailure("bug 777", "a_chat_follows_once_its_failed_question_is_stored", async () =>
+      assert.ok(await comesTrue(() => `${pane.texts}` === "one,two,ok"), "bug 777"),
+    );
+  },
 };
 
 const ENDINGS = {
@@ -150,11 +243,12 @@ export function testPages(sdk) {
     const run = (check) => (t) => {
       const app = new App(cluster);
       const transport = new FreshetChatTransport({ client: app.connect(), fetch: app.route });
-      async function mount(messages) {
+      async function mount(messages, options) {
         messages ??= await transport.loadMessages(app.id);
         const called = [];
         const onToolCall = ({ toolCall }) => void called.push(toolCall.toolCallId);
-        return Object.assign(new Chat({ id: app.id, transport, messages, onToolCall }), { called });
+        const chat = new Chat({ id: app.id, transport, messages, onToolCall, ...options });
+        return Object.assign(chat, { called });
       }
       const follow = (chat) => t.after(transport.follow(chat, { onError: assert.ifError }));
       return check({ app, transport, mount, follow });
