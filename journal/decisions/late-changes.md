@@ -59,3 +59,14 @@ Some of these are [open bugs](../bugs/bug-782-what-the-check-of-late-changes-lea
 - A cluster of version 3 stores no beginnings, so its relays refuse what needs one after 1.5 s. An owner of 0.4.0 gets a late change as if it had been sent before. It then answers `unknown` if the name has been deleted, even by the same call.
 
 **The tests** are in [`late_model.rs`](../../crates/http/tests/cluster/late_model.rs), which has 24 kinds of change, 18 histories of a name and nine waits, and in [`late_changes.rs`](../../crates/http/tests/cluster/late_changes.rs).
+
+## What a single append costs
+
+These are three alternating runs of `d26fb34c` and `43a7f1af` on a quiet machine of 32 cores, with [the command of the benchmarks' row 2](../../docs/benchmarks.md#cpu-and-throughput). The later commit also has all other fixes up to then. Batched appends were not measured.
+
+| | 0.4.0 | `43a7f1af` |
+|---|---|---|
+| The nodes' CPU for an append and its delivery | 38.6, 40.0, 40.3 µs | 40.0, 39.0, 36.5 µs |
+| Delivery p99 | 185, 186, 181 ms | 182, 185, 184 ms |
+| Bytes between zones for each append | 256 to 260 | 265 to 270 |
+| A node's memory | 185 to 199 MiB | 190 to 204 MiB |
