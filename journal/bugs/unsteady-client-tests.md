@@ -11,3 +11,8 @@ The two newest tests of feeds were the first suspects. They passed 24 runs of 24
 | `test_outcomes.py`, and "every client behaves alike" | Each is one file under one timeout, which it reached. The new test of an undone deletion had added 10 s to the first, since it waited for two checkpoints. | That test went with the feed's look-ahead, and slow new cases have files of their own. |
 
 The first is the only one that also fails on quiet cores.
+
+## The search over following pages
+
+That newer test failed in a later run of CI, and then in 2 runs of 20, always with seed 3. A page asks, leaves, and edits an earlier question, which drops its own new one. The edit's post overtakes the question's, so the question is stored as already dropped, with its answer.
+The test excused the answers to a page's own turns, but only of those that had a number at the click. It now also excuses the answer to a question that its own poster has dropped. It then passed 40 runs of 40, in which the cases that were looked at were all this one.
