@@ -15,4 +15,5 @@ The first is the only one that also fails on quiet cores.
 ## The search over following pages
 
 That newer test failed in a later run of CI, and then in 2 runs of 20, always with seed 3. A page asks, leaves, and edits an earlier question, which drops its own new one. The edit's post overtakes the question's, so the question is stored as already dropped, with its answer.
-The test excused the answers to a page's own turns, but only of those that had a number at the click. It now also excuses the answer to a question that its own poster has dropped. It then passed 40 runs of 40, in which the cases that were looked at were all this one.
+The test excused the answers to a page's own turns, but only of those that had a number at the click. It now also excuses the answer to a question that an earlier turn of the same page drops by its ID.
+A first mend excused every question that its page had ever dropped, and an independent reader found that this covered every regeneration's new answer too.

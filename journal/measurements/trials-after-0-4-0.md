@@ -45,6 +45,7 @@ Nobody has tried to break the fixes of bugs 747, 760, 766, 767, 769, 770, 776 to
 | `e334fefb` | Stricter than `a04602b8`, with the same two gaps left |
 | `b8aa41a3` | The backups' checks are as strict. The old wait also caught [bug 788](../bugs/bug-788-recovered-wal-waits-for-the-next-sweep.md). |
 | `eb1af269` | **Not as strict:** it changed a workload to avoid [bug 787](../bugs/bug-787-overtaken-append-is-refused.md), though the manual allows that refusal. The case of one stream was put back as that reader proposed, and accepts only that refusal. |
+| The search over following pages | The test was wrong. Its first mend was looser than the promise, and the present rule is the one that the reader proposed. |
 
 Two of the review's checkers need mending. That of the consumers takes a view's return to an older stream of a name for a step back, and expects no deletion of a stream with only metadata. That of the tools expects every loss to end every undo, and no overwrite to be kept.
 

@@ -38,8 +38,6 @@ class Deeds {
   dropped = new Set();
   /** The turns that a page had posted itself before it dropped anything. */
   disowned = new Set();
-  /** The pages' numbers, each with a question that the page has dropped. Its post may not have had a turn by then. */
-  withdrawn = new Set();
   /** The pages' numbers, each with the ID of an answer in which that page has decided on a call. */
   decisions = new Set();
   /** The calls that pages have run, each with its page. */
@@ -64,9 +62,15 @@ class Deeds {
       const { answer } = end.value;
       if (!answer) continue;
       const wasCutOff = turns.some((it) => it.value.drops && turn < it.seq && it.seq < end.seq);
-      const isDisowned =
-        this.disowned.has(turn) || this.withdrawn.has(`${poster} ${nameOf(value.message)}`);
-      const mayBeGone = wasCutOff || isDisowned || textsOf([answer])[0] === "";
+      // A page's edit can overtake the post of the question that it drops.
+      const wasWithdrawn = turns.some(
+        (it) =>
+          it.seq < turn &&
+          this.posters.get(it.seq) === poster &&
+          it.value.drops?.includes(value.message.id),
+      );
+      const mayBeGone =
+        wasCutOff || wasWithdrawn || this.disowned.has(turn) || textsOf([answer])[0] === "";
       assert.ok(mayBeGone || isAccounted(answer), `${gist([answer])} is lost unseen`);
       const hasDecided = this.decisions.has(`${poster} ${answer.id}`);
       assert.ok(
@@ -141,8 +145,6 @@ async function search(t, app, seed, log) {
     const messageId = pick(page.messages.filter(({ role }) => role === "user").slice(-3)).id;
     const shown = page.messages.slice(page.messages.findIndex(({ id }) => id === messageId));
     for (const message of shown) deeds.dropped.add(nameOf(message));
-    for (const message of shown.filter(({ role }) => role === "user"))
-      deeds.withdrawn.add(`${page.number} ${nameOf(message)}`);
     for (const [turn, poster] of deeds.posters)
       if (poster === page.number) deeds.disowned.add(turn);
     return send(messageId);
