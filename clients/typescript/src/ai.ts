@@ -39,7 +39,7 @@ import { ChatLoad, ChatState, type FollowedTurn, type SendOptions } from "./chat
 import type { Freshet } from "./client.js";
 import { hasCode } from "./error.js";
 import { checkOptions } from "./options.js";
-import { DEFAULT_STALL_MS } from "./timing.js";
+import { BUSY_PAGE_LOOK_MS, DEFAULT_STALL_MS, sleep } from "./timing.js";
 
 export type { ChatRecord } from "./chat-records.js";
 export { stopAnswer, storeAnswer, type StoreAnswerOptions } from "./chat-writer.js";
@@ -66,6 +66,7 @@ export interface ChatPage<Message> {
 }
 
 const DEFAULT_PAGE_MESSAGES = 20;
+const NEXT_STEP = "next step";
 
 /** What a page had seen when its user acted. A post is checked against this, however long it takes. */
 interface Sight {
@@ -84,7 +85,7 @@ export class FreshetChatTransport<
   readonly #stopApi: string;
   /** The state of each of the SDK's chats that has been attached. */
   readonly #pages = new WeakMap<object, ChatState<Message>>();
-  /** By chat ID: the state of the page that has last taken over or has last posted. The tab's calls go to that page. */
+  /** By chat ID: the state of the page that has last taken over, posted or run a call. It has the first pick of calls. */
   readonly #chats = new Map<string, ChatState<Message>>();
   /** By chat ID: the application's latest load. */
   readonly #loads = new Map<string, ChatLoad<Message>>();
@@ -106,7 +107,7 @@ export class FreshetChatTransport<
 
   /**
    * Shows the transport the SDK's chat that uses it. A resumption needs this, since the SDK tells a transport nothing
-   * of the page then. An earlier chat with that ID stops reading its answer, and leaves the answer's calls to this chat,
+   * of the page then. While this chat reads an answer, an earlier chat with that ID leaves it the answer's calls,
    * if this one is new and has the results and the decisions that the earlier one has yet to post.
    */
   attach(chat: PageChat<Message>): void {
@@ -114,12 +115,12 @@ export class FreshetChatTransport<
     const known = this.#pages.get(chat);
     // A chat may have posted before it is attached.
     const hasPosted = !earlier.page && earlier.posting;
-    const state = known ?? (hasPosted ? earlier : this.#newState(chat.id));
+    const state = known ?? (hasPosted ? earlier : this.#newState());
     // A chat that is only attached again interrupts no other. Nor does one that could not post the next step.
     const staysWithEarlier = earlier.isReading && (known || earlier.hasAddedBeyond(chat.messages));
     if (state !== earlier && !staysWithEarlier) {
       this.#chats.set(chat.id, state);
-      earlier.giveWay();
+      earlier.leaveNextStep();
     }
     const noteGiven = () => state.noteGiven(chat.messages, this.#loads.get(chat.id));
     if (known) return noteGiven();
@@ -225,7 +226,6 @@ export class FreshetChatTransport<
   override async sendMessages({ abortSignal, ...options }: SendOptions<Message>) {
     const chat = this.#stateBehind(options);
     this.#chats.set(options.chatId, chat);
-    const { signal: replaced } = chat.replaced;
     const { messages, confirm } = chat.prepare(options);
     const [seen, unfinished] = [chat.seen.snapshot(), new Map(chat.unfinished)];
     chat.openRequests++;
@@ -242,7 +242,7 @@ export class FreshetChatTransport<
     });
     chat.posting = Promise.allSettled([chat.posting, posted]).then(() => void chat.openRequests--);
     const answer = unlessAborted(posted, abortSignal).then(({ stream, turn }) =>
-      this.#answerStream(chat, stream, turn, replaced),
+      this.#answerStream(options.chatId, chat, stream, turn),
     );
     const ended = answer.then(({ ended }) => unlessAborted(ended, abortSignal));
     chat.reading = Promise.allSettled([chat.posting, ended]).then(() => {});
@@ -268,7 +268,7 @@ export class FreshetChatTransport<
         if (chat.reading !== reading) continue;
         if (newest && !chat.unread) chat.adopt(newest, page.messages);
         return chat.unread
-          ? this.#answerStream(chat, stream, chat.unread, chat.replaced.signal, page).chunks
+          ? this.#answerStream(request.chatId, chat, stream, chat.unread, page).chunks
           : null;
       }
     } finally {
@@ -352,7 +352,7 @@ export class FreshetChatTransport<
   }
 
   #stateOf(chatId: string): ChatState<Message> {
-    if (!this.#chats.has(chatId)) this.#chats.set(chatId, this.#newState(chatId));
+    if (!this.#chats.has(chatId)) this.#chats.set(chatId, this.#newState());
     return this.#chats.get(chatId)!;
   }
 
@@ -362,22 +362,39 @@ export class FreshetChatTransport<
     return (sender && this.#pages.get(sender)) ?? this.#stateOf(request.chatId);
   }
 
-  #newState(chatId: string): ChatState<Message> {
-    const state: ChatState<Message> = new ChatState(({ posted }) => {
+  #newState(): ChatState<Message> {
+    return new ChatState(({ posted }) => {
       const [request] = requestsOf(posted);
-      return (
-        this.#chats.get(chatId) === state && request !== undefined && this.#ledger.has(request)
-      );
+      return request !== undefined && this.#ledger.has(request);
     });
-    return state;
+  }
+
+  /**
+   * Whether one of a turn's duties, which are its calls and its next step, is left for `chat`. That waits while the page
+   * with the first pick may yet get there. So no duty is lost with a page that stops reading.
+   */
+  async #isLeftFor(
+    chatId: string,
+    chat: ChatState<Message>,
+    turn: FollowedTurn<Message>,
+    duty: string,
+    signal: AbortSignal,
+  ): Promise<boolean> {
+    while (chat.isOwn(turn) && !signal.aborted) {
+      const first = this.#stateOf(chatId);
+      if (first === chat || !first.mayRead(turn)) return true;
+      if (first.hasMet(turn, duty)) break;
+      await sleep(BUSY_PAGE_LOOK_MS, signal).catch(() => {});
+    }
+    return false;
   }
 
   /** A turn's chunks, and when the page has stopped reading them. If the page is `resuming`, they make the whole answer. */
   #answerStream(
+    chatId: string,
     chat: ChatState<Message>,
     stream: string,
     turn: FollowedTurn<Message>,
-    replaced: AbortSignal,
     resuming?: PageChat<Message>,
   ): { chunks: ReadableStream<UIMessageChunk>; ended: Promise<void> } {
     const { number, tokens, offset, posted } = turn;
@@ -385,20 +402,30 @@ export class FreshetChatTransport<
     const options = { offset, stallMs: this.#stallMs, signal: cancelled.signal };
     const reader = new AnswerReader(this.#client, { stream, turn: number, tokens }, options);
     const continued = continuedBy(posted);
-    const isOwn = !resuming || chat.isOwn(turn);
-    const [request] = isOwn ? requestsOf(posted) : [];
-    const take = (call: string) =>
-      request !== undefined && !cancelled.signal.aborted && this.#ledger.take(request, call);
+    const [request] = requestsOf(posted);
+    const isLeft = (duty: string) => this.#isLeftFor(chatId, chat, turn, duty, cancelled.signal);
+    const take = async (call: string) => {
+      if (!(await isLeft(call))) return false;
+      const isTaken = await this.#ledger.take(request!, call);
+      chat.noteMet(turn, call);
+      // The next step needs all of an answer's results in one page.
+      if (isTaken) this.#chats.set(chatId, chat);
+      return isTaken;
+    };
     chat.seen.noteReading(turn, () => reader.shown(continued));
+    let hasEnded = false;
     const noteEnd = async () => {
       const shown = await reader.shown(continued);
       if (shown) chat.noteStored(shown);
-      if (cancelled.signal.aborted) return;
+      const isNextStepLeft = await isLeft(NEXT_STEP);
+      if (cancelled.signal.aborted || hasEnded) return;
+      hasEnded = true;
+      chat.noteAnswerEnd(isNextStepLeft && chat.isOwn(turn));
       chat.seen.noteTurn(turn, true);
       // The chat decides what becomes of the failed posts that come along with a message.
       chat.turnsRead.set(number, resuming || posted.follows ? "resumed" : "posted");
       if (chat.unread === turn) chat.unread = undefined;
-      if (request !== undefined) this.#ledger.close(request);
+      if (isNextStepLeft) this.#ledger.close(request!);
     };
     async function* answer(): AsyncGenerator<UIMessageChunk> {
       let id: string | undefined;
@@ -415,7 +442,7 @@ export class FreshetChatTransport<
     let chunks = answer();
     if (resuming) {
       if (continued) chat.noteStored(continued);
-      chat.noteResumption(resuming.messages, isOwn);
+      chat.leaveNextStep();
       const callsShown = (id: string) => {
         chat.seen.noteMessages(resuming.messages);
         return chat.seen.callsOf(id);
@@ -424,10 +451,6 @@ export class FreshetChatTransport<
     }
     let end: () => void;
     const ended = new Promise<void>((resolve) => (end = resolve));
-    const leave = () => cancelled.abort();
-    if (replaced.aborted) leave();
-    replaced.addEventListener("abort", leave);
-    void ended.then(() => replaced.removeEventListener("abort", leave));
     const source: UnderlyingDefaultSource<UIMessageChunk> = {
       async pull(output) {
         const { done, value } = await chunks.next().catch((error) => {

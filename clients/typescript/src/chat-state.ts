@@ -36,6 +36,9 @@ export type FollowedTurn<Message> = Pick<Turn<Message>, "number" | "tokens" | "p
 
 let loads = 0;
 
+/** The turn with which each post has been stored. Pages that have taken over each other's posts share those. */
+const turnsOfPosts = new WeakMap<object, number>();
+
 /** One load of a chat. It says nothing of a page until that page shows its messages. */
 export class ChatLoad<Message extends UIMessage> {
   /** A later load has a higher number. */
@@ -61,8 +64,6 @@ export class ChatLoad<Message extends UIMessage> {
 export class ChatState<Message extends UIMessage> {
   /** The SDK's chat, once it has been attached. */
   page: PageChat<Message> | undefined;
-  /** Is aborted, and renewed, when another of the SDK's chats is attached. That ends the page's present reading. */
-  replaced = new AbortController();
   seen = new SeenHistory();
   /** The turn whose answer the page has not read to its end, or that a load has left out. It may have finished since. */
   unread: FollowedTurn<Message> | undefined;
@@ -88,13 +89,15 @@ export class ChatState<Message extends UIMessage> {
   /** The messages whose requests have not succeeded, oldest first. The chat may have them or not. */
   #unconfirmed: PostedMessage<Message>[] = [];
   #newestTurn: number | null = null;
-  /** While the page's latest answer is one that another tab has asked for: its `#additions` when it began to read that. */
+  /** The calls of one turn that the page has run, or has found that another has. */
+  #met = { turn: -1, calls: new Set<string>() };
+  /** Unless the next step is this page's: the `#additions` that it had when it began to leave that step to another. */
   #addedBeforeWatching: string[] | undefined;
   /** The latest load that the page has shown, its follower's included. */
   #loaded: ChatLoad<Message> | undefined;
   /** The load from which the application takes older messages for the page. */
   #paged: ChatLoad<Message> | undefined;
-  /** Whether the calls of a turn's answer are this page's to run, and its tab has yet to read them all. */
+  /** Whether this page's tab has asked for a turn, and has yet to read all of its answer. */
   readonly isOwn: (turn: FollowedTurn<Message>) => boolean;
 
   constructor(isOwn: (turn: FollowedTurn<Message>) => boolean) {
@@ -141,11 +144,18 @@ export class ChatState<Message extends UIMessage> {
     return this.isOwn(turn) && callsOf(turn.answer).some((it) => it.state === "input-available");
   }
 
-  /** Ends the page's present reading, and leaves the next step of that answer to another page. */
-  giveWay(): void {
-    this.replaced.abort();
-    this.replaced = new AbortController();
-    if (this.page) this.noteResumption(this.page.messages, false);
+  /** Whether the page reads a turn's answer, or has yet to find out which it is to read. */
+  mayRead({ number }: FollowedTurn<Message>): boolean {
+    return this.openRequests > 0 || (this.isReading && this.unread?.number === number);
+  }
+
+  noteMet({ number }: FollowedTurn<Message>, call: string): void {
+    if (this.#met.turn !== number) this.#met = { turn: number, calls: new Set() };
+    this.#met.calls.add(call);
+  }
+
+  hasMet({ number }: FollowedTurn<Message>, call: string): boolean {
+    return this.#met.turn === number && this.#met.calls.has(call);
   }
 
   /**
@@ -176,9 +186,8 @@ export class ChatState<Message extends UIMessage> {
     if (!earlier.posting) return;
     this.openRequests++;
     this.reading = this.posting = earlier.posting.then(() => {
-      const stored = posts.filter((it) => !earlier.#unconfirmed.includes(it));
-      this.#unconfirmed = this.#unconfirmed.filter((it) => !stored.includes(it));
-      if (stored.length > 0) this.#newestTurn = earlier.#newestTurn;
+      for (const post of posts) this.#newestTurn = turnsOfPosts.get(post) ?? this.#newestTurn;
+      this.#unconfirmed = this.#unconfirmed.filter((it) => !turnsOfPosts.has(it));
       this.openRequests--;
     });
   }
@@ -190,12 +199,17 @@ export class ChatState<Message extends UIMessage> {
     return hasLoad ? this.#loaded?.history.end : undefined;
   }
 
-  /** Notes that a page with the messages `shown` resumes an answer, which may be `isOwn` to its tab. */
-  noteResumption(shown: Message[], isOwn: boolean): void {
-    this.#addedBeforeWatching = isOwn ? undefined : this.#additions(shown);
+  /** What the page has added so far is no reason for it to post the next step. */
+  leaveNextStep(): void {
+    if (this.page) this.#addedBeforeWatching = this.#additions(this.page.messages);
   }
 
-  /** Whether the next step is this page's to post: its tab has asked for the answer, or it has since added a result or a decision. */
+  /** Of the pages that read an answer to its end, only one of the tab that has asked `getsNextStep`. */
+  noteAnswerEnd(getsNextStep: boolean): void {
+    this.#addedBeforeWatching = getsNextStep ? undefined : (this.#addedBeforeWatching ?? []);
+  }
+
+  /** Whether the next step is this page's to post: it has got that step, or it has since added a result or a decision. */
   mayGoOnFrom(shown: Message[]): boolean {
     const before = this.#addedBeforeWatching;
     return !before || this.#additions(shown).some((it) => !before.includes(it));
@@ -220,7 +234,7 @@ export class ChatState<Message extends UIMessage> {
   }
 
   get hasUnsentQuestion(): boolean {
-    return this.#unconfirmed.some((it) => !it.repeats && !continuedBy(it));
+    return this.#unconfirmed.some((it) => !it.repeats && !continuedBy(it) && !turnsOfPosts.has(it));
   }
 
   noteLoaded(messages: Message[], turns: Turn<Message>[]): void {
@@ -245,9 +259,15 @@ export class ChatState<Message extends UIMessage> {
   adopt(turn: Turn<Message>, shown: Message[]): void {
     // Only the response to the page's last request may have been lost.
     const lost = this.#unconfirmed.slice(-1).flatMap(requestsOf);
-    if (requestsOf(turn.posted).some((it) => lost.includes(it))) this.#unconfirmed = [];
+    if (requestsOf(turn.posted).some((it) => lost.includes(it)))
+      this.#confirm(this.#unconfirmed.length, turn.number);
     else if (!addsTo(shown, turn, this.#awaitsCall(turn))) return;
     this.unread = turn;
+  }
+
+  /** Notes that `turn` has stored the oldest `count` of the unconfirmed posts. */
+  #confirm(count: number, turn: number): void {
+    for (const post of this.#unconfirmed.splice(0, count)) turnsOfPosts.set(post, turn);
   }
 
   /**
@@ -298,7 +318,7 @@ export class ChatState<Message extends UIMessage> {
     this.#unconfirmed.push(last);
     const confirm = (turn: number) => {
       this.#newestTurn = turn;
-      this.#unconfirmed.splice(0, this.#unconfirmed.indexOf(last) + 1);
+      this.#confirm(this.#unconfirmed.indexOf(last) + 1, turn);
       for (const id of [...follows, last].flatMap((it) => it.drops ?? [])) {
         this.#storedCalls.delete(id);
         this.unfinished.delete(id);

@@ -2,12 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import { lastAssistantMessageIsCompleteWithToolCalls } from "ai";
 import { FreshetChatTransport } from "freshet-client/ai";
 
-import { expectFailure } from "../../../testing/clients/expected-failure.js";
 import { startCluster, until } from "../../../testing/clients/rig.js";
 import { App, call, Chat, gate, gist, held, words } from "./chat-rig.js";
 
@@ -21,12 +19,6 @@ async function* paused(first, opened, ...rest) {
   yield* first;
   await opened;
   yield* rest;
-}
-
-/** Gives `isMet` 3 s to come true, for a test that expects it not to. */
-async function comesTrue(isMet) {
-  for (let look = 0; look < 30 && !isMet(); look++) await sleep(100);
-  return isMet();
 }
 
 const CASES = {
@@ -179,10 +171,41 @@ const CASES = {
     await dialog.stop();
     await until(() => dialog.status === "ready");
     opened.open();
+    await shows(pane, "one", "here[locate input-available]");
+    assert.deepEqual([pane.called, dialog.called, pane.error], [["locate"], [], undefined]);
+  },
+
+  async "a call is not lost with a chat that stops just before it would have got there"(rig) {
+    const [pane, opened] = [await rig.mount(), gate()];
+    rig.app.script.push(paused(words("here"), opened, call("locate")));
+    const asked = pane.sendMessage({ text: "one" });
+    await until(() => pane.texts[1] === "here");
+    const dialog = await rig.mount();
+    // Nothing reads this resumption, so it stays behind the asker.
+    Object.defineProperty(dialog, "status", { value: "streaming", configurable: true });
+    await dialog.transport.reconnectToStream({ chatId: rig.app.id });
+    opened.open();
     await rig.app.history();
-    await expectFailure("bug 776", "a_call_goes_back_to_the_chat_that_has_asked", async () =>
-      assert.ok(await comesTrue(() => pane.called.length === 1), "bug 776"),
-    );
+    assert.deepEqual(pane.called, []);
+    delete dialog.status;
+    await asked;
+    assert.deepEqual([pane.called, dialog.called], [["locate"], []]);
+  },
+
+  async "only one of the chats that read an answer posts its next step"(rig) {
+    const [pane, opened] = [await rig.mount([], GOES_ON), gate()];
+    rig.app.tools.weather = { execute: () => "rain" };
+    rig.app.script.push(paused(words("here"), opened, call("weather")));
+    const asked = pane.sendMessage({ text: "one" });
+    await until(() => pane.texts[1] === "here");
+    const dialog = await rig.mount(undefined, GOES_ON);
+    const resumed = dialog.resumeStream();
+    await until(() => dialog.texts[1] === "here");
+    opened.open();
+    await Promise.all([asked, resumed]);
+    assert.deepEqual(gist(pane.messages), ["one", "here[weather output-available]"]);
+    assert.deepEqual(gist(dialog.messages), ["one", "here[weather output-available]ok"]);
+    assert.deepEqual([rig.app.prompts.length, pane.error, dialog.error], [2, undefined, undefined]);
   },
 
   async "a chat follows again once another has stored its failed question"(rig) {
@@ -193,9 +216,7 @@ const CASES = {
     rig.transport.fetch = rig.app.route;
     await (await rig.mount(structuredClone(pane.messages))).sendMessage({ text: "two" });
     assert.deepEqual(gist(await rig.app.history()), ["one", "two", "ok"]);
-    await expectFailure("bug 777", "a_chat_follows_once_its_failed_question_is_stored", async () =>
-      assert.ok(await comesTrue(() => `${pane.texts}` === "one,two,ok"), "bug 777"),
-    );
+    await until(() => `${pane.texts}` === "one,two,ok");
   },
 };
 
