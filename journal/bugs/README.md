@@ -676,8 +676,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 773](bug-773-reloaded-asker-got-no-call.md): a reloaded tab got no call that was made while it loaded.
 - [Bug 774](bug-774-regeneration-dropped-an-unseen-file.md): a regeneration dropped a file that its page had never shown.
 - [Bug 775](bug-775-key-refused-for-its-metadata.md): a keyed append with a small number in its metadata got `key_reused` from the other client.
-- [Bug 776](bug-776-second-chat-stranded-a-call.md): a second chat with the same ID stranded a call, and one case is open.
-- [Bug 777](bug-777-chat-stops-following.md): a chat stops following once another has stored its failed question.
+- [Bug 776](bug-776-second-chat-stranded-a-call.md): a second chat with the same ID stranded a call.
+- [Bug 777](bug-777-chat-stops-following.md): a chat stopped following once another had stored its failed question.
 - [Bug 778](bug-778-refetching-watcher-posted.md): a watching tab that showed a new load posted the next step.
 - [Bug 780](bug-780-view-kept-an-older-undone-stream.md): a live view stayed wrong after an older stream of a name came back.
 - [Bug 781](bug-781-head-in-pieces-was-dated-by-its-end.md): a request whose head came in pieces was dated by the last.

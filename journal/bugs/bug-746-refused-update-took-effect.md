@@ -8,8 +8,8 @@ Found by a tester of the agents, before the release.
 
 **Fix.** The saver keeps an update's writes in its config, and stores them in one append with the checkpoint. It knows them by their task's path.
 
-**Still open** if both together exceed an append's 8 MiB. They are then stored apart, since refusing them would break an update that 0.4.0 takes.
+Together they may exceed an append's 8 MiB, and are then stored apart. So each such write also names its update's checkpoint, and counts only if that follows. To store the checkpoint first would not do, since a `DeltaChannel`'s value is made from the writes.
 
 **Cost.** None: such an update saves an append.
 
-**Test.** `test_an_update_that_is_refused_leaves_nothing_behind`. `test_a_huge_update_that_is_refused_leaves_nothing_behind` is expected to fail.
+**Test.** `test_an_update_that_is_refused_leaves_nothing_behind` and `test_a_huge_update_that_is_refused_leaves_nothing_behind`.

@@ -1,15 +1,15 @@
-# Bug 776: a second chat with the same ID stranded a call, and one case is open
+# Bug 776: a second chat with the same ID stranded a call
 
 **Found by** a tester of the fix of bugs 757 to 759.
 
 **How it showed.** The agent stopped with no error, if a dialog opened between a tool's result and the answer's end, if a watching chat was attached again, or if a dialog opened and then called `stop()`. 0.4.0's client went on.
 
-**Cause.** `attach` always ended the earlier chat's reading, and gave the calls to the attached chat.
+**Cause.** `attach` ended the earlier chat's reading, and gave the calls to the attached chat for good.
 
-**Fix.** A chat that is reading keeps its answer if the other is only attached again, or lacks a result or a decision that is yet to be posted.
+**A first fix** let a reading chat keep its answer in the first two cases. That left the third.
 
-**Cost.** A chat that has been unmounted with such a result, and not stopped, posts the next step and gets its calls.
+**Fix.** No chat ends another's reading. Every chat of the tab that has asked may run a call or post the next step, and waits only while the chat with the first pick reads that answer and has yet to get there.
 
-**Open.** The third case. Calls never go back to the earlier chat, which would have to read the answer again as its own.
+**Cost.** A chat that has been unmounted, and not stopped, reads its answer to the end. It runs a call that comes before its successor has resumed.
 
-**Test.** `a chat goes on from its result, though another is mounted before the answer ends` and `a watching chat that is attached again leaves the call to the one that has asked` in `chat-pages.js`. `a_call_goes_back_to_the_chat_that_has_asked` is expected to fail.
+**Test.** Five cases in `chat-pages.js`, from `a chat goes on from its result, though another is mounted before the answer ends` to `only one of the chats that read an answer posts its next step`.

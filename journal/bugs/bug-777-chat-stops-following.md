@@ -1,11 +1,13 @@
-# Bug 777: a chat stops following once another has stored its failed question
+# Bug 777: a chat stopped following once another had stored its failed question
 
 **Found by** a tester of the fix of bugs 757 to 759.
 
-**How it shows.** A pane's question fails, and a dialog with the pane's messages stores it. The pane shows no later turn until it posts.
+**How it showed.** A pane's question failed, and a dialog with the pane's messages stored it. The pane showed no later turn until it posted.
 
-**Cause.** `succeed` copies the unconfirmed posts, so the pane still has an unsent question, and its follower waits for that.
+**Cause.** Each chat had its own list of unconfirmed posts, so the pane still had an unsent question, and its follower waited for that.
 
-**Open.** The pane would have to learn that the dialog's post has stored the question.
+**Fix.** That a post is stored is noted once, for the post, and every chat that has the post sees it.
 
-**Test.** `a_chat_follows_once_its_failed_question_is_stored` in `chat-pages.js` is expected to fail.
+**Cost.** None.
+
+**Test.** `a chat follows again once another has stored its failed question` in `chat-pages.js`.

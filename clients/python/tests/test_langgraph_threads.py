@@ -17,7 +17,6 @@ from unittest import IsolatedAsyncioTestCase
 from unittest.mock import patch
 
 import httpx
-from expected_failure import expect_failure
 from graph_worker import Calls
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.memory import InMemorySaver
@@ -174,10 +173,19 @@ class Fence(WithSavers):
     async def test_an_update_that_is_refused_leaves_nothing_behind(self):
         self.assertEqual(await self.run_that_overtakes("edit"), ["plan", "tool"])
 
-    @expect_failure("bug 746")
     async def test_a_huge_update_that_is_refused_leaves_nothing_behind(self):
         steps = await self.run_that_overtakes("x" * (4 << 20))
-        self.assertTrue(steps == ["plan", "tool"], "bug 746")
+        self.assertTrue(steps == ["plan", "tool"])
+
+    async def test_a_huge_update_that_is_stored_shows_as_the_result_of_its_node(self):
+        graph = chain(step("plan"), step("tool")).compile(
+            await self.saver(), interrupt_before=["tool"]
+        )
+        await graph.ainvoke({"steps": []}, self.thread)
+        edit = {"steps": ["x" * (4 << 20)]}
+        await graph.aupdate_state(self.thread, edit, "tool")
+        _, before, *_ = [it async for it in graph.aget_state_history(self.thread)]
+        self.assertTrue([it.result for it in before.tasks] == [edit])
 
     async def run_that_overtakes(self, edit):
         """The steps of a run that begins just before an update's checkpoint is sent."""
@@ -321,7 +329,6 @@ class Contents(WithSavers):
                 )
             self.assertEqual(*(json.dumps(it, default=gist_of, sort_keys=True) for it in histories))
 
-    @expect_failure("bug 641")
     async def test_a_checkpoint_that_is_stored_late_lacks_what_a_reducer_adds_in_place(self):
         class InPlace(TypedDict):
             steps: Annotated[list, operator.iadd]
@@ -339,7 +346,27 @@ class Contents(WithSavers):
         graph = steps.compile(Late(self.client, self.prefix))
         await graph.ainvoke({"steps": []}, self.thread)
         before = {it.next: it.values async for it in graph.aget_state_history(self.thread)}
-        self.assertEqual(before[("b",)], {"steps": ["a"]}, "bug 641")
+        self.assertEqual(before[("b",)], {"steps": ["a"]})
+
+    async def test_a_blocking_graphs_late_checkpoints_lack_what_a_subgraph_adds_in_place(self):
+        class InPlace(TypedDict):
+            steps: Annotated[list, operator.iadd]
+
+        class Late(FreshetSaver):
+            def put(self, *args):
+                has_ended.wait()
+                return super().put(*args)
+
+        has_ended = threading.Event()
+        saver = Late(self.enterContext(Freshet(URL, token=mint)), self.prefix)
+        steps = chain(step("a"), step("b"), ("end", lambda _: has_ended.set()), state=InPlace)
+        graph = chain(("inner", steps.compile())).compile(saver)
+        # LangGraph's threads must suffice for all the checkpoints that wait.
+        graph.invoke({"steps": []}, self.thread | {"max_concurrency": 32})
+        inner = [it for it in saver.list(self.thread) if it.config["configurable"]["checkpoint_ns"]]
+        stored = [it.checkpoint["channel_values"].get("steps") for it in inner]
+        self.assertEqual(stored, [["a", "b"], ["a", "b"], ["a"], [], None])
+        self.assertEqual(saver._queued._by_id, {})
 
     async def test_a_thread_with_subgraphs_has_one_ttl(self):
         graph = chain(("inner", chain(step("a")).compile())).compile(await self.saver(ttl=3600))

@@ -38,6 +38,7 @@ from ._threads import codec, released
 from ._threads.callers import Callers, hold_if_updates, is_nested, mark_seen, seen_by, take_held
 from ._threads.codec import namespace_of
 from ._threads.guarded_log import CONTENT_TYPE
+from ._threads.queued import QueuedCheckpoints
 from ._threads.thread import Thread, ThreadDeleted
 from ._threads.writers import Run, StaleWorkerError, Write, write_alone
 
@@ -70,6 +71,7 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         if ttl is not None:
             self._settings["ttl"] = ttl
         self._callers = Callers(self._client, self._settings)
+        self._queued = QueuedCheckpoints()
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         return self._call(self._load(config, self._run_of(config)))
@@ -107,7 +109,8 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        write = codec.encode_checkpoint(self.serde, config, checkpoint, metadata, new_versions)
+        changed = self._queued.serialise(self.serde, checkpoint, new_versions)
+        write = codec.encode_checkpoint(self.serde, config, checkpoint, metadata, changed)
         return self._call(self._write(config, self._run_of(config), write))
 
     async def aput(
@@ -117,7 +120,8 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        write = codec.encode_checkpoint(self.serde, config, checkpoint, metadata, new_versions)
+        changed = self._queued.serialise(self.serde, checkpoint, new_versions)
+        write = codec.encode_checkpoint(self.serde, config, checkpoint, metadata, changed)
         return await self._awrite(config, write)
 
     def put_writes(
@@ -141,6 +145,10 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         write = codec.encode_writes(self.serde, config, writes, task_id, task_path)
         if self._run_of(config, is_awaited=True) or not hold_if_updates(config, write, task_path):
             await self._awrite(config, write)
+
+    def get_next_version(self, current: int | None, channel: None) -> int:
+        self._queued.keep_before_step(self.serde)
+        return super().get_next_version(current, channel)
 
     def delete_thread(self, thread_id: str) -> None:
         self._call(self._delete(thread_id))
@@ -204,7 +212,7 @@ class FreshetSaver(BaseCheckpointSaver[int]):
             await run.write(write)
         else:
             stream = self._stream(thread_id)
-            writes = [*take_held(config), write]
+            writes = [*take_held(config, write.content.checkpoint_id), write]
             await write_alone(self._client, stream, self._settings, writes, seen_by(config, stream))
         return codec.config_of(thread_id, write.content.namespace, write.content.checkpoint_id)
 

@@ -5,6 +5,7 @@ has LangGraph's runtime. That config is the run's own copy, which LangGraph pass
 writes, tasks and subgraphs. So the run's first load leaves a `Run` in it.
 """
 
+from dataclasses import replace
 from inspect import getclosurevars, isfunction
 from weakref import WeakValueDictionary
 
@@ -52,7 +53,7 @@ def seen_by(config: RunnableConfig, stream: str) -> Seen:
 def hold_if_updates(config: RunnableConfig, write: Write, task_path: str) -> bool:
     """Keeps a write of `update_state` for its checkpoint, which comes next with the same config.
 
-    Stored alone, the write would pass for its node's output even if the checkpoint were then refused.
+    Unless it names that checkpoint, the write passes for its node's output even if the checkpoint is refused.
     """
     names = config["configurable"]
     is_updates = _SEEN_KEY in names and task_path.startswith(_UPDATE_PATH)
@@ -61,9 +62,9 @@ def hold_if_updates(config: RunnableConfig, write: Write, task_path: str) -> boo
     return is_updates
 
 
-def take_held(config: RunnableConfig) -> list[Write]:
+def take_held(config: RunnableConfig, checkpoint_id: str) -> list[Write]:
     held: list[Write] = config["configurable"].pop(_HELD_KEY, [])
-    return held
+    return [Write(replace(it.content, needs=checkpoint_id)) for it in held]
 
 
 def _outermost_runtime(config: RunnableConfig) -> object:

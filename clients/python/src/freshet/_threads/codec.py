@@ -7,7 +7,6 @@ from typing import Any
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
     WRITES_IDX_MAP,
-    ChannelVersions,
     Checkpoint,
     CheckpointMetadata,
     CheckpointTuple,
@@ -16,7 +15,6 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from . import joins
 from .records import Content, Typed
 from .thread import Saved
 from .writers import Write
@@ -36,21 +34,16 @@ def encode_checkpoint(
     config: RunnableConfig,
     checkpoint: Checkpoint,
     metadata: CheckpointMetadata,
-    new_versions: ChannelVersions,
+    changed: dict[str, Typed],
 ) -> Write:
-    """Serialises the channels that have changed, and takes the bytes of the others from the parent.
-
-    LangGraph hands a checkpoint over while the graph goes on, and changes some values in place, such as
-    a join's set of finished branches. So only the parent knows what an unchanged channel held.
-    """
+    """Takes the bytes of the channels that have not `changed` from the parent."""
     values = checkpoint["channel_values"]
-    changed = {name: serde.dumps_typed(it) for name, it in values.items() if name in new_versions}
     parent_id = get_checkpoint_id(config)
     rest = {**checkpoint, "channel_values": {}}
     body = [rest, get_serializable_checkpoint_metadata(config, metadata), parent_id]
 
     def inherit(content: Content, parent: Content | None) -> Content:
-        kept = _as_of_step(serde, checkpoint, metadata, changed, parent) if parent else changed
+        kept = _unchanged(serde, checkpoint, parent) | changed if parent else changed
         channels = {name: kept.get(name) or serde.dumps_typed(it) for name, it in values.items()}
         return replace(content, channels=channels)
 
@@ -58,34 +51,18 @@ def encode_checkpoint(
     return Write(content, parent_id, inherit)
 
 
-def _as_of_step(
-    serde: SerializerProtocol,
-    checkpoint: Checkpoint,
-    metadata: CheckpointMetadata,
-    changed: dict[str, Typed],
-    parent_content: Content,
+def _unchanged(
+    serde: SerializerProtocol, checkpoint: Checkpoint, parent_content: Content
 ) -> dict[str, Typed]:
-    """The changed values, and the parent's that have the same versions in its child."""
-    parent, parent_metadata, _ = serde.loads_typed(parent_content.body)
+    """The parent's values that have the same versions in its child."""
+    parent, _, _ = serde.loads_typed(parent_content.body)
     stored = {name: serde.dumps_typed(it) for name, it in parent["channel_values"].items()}
     stored |= parent_content.channels or {}
-    values = {
+    return {
         name: stored[name]
         for name, version in parent["channel_versions"].items()
         if name in stored and checkpoint["channel_versions"].get(name) == version
-    } | changed
-
-    def held(name: str) -> Any:
-        return serde.loads_typed(stored[name]) if name in stored else None
-
-    is_next_step = metadata.get("step") == parent_metadata.get("step", -2) + 1
-    if is_next_step and metadata.get("source") in ("loop", "input"):
-        for name in filter(joins.is_join, changed):
-            value = serde.loads_typed(changed[name])
-            values[name] = serde.dumps_typed(
-                joins.as_of_step(name, value, checkpoint, parent, held)
-            )
-    return values
+    }
 
 
 def encode_writes(

@@ -47,6 +47,8 @@ class Content:
     """`[checkpoint, metadata, parent's ID]`, or else `[task's ID, task's path, writes]`."""
     channels: Mapping[str, Typed] | None
     """The values that belong in the checkpoint's `channel_values`. It is `None` for writes."""
+    needs: str | None = None
+    """For an update's writes: the ID of the update's checkpoint. They count only if that follows."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,7 +74,7 @@ def encode_entry(entry: Entry, directory: Directory) -> bytes:
         "previous": entry.previous,
         "writes_from": entry.writes_from,
         "run": entry.run,
-    }
+    } | ({"needs": content.needs} if content.needs else {})
     return b"".join([_encode_line(line, directory), *(data for _, data in values)])
 
 
@@ -112,5 +114,5 @@ def decode_entry(record: Record) -> Entry | None:
         values.append((kind, record.value[start : start + size]))
         start += size
     channels = None if line["channels"] is None else dict(zip(line["channels"], values[1:]))
-    content = Content(line["namespace"], line["checkpoint"], values[0], channels)
+    content = Content(line["namespace"], line["checkpoint"], values[0], channels, line.get("needs"))
     return Entry(record.seq, content, line["previous"], line["writes_from"], line["run"])

@@ -122,7 +122,9 @@ class Thread:
             async for entry in entries:
                 name = entry.content.namespace, entry.content.checkpoint_id
                 if entry.content.channels is None:
-                    writes.setdefault(name, []).append(entry)
+                    needs = entry.content.needs
+                    if not needs or (entry.content.namespace, needs) in seen:
+                        writes.setdefault(name, []).append(entry)
                 elif name not in seen:
                     seen.add(name)
                     waiting[name] = entry

@@ -67,7 +67,7 @@ async def _completed(thread: Thread, write: Write, known: Content | None = None)
 async def write_alone(
     client: AsyncFreshet, stream: str, settings: StreamSettings, writes: Sequence[Write], seen: Seen
 ) -> None:
-    """Stores all or none of some writes that are no run's, if they fit one append. It claims nothing."""
+    """Stores some writes that are no run's, in one append if they fit. It claims nothing."""
     while True:
         try:
             thread = await Thread.open(client, stream)
