@@ -19,7 +19,7 @@ describe("Python", { concurrency: true }, () => {
     await promisify(execFile)("python3", args, { cwd, env: pythonEnvironment() });
   });
 
-  for (const file of ["test_agents.py", "test_client.py", "test_failover.py", "test_feed.py", "test_langgraph.py", "test_langgraph_histories.py", "test_langgraph_threads.py", "test_outcomes.py", "test_runtimes.py"]) {
+  for (const file of ["test_agents.py", "test_client.py", "test_failover.py", "test_feed.py", "test_langgraph.py", "test_langgraph_histories.py", "test_langgraph_threads.py", "test_outcomes.py", "test_runtimes.py", "test_stalled_store.py"]) {
     // LangGraph needs much CPU, of which a crowded machine has little.
     test(file, { timeout: /agents|langgraph/.test(file) ? 600_000 : 180_000 }, async (t) => {
       const cluster = await startCluster(t);
@@ -34,6 +34,7 @@ describe("Python", { concurrency: true }, () => {
         ...pythonEnvironment(),
         FRESHET_URL: await startHaproxy(t, cluster),
         FRESHET_NODES: JSON.stringify(cluster.nodes),
+        STORE_PID: `${cluster.state.store_pid}`,
         ISSUER_URL: `http://127.0.0.1:${issuer.address().port}`,
       };
       const python = start(t, "python3", ["-m", "unittest", "-v", file], { cwd, env, stdio: "pipe" });

@@ -128,44 +128,6 @@ class Runs(IsolatedAsyncioTestCase):
         events = [event for _, event in await read_run(reader, "behind")]
         self.assertEqual(events, [STARTED, FINISHED])
 
-    async def test_a_store_that_stalls_does_not_make_a_worker_lost(self):
-        """Reads stay prompt then, and only the answers to changes wait."""
-
-        class StalledChanges(httpx.AsyncHTTPTransport):
-            async def handle_async_request(self, request):
-                if b'"claim"' in request.content or b'"append"' in request.content:
-                    await is_well.wait()
-                return await super().handle_async_request(request)
-
-        is_well, client = asyncio.Event(), await self.client()
-        with self.assertRaises(ValueError):
-            await store_run(client, "stalled", iterate([STARTED]))
-        reader = AsyncFreshet(URL, token=mint, transport=StalledChanges())
-        reading = asyncio.create_task(read_run(await self.enterAsyncContext(reader), "stalled"))
-        await asyncio.wait([reading], timeout=9)
-        await store_run(client, "stalled", iterate([FINISHED]))
-        is_well.set()
-        self.assertEqual([event for _, event in await reading], [STARTED, FINISHED])
-
-    @expect_failure("bug 652")
-    async def test_a_store_that_stalls_does_not_make_a_worker_lost_to_a_mere_reader(self):
-        class StalledStore(httpx.AsyncHTTPTransport):
-            """A change's answer waits, unless it is refused for its token."""
-
-            async def handle_async_request(self, request):
-                response = await super().handle_async_request(request)
-                if b'"claim"' in request.content and response.status_code != 403:
-                    await asyncio.Future()
-                return response
-
-        with self.assertRaises(ValueError):
-            await store_run(await self.client(), "read-only", iterate([STARTED]))
-        reader = AsyncFreshet(URL, token=mint(write=[]), transport=StalledStore())
-        reading = asyncio.create_task(read_run(await self.enterAsyncContext(reader), "read-only"))
-        self.addCleanup(reading.cancel)
-        await asyncio.wait([reading], timeout=90)
-        self.assertFalse(reading.done() and reading.result(), "bug 652")
-
     async def test_a_reader_that_may_not_write_learns_that_the_worker_is_lost(self):
         with self.assertRaises(ValueError):
             await store_run(await self.client(), "lost", iterate([STARTED]))

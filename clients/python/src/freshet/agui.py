@@ -25,6 +25,8 @@ __all__ = ["WORKER_LOST", "follow_run", "store_run"]
 _BEAT = {"type": "CUSTOM", "name": "freshet.beat", "value": None}
 # The headers of the beat with which a successor begins.
 _TAKEOVER = {"takeover": "true"}
+# An offset that no stream has given out.
+_FOREIGN_OFFSET = "9999999999999999_1000000000000000"
 
 
 class _Model(Protocol):
@@ -210,9 +212,6 @@ async def _ask_in_silence(client: AsyncFreshet, stream: str, position: str | Non
 
 
 async def _wait_for_accepted_records(client: AsyncFreshet, stream: str) -> None:
-    """A read shows only what is durable, but a refusal of a change waits for what the owner has accepted.
-
-    This claim is always refused, since no claim has the epoch 1. It is no error if the token may not claim.
-    """
-    claim = Item(stream, "none", json.dumps({"claim": {"stream": stream, "if_epoch": 1}}))
-    await send_batch(client._cluster, [claim], client._cluster.router.owner_of(stream))
+    """A read shows only what is durable, but its refusal waits for what the owner has accepted."""
+    read = Item(stream, "none", json.dumps({"read": {"stream": stream, "from": _FOREIGN_OFFSET}}))
+    await send_batch(client._cluster, [read], client._cluster.router.owner_of(stream))
