@@ -4,17 +4,18 @@
 //! which may evict them. The dispatcher then reads them again, from its saved position.
 //! That position moves with each change that is saved, so an eviction undoes no progress.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 
 use freshet_admission::{Holder, MemoryPermit, Registration, Tenant, cost};
 use freshet_core::feed::StreamChange;
-use freshet_core::{Seq, Span, Timestamp};
+use freshet_core::{Seq, Span, StreamName, Timestamp};
 use freshet_host::{Host, Instant};
 use freshet_node::{Feed, FeedPage, Node, PageRest, PageStart};
 use parking_lot::Mutex;
 
 use super::config::SubscriptionConfig;
+use super::rotation::FoundLinks;
 use super::state::{SubscriptionState, TailObservation};
 
 /// The CPU time after which matching gives other tasks their turn.
@@ -102,11 +103,23 @@ impl ChangeBacklog {
         self.held.lock().as_ref().is_some_and(|it| it.matching.is_empty())
     }
 
+    pub fn names(&self) -> BTreeSet<StreamName> {
+        let held = self.held.lock();
+        held.iter().flat_map(|it| &it.matching).map(|seen| seen.name.clone()).collect()
+    }
+
     /// Puts the first changes into the state, as far as it has room. Returns `None` after an eviction.
-    pub fn observe(&self, state: &mut SubscriptionState) -> Option<ObservedChanges> {
+    pub fn observe(
+        &self,
+        state: &mut SubscriptionState,
+        mut set_aside: FoundLinks,
+    ) -> Option<ObservedChanges> {
         let held = self.held.lock();
         let matching = &held.as_ref()?.matching;
-        let count = matching.iter().take_while(|seen| state.observe(seen)).count();
+        let count = matching
+            .iter()
+            .take_while(|seen| set_aside.bring_back(&seen.name, state) && state.observe(seen))
+            .count();
         Some(ObservedChanges { count, is_all: count == matching.len() })
     }
 

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::backlog::{ChangeBacklog, ObservedChanges};
 use super::config::{SubscriptionConfig, WakeDelivery};
+use super::rotation::{self, FoundLinks};
 use super::service::{SubscriptionService, subscription_id};
 use super::state::SubscriptionState;
 use super::store::{
@@ -72,6 +73,8 @@ struct WakeDispatcher {
     recent_from: Timestamp,
     /// When to settle the links, unless another wake comes first. `None` if that has been tried since the last wake.
     settling_due: Option<Instant>,
+    /// The earliest time of the links' next [turn](rotation).
+    rotation_due: Instant,
 }
 
 /// Starts this node's dispatcher of the subscription, or has the running one load the state again.
@@ -94,6 +97,7 @@ pub fn ensure_dispatcher(service: &Arc<SubscriptionService>, name: &StreamName, 
         feed_busy_at: None,
         recent_from: Timestamp::default(),
         settling_due: None,
+        rotation_due: Instant::now(),
     };
     tokio::spawn(service.closing.clone().run_until_cancelled_owned(dispatcher.run()));
 }
@@ -180,7 +184,13 @@ impl WakeDispatcher {
         }
         let explicit_cost = state.config.cost_of_matching(state.explicit_streams());
         self.pay(cost::LISTING + explicit_cost).await;
-        let observed = self.observe_backlog(state);
+        let Some(set_aside) = self.rotate_links(store, &mut loaded).await? else {
+            self.close_feed();
+            loaded.state.forget_set_aside();
+            return store.save(&mut loaded).await.map(drop);
+        };
+        let state = &mut loaded.state;
+        let observed = self.observe_backlog(state, set_aside);
         state.feed_saves += u64::from(observed.count > 0);
         self.open_feed(store.streams, state).await?;
         let is_position_due = self.position_saved_at.elapsed() >= IDLE_SUBSCRIPTION_SAVE_INTERVAL;
@@ -243,7 +253,10 @@ impl WakeDispatcher {
         let is_busy = loaded.state.first_pending().is_some();
         let deadline = loaded.state.next_deadline(service.node.host().wall());
         let feed_pause = loaded.state.wake.as_ref().map(|_| FEED_PAUSE_DURING_WAKE);
-        let step_due = Instant::now() + deadline.map_or(idle, |it| it.min(idle));
+        let mut step_due = Instant::now() + deadline.map_or(idle, |it| it.min(idle));
+        if deadline.is_none() && !loaded.state.set_aside.is_empty() {
+            step_due = step_due.min(self.rotation_due.max(Instant::now() + FEED_TURN));
+        }
         let settling_due = self.settling_due.filter(|_| !is_busy && loaded.state.wake.is_none());
         let idle = IdleSubscription {
             config,
@@ -256,6 +269,45 @@ impl WakeDispatcher {
             return self.read_neglected_feed(&idle.config, generation).await;
         }
         self.wait_for_work(store, idle).await
+    }
+
+    /// Gives the links their turn if a wake may begin, and finds those that the backlog needs and that are still set aside.
+    /// Gives `None` if some are lost. Call it before any link has been changed.
+    async fn rotate_links(
+        &mut self,
+        store: StateStream<'_>,
+        loaded: &mut LoadedState,
+    ) -> Result<Option<FoundLinks>, Refusal> {
+        let (state, node) = (&mut loaded.state, self.service.node.clone());
+        let is_unclaimed = state.config.wake_stream().is_some()
+            && state.wake.as_ref().is_some_and(|wake| wake.holder.is_none());
+        // While no worker gets the wakes, the changes wait more cheaply in the feed.
+        let is_starved = self.backlog.is_some()
+            && rotation::is_stuck(state)
+            && state.failures == 0
+            && !is_unclaimed
+            && node.map().version() >= ClusterVersion::V4;
+        if !is_starved && state.set_aside.is_empty() {
+            return Ok(Some(FoundLinks::default()));
+        }
+        let now = node.host().wall();
+        state.expire_lease(now);
+        if state.wake.is_none()
+            && state.next_attempt_at <= now
+            && self.rotation_due <= Instant::now()
+        {
+            self.rotation_due = Instant::now() + FEED_TURN_INTERVAL;
+            if !rotation::take_turn(state, Seq(loaded.next.0 - 1), is_starved, store).await? {
+                return Ok(None);
+            }
+        }
+        let names = self.backlog.as_ref().map(|it| it.names()).unwrap_or_default();
+        if !names.is_empty() {
+            for _ in 0..state.set_aside.len() {
+                self.pay(cost::LISTING).await;
+            }
+        }
+        FoundLinks::of(&names, store, state).await
     }
 
     /// Settles the links once the wakes have paused. A link that stays unsettled only has its records in one more wake,
@@ -327,9 +379,14 @@ impl WakeDispatcher {
         }
     }
 
-    fn observe_backlog(&mut self, state: &mut SubscriptionState) -> ObservedChanges {
+    fn observe_backlog(
+        &mut self,
+        state: &mut SubscriptionState,
+        set_aside: FoundLinks,
+    ) -> ObservedChanges {
         let nothing = ObservedChanges { count: 0, is_all: true };
-        let observed = self.backlog.as_ref().map_or(Some(nothing), |it| it.observe(state));
+        let observed =
+            self.backlog.as_ref().map_or(Some(nothing), |it| it.observe(state, set_aside));
         observed.unwrap_or_else(|| {
             // The feed has passed the evicted changes, and the saved position has not.
             self.close_feed();

@@ -185,6 +185,7 @@ impl SubscriptionHandler<'_> {
         state.root_url = root_url.to_owned();
         state.wake = None;
         state.ended_links.clear();
+        state.forget_set_aside();
         // A backup may have an earlier moment of a stream, which has since given acknowledged numbers out again.
         for name in Vec::from_iter(state.links.keys().cloned()) {
             state.rewind(&records_since(self.store.streams, name, loaded.saved_at).await?);
@@ -230,6 +231,7 @@ impl SubscriptionHandler<'_> {
             position,
             feed_saves: 0,
             links: Default::default(),
+            set_aside: Default::default(),
             ended_links: Default::default(),
             generation: 0,
             wake: None,

@@ -18,6 +18,7 @@ mod keys;
 mod pattern;
 mod quota;
 mod request;
+mod rotation;
 mod service;
 mod state;
 mod store;

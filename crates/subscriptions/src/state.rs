@@ -55,6 +55,9 @@ pub struct SubscriptionState {
     #[serde(default)]
     pub feed_saves: u64,
     pub links: BTreeMap<StreamName, StreamLink>,
+    /// The pending links that [wait for their turn](super::rotation), oldest first.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub set_aside: VecDeque<SetAsideLinks>,
     /// How far the latest [`MAX_LINKS`] streams that have been deleted were settled, oldest first.
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     pub ended_links: VecDeque<(StreamId, Seq)>,
@@ -64,6 +67,15 @@ pub struct SubscriptionState {
     /// The deliveries that have failed in a row.
     pub failures: u32,
     pub next_attempt_at: Timestamp,
+}
+
+/// Some of the links of an earlier state.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SetAsideLinks {
+    /// The number of that state's record.
+    pub record: Seq,
+    /// Their places among its links.
+    pub places: Vec<u16>,
 }
 
 /// Where a state was written, which tells it from a restored copy.
@@ -331,7 +343,15 @@ impl SubscriptionState {
         }
     }
 
-    fn make_room(&mut self) -> bool {
+    /// Gives up the links that have been set aside. The feed then begins again, and so tells of all their records.
+    pub fn forget_set_aside(&mut self) {
+        if !self.set_aside.is_empty() {
+            self.set_aside.clear();
+            self.position = None;
+        }
+    }
+
+    pub fn make_room(&mut self) -> bool {
         let excess = (self.links.len() + 1).saturating_sub(MAX_LINKS);
         let idle = self.links.extract_if(.., |_, link| !link.is_explicit && !link.is_pending());
         idle.take(excess).count() == excess

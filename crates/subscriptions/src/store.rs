@@ -2,7 +2,7 @@
 
 use freshet_core::listing::ListedStream;
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Info, Op, Read, Refusal, Start, Terms,
+    Answer, Append, ContentType, Create, Info, Op, Paging, Read, Refusal, Start, Terms,
 };
 use freshet_core::{Bodies, Offset, Salts, Seq, Span, StreamId, StreamName, Timestamp};
 use freshet_node::{RESTORED_HEADER, Streams};
@@ -22,7 +22,7 @@ const TYPE_PREFIX: &str = "application/vnd.freshet.subscription.";
 const TYPE_SUFFIX: &str = "+json";
 /// An empty stream that exists once any subscription has. Without it, a failover lists nothing.
 const IN_USE_MARKER: &str = "_freshet/subscriptions";
-/// The save whose record's number is a multiple of this also trims the older records.
+/// The save whose record's number is a multiple of this also trims the older records, up to any with links that have been set aside.
 const TRIM_EVERY: u64 = 16;
 
 #[derive(Clone, Copy)]
@@ -117,6 +117,20 @@ impl StateStream<'_> {
         }))
     }
 
+    /// The state in an earlier record, or `None` if that cannot be read any more.
+    pub async fn earlier_state(self, record: Seq) -> Result<Option<SubscriptionState>, Refusal> {
+        let paging = Paging { before: Some((record + 1).into()), ..Paging::default() };
+        match self.streams.call(self.name.clone(), Op::page(Start::At(record), paging)).await {
+            Ok(Answer::Page(page)) => {
+                let stored = page.chunk.spans.iter().find_map(StoredState::last_in);
+                Ok(stored.and_then(|it| serde_json::from_slice(&it.record).ok()))
+            }
+            Ok(_) => Err(Refusal::Unavailable),
+            Err(Refusal::Trimmed { .. } | Refusal::Lost { .. } | Refusal::Damaged(_)) => Ok(None),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
     /// The last record that is not lost, and the state of the stream when that was read.
     async fn last_record(self) -> Result<(StoredState, Info), Refusal> {
         let mut from = Start::Last(1);
@@ -156,7 +170,8 @@ impl StateStream<'_> {
         loaded.is_marked_as_restored = false;
         if number.0.is_multiple_of(TRIM_EVERY) {
             // If this fails, a later trim makes up for it.
-            let trim = Op::Trim { before: number };
+            let before = loaded.state.set_aside.front().map_or(number, |it| it.record);
+            let trim = Op::Trim { before };
             let _ = self.streams.call_conditional(self.name.clone(), trim, same_stream).await;
         }
         Ok(true)

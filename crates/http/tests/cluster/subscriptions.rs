@@ -1,8 +1,10 @@
 //! Subscriptions get a new dispatcher when theirs is lost, and a restored one waits for its `PUT`.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use freshet_core::stream::{Append, ContentType, Create, Op, Refusal};
+use freshet_core::stream::{Answer, Append, ContentType, Create, Op, Refusal};
 use freshet_core::{Bodies, Offset, Seq, StreamName};
 use freshet_http::{AllowedHosts, AllowedOrigins, Port, WebhookTargets};
 use freshet_meta::{Database, Pairing};
@@ -182,10 +184,102 @@ async fn is_woken_behind(unacknowledged: usize) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 514")]
 async fn unacknowledged_streams_keep_no_other_stream_out_of_a_subscriptions_wakes() {
     assert!(is_woken_behind(200).await, "the worker sees no later stream at all");
-    assert!(is_woken_behind(260).await, "bug 514");
+    assert!(is_woken_behind(260).await);
+}
+
+async fn create_with_a_job(node: &Node, streams: Range<usize>) {
+    join_all(streams.map(async |stream| {
+        create(node, &name(stream)).await;
+        append(node, &name(stream), 0, "job").await;
+    }))
+    .await;
+}
+
+/// Takes so many wakes, acknowledges the streams that it `handles`, and gives the numbers that each stream was offered with.
+async fn work_on_wakes(
+    node: &Node,
+    wakes: usize,
+    handles: impl Fn(&str) -> bool,
+) -> BTreeMap<String, Vec<Range<u64>>> {
+    let mut offers = BTreeMap::<_, Vec<_>>::new();
+    for _ in 0..wakes {
+        node.host().sleep(Duration::from_secs(2)).await;
+        let claim = post(node, &format!("{PATH}/claim"), json!({"worker": "w"})).await;
+        let wake = json_of(claim).await;
+        let Some(streams) = wake["streams"].as_array() else { continue };
+        assert!(streams.len() <= 256);
+        let mut acks = Vec::new();
+        for stream in streams.iter().filter(|it| it["has_pending"] == true) {
+            let text = |field: &str| stream[field].as_str().unwrap();
+            let number = |field| text(field).parse::<Offset>().unwrap().seq.0;
+            let offer = number("acked_offset")..number("tail_offset");
+            offers.entry(text("path").to_owned()).or_default().push(offer);
+            if handles(text("path")) {
+                acks.push(json!({"stream": text("path"), "offset": text("tail_offset")}));
+            }
+        }
+        let (id, generation) = (&wake["wake_id"], &wake["generation"]);
+        let done = json!({"wake_id": id, "generation": generation, "acks": acks, "done": true});
+        let request = Request::post(format!("{PATH}/ack"))
+            .header("content-type", "application/json")
+            .header("authorization", format!("Bearer {}", wake["token"].as_str().unwrap()));
+        assert_eq!(send(node, request.body(done.to_string()).unwrap()).await.status(), 200);
+    }
+    offers
+}
+
+async fn while_dispatching<T>(node: &Node, work: impl Future<Output = T>) -> T {
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        () = dispatch(node) => unreachable!(),
+    }
+}
+
+/// Leaves 700 streams unacknowledged until each has been in a wake.
+async fn pass_over_many_streams(node: &Node) {
+    subscribe(node).await;
+    while_dispatching(node, async {
+        create_with_a_job(node, 1..701).await;
+        assert_eq!(work_on_wakes(node, 60, |_| false).await.len(), 700);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_take_turns_keep_their_cursors_through_appends_and_a_restart() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    pass_over_many_streams(&node).await;
+    drop(node);
+
+    let node = &rig.start(1).await[0];
+    let offers = while_dispatching(node, async {
+        join_all((1..401).map(async |it| append(node, &name(it), 1, "more").await)).await;
+        let passed_over = work_on_wakes(node, 60, |_| false).await;
+        assert_eq!(passed_over.len(), 700);
+        assert!(passed_over.values().flatten().all(|offer| offer.start == 0));
+        work_on_wakes(node, 30, |_| true).await
+    });
+    let offers = offers.await;
+    for stream in 1..701 {
+        let end = if stream < 401 { 2 } else { 1 };
+        assert_eq!(offers[name(stream).as_str()], Vec::from_iter(std::iter::once(0..end)));
+    }
+    assert_eq!(stored_state(node).await["set_aside"], Value::Null);
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_wait_for_their_turn_are_woken_though_their_links_are_lost() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    pass_over_many_streams(node).await;
+    let state = StreamName::new(STATE).unwrap();
+    let Ok(Answer::Found(info)) = node.call(state.clone(), Op::Inspect).await else { panic!() };
+    node.call(state, Op::Trim { before: Seq(info.next.0 - 1) }).await.unwrap();
+    assert_eq!(while_dispatching(node, work_on_wakes(node, 60, |_| true)).await.len(), 700);
 }
 
 /// A salvage can lose the empty stream that tells a failover to look for subscriptions.
