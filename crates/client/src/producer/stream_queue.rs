@@ -32,6 +32,8 @@ pub struct StreamQueue {
     look_ups: u8,
     /// The size at which an append takes no more records.
     append_bytes: usize,
+    /// The appends before this counter are the halves of one that was too large, so either may be refused too.
+    halves_end: u64,
     /// The records that are not yet part of an append.
     records: Vec<QueuedRecord>,
     /// The appends from the oldest that is not settled, whose counter is `front`.
@@ -112,6 +114,7 @@ impl StreamQueue {
             opening,
             look_ups: 0,
             append_bytes: APPEND_BYTES,
+            halves_end: 0,
             records: Vec::with_capacity(1),
             appends: VecDeque::with_capacity(1),
             front: 0,
@@ -177,12 +180,20 @@ impl StreamQueue {
                 self.appends.push_back(PendingAppend { bodies, waiters, state, in_doubt: false });
             }
         }
-        (self.epoch, self.front) = (epoch, 0);
+        (self.epoch, self.front, self.halves_end) = (epoch, 0, 2);
+    }
+
+    /// How many appends may be in flight. One that is sent behind a refused append waits at the owner for seconds.
+    fn window(&self) -> usize {
+        if self.front < self.halves_end { 1 } else { WINDOW }
     }
 
     fn first_due(&self) -> Option<usize> {
         self.last_deletion?;
-        self.appends.iter().take(WINDOW).position(|append| matches!(append.state, AppendState::Due))
+        self.appends
+            .iter()
+            .take(self.window())
+            .position(|append| matches!(append.state, AppendState::Due))
     }
 
     fn has_room(&self) -> bool {
@@ -190,7 +201,7 @@ impl StreamQueue {
             matches!(append.state, AppendState::Sent { .. } | AppendState::Stored)
         };
         self.last_deletion.is_some()
-            && self.appends.len() < WINDOW
+            && self.appends.len() < self.window()
             && self.appends.iter().all(is_unimpeded)
     }
 
@@ -389,6 +400,21 @@ mod tests {
         let (mut queue, _) = flying::<2>();
         queue.answer(0, stored(0));
         assert_eq!(queue.answer(1, gone()), OpeningNews::Failed);
+    }
+
+    #[test]
+    fn nothing_is_sent_behind_the_halves_of_an_append_that_was_too_large() {
+        let mut queue = StreamQueue::new(0, FirstOpening::Remembered(LogicalTime::default()));
+        for counter in 0..2 {
+            (0..2).for_each(|_| drop(push(&mut queue)));
+            assert_eq!(sent(&mut queue), [counter]);
+        }
+        queue.halve(1);
+        for counter in 0..2 {
+            assert_eq!(sent(&mut queue), [counter]);
+            queue.answer(counter, stored(counter));
+        }
+        assert_eq!(sent(&mut queue), [2, 3]);
     }
 
     #[test]
