@@ -508,7 +508,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 294](bug-294-slow-keys.md): slow keys get no healthy node sealed, but a failover must wait for them.
 - [Bug 491](bug-491-replays-starved-new-tails.md): a batch tail's wait for memory rises in priority.
 - [Bug 493](bug-493-replays-stopped-feeds.md): replays do not count against the memory of feeds and webhooks.
-- [Bug 514](bug-514-unacknowledged-streams-starve-a-subscription.md): open. A subscription has room for 256 pending streams.
+- [Bug 514](bug-514-unacknowledged-streams-starve-a-subscription.md): 256 unacknowledged streams kept all others out of a subscription's wakes.
 - [Bug 517](bug-517-burst-fills-a-small-disk.md): open, and without a test. A quarter of a very small disk does not hold a checkpoint.
 - [Bug 478](bug-478-init-beside-a-mistyped-store.md): `init` checks a used database's pairing.
 - [Bug 479](bug-479-comment-in-a-log-bucket-or-a-sqlite-path.md): a log bucket's URL and a SQLite path may not end in a comment.
@@ -673,6 +673,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 768](bug-768-retry-hid-an-undo.md): a retried change no longer told of its undo.
 - [Bug 769](bug-769-deleted-groups-snapshot-in-its-successor.md): a deleted group's snapshot landed in its successor.
 - [Bug 770](bug-770-evicted-backlog-went-in-circles.md): an evicted backlog made a subscription go round in circles.
+- [Bug 771](bug-771-one-large-record-stalled-the-rust-producer.md): one record that was too large stalled the Rust producer.
 - [Bug 773](bug-773-reloaded-asker-got-no-call.md): a reloaded tab got no call that was made while it loaded.
 - [Bug 774](bug-774-regeneration-dropped-an-unseen-file.md): a regeneration dropped a file that its page had never shown.
 - [Bug 775](bug-775-key-refused-for-its-metadata.md): a keyed append with a small number in its metadata got `key_reused` from the other client.

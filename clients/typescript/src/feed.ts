@@ -217,8 +217,11 @@ export async function* feedEvents<T>(
   limit: number | undefined,
 ): AsyncGenerator<Change<T> | string> {
   const { records = true, keys, onMeta, live = true, signal } = options;
-  const query = [keys && "keys=true", onMeta && "meta=true"].filter(Boolean).join("&");
   let from = options.from;
+  const flags = { keys, meta: onMeta, leave_round: from?.startsWith(RETRY_MARK) };
+  const query = Object.entries(flags)
+    .flatMap(([name, isSet]) => (isSet ? `${name}=true` : []))
+    .join("&");
   const request = (): NodeRequest => {
     const body = JSON.stringify({ prefix, from, records, live, limit });
     return { method: "POST", path: query ? `/v1/feed?${query}` : "/v1/feed", body, signal };

@@ -16,6 +16,7 @@ use crate::retry::CallBackoff;
 
 pub const PATH: &str = "/v1/feed";
 pub const PATH_WITH_META: &str = "/v1/feed?meta=true";
+pub const WORKERS_PATH: &str = "/v1/feed?leave_round=true";
 
 pub fn start(
     cluster: &ClusterHandle,

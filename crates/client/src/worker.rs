@@ -308,7 +308,9 @@ impl FeedWorker {
             limit: NonZeroU32::new(CHANGES_PER_POSITION),
         };
         self.events = match position.map(follow) {
-            Some(request) => feed::start(&self.cluster, feed::PATH, request, self.with_warnings),
+            Some(request) => {
+                feed::start(&self.cluster, feed::WORKERS_PATH, request, self.with_warnings)
+            }
             None => stream::pending().boxed(),
         };
     }

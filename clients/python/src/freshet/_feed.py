@@ -252,7 +252,9 @@ async def feed_events(
         "live": live,
     } | ({"limit": limit} if limit else {})
     with_keys, on_meta = options.get("keys", False), options.get("on_meta")
-    query = "&".join(f"{name}=true" for name, on in [("keys", with_keys), ("meta", on_meta)] if on)
+    is_round = str(body["from"]).startswith(_RETRY_MARK)
+    flags = {"keys": with_keys, "meta": on_meta, "leave_round": is_round}
+    query = "&".join(f"{name}=true" for name, is_set in flags.items() if is_set)
 
     def request() -> Request:
         return Request("POST", f"/v1/feed?{query}" if query else "/v1/feed", json.dumps(body))

@@ -4,7 +4,7 @@
 //! copies none. Once a person has asked for a retry, the worker with the change's stream gets a *round*: a generation whose
 //! position is a [`RetryPosition`]. A feed from that position gives the parked changes and nothing else, and the worker's next
 //! generation goes on with its share. So a worker needs no code for retries. A worker may commit only once it has more changes. If it
-//! keeps its round for long, that feed therefore ends with the position of its share, and any commit from there ends the round. The cluster must have version 3.
+//! keeps its round for long, that feed can therefore end with the position of its share, and any commit from there ends the round. The cluster must have version 3.
 
 use std::collections::BTreeMap;
 

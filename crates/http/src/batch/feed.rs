@@ -36,13 +36,15 @@ const CHANGES_PER_LONGER_STRIDE: usize = 4;
 pub struct FeedExtras {
     pub with_keys: bool,
     pub with_meta: bool,
+    /// Whether a round of retries that lasts long goes on with its worker's share.
+    pub leaves_round: bool,
 }
 
 /// Opens the feed, and returns the response's body.
 pub async fn frames(
     request: FeedRequest,
     encoding: BatchEncoding,
-    FeedExtras { with_keys, with_meta }: FeedExtras,
+    FeedExtras { with_keys, with_meta, leaves_round }: FeedExtras,
     access: &Access,
     node: &Node,
     context: &Arc<RequestContext>,
@@ -69,6 +71,7 @@ pub async fn frames(
             node: node.clone(),
             context: context.clone(),
             position_due: Instant::now(),
+            leaves_round,
             done_at: None,
         };
         return Ok(retries.into_stream().take_until(access.invalidated()).boxed());

@@ -24,17 +24,20 @@ pub struct RetryFrames {
     pub node: Node,
     pub context: Arc<RequestContext>,
     pub position_due: Instant,
+    /// The share may bring earlier records than the round has. So its client must have said that it takes those for no repeats.
+    pub leaves_round: bool,
     /// When the last change was sent.
     pub done_at: Option<Instant>,
 }
 
 impl RetryFrames {
     /// Once the round is done, a live answer repeats its last position until the worker has its next generation.
-    /// If that takes long, it ends with the position of the worker's share.
+    /// If that takes long, and it `leaves_round`, it ends with the position of the worker's share.
     pub fn into_stream(self) -> impl Stream<Item = Bytes> {
         stream::unfold(Some(self), async |this| {
             let (mut this, mut frame) = (this?, Vec::new());
             if let Some(position) = this.feed.position_after_round()
+                && this.leaves_round
                 && this.done_at.get_or_insert_with(Instant::now).elapsed() >= RETRY_ROUND_LINGER
             {
                 let position = FeedEvent::Position { position: position.into(), up_to_date: false };

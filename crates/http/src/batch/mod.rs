@@ -97,7 +97,11 @@ impl BatchCall {
                 Some(_) => Err(ApiError::bad_request(format_args!("give {name} as true or false"))),
             }
         };
-        let extras = FeedExtras { with_keys: is_set("keys")?, with_meta: is_set("meta")? };
+        let extras = FeedExtras {
+            with_keys: is_set("keys")?,
+            with_meta: is_set("meta")?,
+            leaves_round: is_set("leave_round")?,
+        };
         Ok(Self::Feed(BatchEncoding::of(head)?, extras))
     }
 

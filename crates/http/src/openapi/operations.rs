@@ -260,7 +260,7 @@ fn watch(schemas: &mut Schemas) -> Operation {
 }
 
 fn feed(schemas: &mut Schemas) -> Operation {
-    Operation::new("feed", "Follow every stream under a prefix", &["keys", "meta"])
+    Operation::new("feed", "Follow every stream under a prefix", &["keys", "meta", "leave_round"])
         .takes(json!({json::MEDIA_TYPE: schemas.request::<FeedRequest>()}), true)
         .answers(200, "Lines of JSON, each as in the schema.", &["Freshet-Era"])
         .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<JsonFeedLine>()}))

@@ -39,6 +39,11 @@ const QUERY: &[Definition] = &[
     ("backwards", Flag, "Give the newest part of the range. Its records are still oldest first."),
     ("keys", Flag, "Give each record a key that outlasts a restore."),
     ("meta", Flag, "Report changes of metadata too."),
+    (
+        "leave_round",
+        Flag,
+        "End a round of retries that lasts over 3 s with the position of the worker's share.",
+    ),
     ("stream", Text, "The name of one stream."),
     ("prefix", Text, "What the names begin with. A token must cover all such names."),
     (

@@ -242,9 +242,9 @@ async fn a_worker_that_commits_only_once_it_has_more_gets_more_after_its_round()
     ask(node, "PUT", "o/later", &[], "[2]").await;
 
     let feed = json!({"prefix": "o/", "from": worker.share["position"], "records": true});
-    let mut lines = Lines::new(post(node, "/v1/feed", feed).await);
-    assert_eq!(lines.next().await["change"]["stream"], "o/bad");
-    let leaves_round = async {
+    let leaves_round = async |path| {
+        let mut lines = Lines::new(post(node, path, feed.clone()).await);
+        assert_eq!(lines.next().await["change"]["stream"], "o/bad");
         loop {
             let position = lines.next().await["position"].clone();
             if !position.as_str().unwrap().starts_with("retry.") {
@@ -252,7 +252,10 @@ async fn a_worker_that_commits_only_once_it_has_more_gets_more_after_its_round()
             }
         }
     };
-    let position = rig.host.timeout(Duration::from_secs(10), leaves_round).await;
+    // A client that has not asked would take the share's earlier records for repeats of the round's.
+    assert_eq!(rig.host.timeout(Duration::from_secs(10), leaves_round("/v1/feed")).await, None);
+    let asking = leaves_round("/v1/feed?leave_round=true");
+    let position = rig.host.timeout(Duration::from_secs(10), asking).await;
     worker.share["position"] = position.expect("the round holds the share up");
     assert_eq!(worker.take().await.last().unwrap()["stream"], "o/later");
     assert_eq!(numbers(node).await.len(), 1);
