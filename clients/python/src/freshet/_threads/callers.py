@@ -16,6 +16,7 @@ from .._client import AsyncFreshet
 from .._event_gate import Passage
 from .._records import StreamSettings
 from .codec import namespace_of
+from .stack import nearest_call
 from .writers import Run, Seen, Write
 
 _RUNTIME_KEY = "__pregel_runtime"
@@ -77,6 +78,14 @@ def _outermost_runtime(config: RunnableConfig) -> object:
     return config["configurable"][_RUNTIME_KEY]
 
 
+def _make_calling_graph_eager() -> None:
+    """A graph that is not eager yields a lone task's update only after the step is stored, when it is too late to wait for it."""
+    frame = nearest_call("astream")
+    graph = frame.f_locals.get("self") if frame else None
+    if graph is not None and hasattr(graph, "stream_eager"):
+        graph.stream_eager = True
+
+
 class Callers:
     def __init__(self, client: AsyncFreshet, settings: StreamSettings) -> None:
         self._client = client
@@ -96,6 +105,8 @@ class Callers:
             run = self._by_outermost.get(key) if is_nested(config) else None
             if not run:
                 passage = Passage.of_caller() if is_awaited else None
+                if passage:
+                    _make_calling_graph_eager()
                 run = Run(self._client, stream, self._settings, passage, outermost)
             self._by_outermost[key] = names[_RUN_KEY] = run
         return run

@@ -7,21 +7,18 @@ LangGraph asks the saver for a version just before a step changes any channel. T
 graph it is, so the graph's loop is found on the stack.
 """
 
-import sys
 from collections.abc import Container, Mapping
-from types import FrameType
 from typing import Any
 
 from langgraph.checkpoint.base import ChannelVersions, Checkpoint, get_checkpoint_id
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .records import Typed
+from .stack import nearest_call
 
 
 def _loop_that_applies_writes() -> Any:
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_code.co_name != "apply_writes":
-        frame = frame.f_back
+    frame = nearest_call("apply_writes")
     return frame.f_back.f_locals.get("self") if frame and frame.f_back else None
 
 
