@@ -11,7 +11,7 @@ Three cores were shared at a load average of 60 to 150, so **times are only indi
 | **A cancelled append in [the backlog](../decisions/the-backlog.md) still ran,** and brought an erased stream back. Its `RST_STREAM` waited undecoded behind it. | 52 of 100 streams came back after `freshet erase` had succeeded, up to 17 s after the cancellation. Before the backlog, none of 43 deleted streams did. | Fixed in `c59ba6c0` and `df54b888`: none of 294, also with producer headers, and with clients that hang up |
 | A node that died while the database stalled got a healthy one sealed as isolated. Its held heartbeat landed late, so it seemed to live. | 3 of 6 rounds, and 1 of 6 on 0.3.0. Nothing was lost. | Fixed in `88a78dc9`: none of 8 |
 | npm's producer dropped records at a 429 while the store took 2.6 s. | 150, 0 and 82 of 150 producers in three runs | None in one run with [renewed deadlines](../decisions/outwaiting-a-backlog.md) |
-| Behind a balancer of connections, one frozen node made healthy writers look dead. | 8 of 9 chats and 4 of 9 AG-UI runs. None with the nodes' addresses, HAProxy or nginx. | [A known issue](../../docs/known-issues.md#a-frozen-node-can-make-a-live-writer-look-dead) |
+| Behind a balancer of connections, one frozen node made healthy writers look dead. | 8 of 9 chats and 4 of 9 AG-UI runs. None with the nodes' addresses, HAProxy or nginx. | [Bug 755](../bugs/bug-755-a-frozen-node-that-no-probe-reaches.md) |
 | A silent first name server stalled the TypeScript client. | One call took 15 s, and 20 at once failed after 85 s. | A known issue |
 
 ## The recorded runs

@@ -128,6 +128,21 @@ class Runs(IsolatedAsyncioTestCase):
         events = [event for _, event in await read_run(reader, "behind")]
         self.assertEqual(events, [STARTED, FINISHED])
 
+    async def test_a_worker_whose_call_waits_at_a_frozen_node_is_not_lost(self):
+        async def freeze_once(forward):
+            if b"held" in network.requests[-1] and not held:
+                held.append(True)
+                await asyncio.wait([reading], timeout=12)
+            return await forward()
+
+        network, held, word = FaultyTransport(), [], new_event("CUSTOM", name="held", value=1)
+        network.plan = [freeze_once] * 1000
+        worker = await self.enterAsyncContext(AsyncFreshet(URL, token=mint, transport=network))
+        reading = asyncio.create_task(read_run(await self.client(), "stuck"))
+        events = [STARTED, lambda: asyncio.sleep(1), word, lambda: asyncio.sleep(13), FINISHED]
+        await store_run(worker, "stuck", iterate(events))
+        self.assertEqual([event for _, event in await reading], [STARTED, word, FINISHED])
+
     async def test_a_reader_that_may_not_write_learns_that_the_worker_is_lost(self):
         with self.assertRaises(ValueError):
             await store_run(await self.client(), "lost", iterate([STARTED]))
@@ -290,7 +305,6 @@ class RunsOfGraphs(IsolatedAsyncioTestCase):
 
         self.assertEqual(await self.state_after_a_refused_word(events), ({}, ("model",)))
 
-    @expect_failure("bug 651")
     async def test_a_step_is_not_stored_before_its_updates(self):
         async def events(model):
             yield STARTED
@@ -298,6 +312,17 @@ class RunsOfGraphs(IsolatedAsyncioTestCase):
             async for it in self.graph(model).astream({}, self.thread, **options):
                 yield new_event("CUSTOM", name="word", value=it)
             yield FINISHED
+
+        state = await self.state_after_a_refused_word(events)
+        self.assertEqual(state, ({}, ("model",)))
+
+    @expect_failure("bug 651")
+    async def test_a_step_is_not_stored_before_an_event_that_is_held_back(self):
+        async def events(model):
+            async for it in self.events(model, {}):
+                if it.get("name") == "word":
+                    await asyncio.sleep(1)
+                yield it
 
         state = await self.state_after_a_refused_word(events)
         self.assertEqual(state, ({}, ("model",)), "bug 651")

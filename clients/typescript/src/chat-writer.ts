@@ -24,7 +24,12 @@ import { type ErrorCode, FreshetError, hasCode, streamDeleted } from "./error.js
 import { checkOptions } from "./options.js";
 import type { Producer } from "./producer.js";
 import type { RecordSequence } from "./stream-queue.js";
-import { ANSWER_CHECK_EVERY_MS, DEFAULT_TOKEN_TTL_SECONDS } from "./timing.js";
+import {
+  ANSWER_CHECK_EVERY_MS,
+  awakeNow,
+  TOKENS_OVERDUE_MS,
+  DEFAULT_TOKEN_TTL_SECONDS,
+} from "./timing.js";
 
 type Chunks = AsyncIterable<UIMessageChunk> | Iterable<UIMessageChunk>;
 
@@ -68,7 +73,7 @@ export async function storeAnswer(
     throw new FreshetError({ code: "invalid", message });
   }
   const writer = new TurnWriter(options);
-  const stored = writer.write();
+  const stored = writer.writeShowingLife();
   // If the turn cannot begin, the caller gets that failure in place of `stored`.
   stored.catch(() => {});
   return { response: Response.json(await writer.address), stored };
@@ -116,6 +121,7 @@ class TurnWriter {
   /** The model's first error, and the chunk that tells pages of it. */
   #modelFailure: { error: unknown; chunk: UIMessageChunk } | undefined;
   #hasAppendedSinceCheck = false;
+  #tokenStoredAt = awakeNow();
 
   constructor(options: StoreAnswerOptions) {
     const { producer, stream, message, tokenTtlSeconds = DEFAULT_TOKEN_TTL_SECONDS } = options;
@@ -133,7 +139,26 @@ class TurnWriter {
     this.address.catch((error) => this.#interruption.abort(error));
   }
 
-  async write(): Promise<void> {
+  /**
+   * Pages take a silent writer for dead. Its tokens are in order, so one that waits at a frozen node holds all up. And the
+   * chat's stream may be failing over while the tokens' is well. So a silence is broken by a record that waits for none.
+   */
+  async writeShowingLife(): Promise<void> {
+    const stream = this.#tokenStream;
+    const json = JSON.stringify({ append: { stream, records: [{}] } });
+    let isSending = false;
+    const check = async () => {
+      if (isSending || awakeNow() - this.#tokenStoredAt < TOKENS_OVERDUE_MS) return;
+      isSending = true;
+      await sendBatch(this.#client.cluster, [{ stream, effect: "none", json }], {}).catch(() => {});
+      isSending = false;
+    };
+    const timer = setInterval(check, ANSWER_CHECK_EVERY_MS);
+    (timer as { unref?(): void }).unref?.();
+    await this.#write().finally(() => clearInterval(timer));
+  }
+
+  async #write(): Promise<void> {
     const { signal } = this.#interruption;
     const stopChecking = this.#keepChecking();
     try {
@@ -149,7 +174,7 @@ class TurnWriter {
     this.#chunks.length = this.#storedChunks;
     try {
       const { turn, isOvertaken } = await this.address;
-      if (!isOvertaken) await this.#showingLife(this.#storeInChat(turn));
+      if (!isOvertaken) await this.#storeInChat(turn);
       if (signal.aborted && !isStop(signal.reason)) throw signal.reason;
     } catch (error) {
       // Pages wait for the end of the tokens, whose producer may have halted.
@@ -212,7 +237,10 @@ class TurnWriter {
     const stored = this.#tokenProducer.append(this.#tokenStream, record, {
       sequence: this.#inTokens,
     });
-    stored.catch((error) => this.#interruption.abort(error));
+    stored.then(
+      () => (this.#tokenStoredAt = awakeNow()),
+      (error) => this.#interruption.abort(error),
+    );
     return stored;
   }
 
@@ -231,14 +259,6 @@ class TurnWriter {
     // In Node.js, only the model is to keep the process alive.
     (timer as { unref?(): void }).unref?.();
     return () => clearInterval(timer);
-  }
-
-  /** Pages take a silent writer for dead, and the chat's stream may be failing over while the tokens' is well. */
-  async #showingLife(work: Promise<void>): Promise<void> {
-    const beat = () =>
-      this.#tokenProducer.append(this.#tokenStream, {}, { sequence: this.#inTokens });
-    const timer = setInterval(() => beat().catch(() => {}), ANSWER_CHECK_EVERY_MS);
-    await work.finally(() => clearInterval(timer));
   }
 
   /** Keeps a chat with a TTL from expiring while its answer goes elsewhere. Returns whether it has been deleted. */

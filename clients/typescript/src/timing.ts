@@ -63,6 +63,8 @@ export const DEFAULT_LEASE_SECONDS = 15;
 export const DEFAULT_STALL_MS = 300_000;
 /** How long a page waits for any sign of an answer's writer, before it reads to make sure. Twice is its death. */
 export const WRITER_SILENCE_MS = 4000;
+/** For how long a writer's tokens may be silent before it sends a sign of life beside them. */
+export const TOKENS_OVERDUE_MS = 2500;
 /** A read that takes longer may have waited for a failover. */
 export const PROMPT_READ_MS = 1000;
 /** How long a page waits for a turn's token stream to appear, before it takes that to have expired. */

@@ -8,7 +8,8 @@ import { test } from "node:test";
 import { Freshet } from "freshet-client";
 
 import { expectFailure } from "../../../testing/clients/expected-failure.js";
-import { startCluster } from "../../../testing/clients/rig.js";
+import { startCluster, until } from "../../../testing/clients/rig.js";
+import { App, gist } from "./chat-rig.js";
 
 test(
   "a call leaves a frozen node that its balancer has dropped",
@@ -37,3 +38,20 @@ test(
     );
   },
 );
+
+test("a writer whose call waits at a frozen node does not look dead", async (t) => {
+  const cluster = await startCluster(t, ["--nodes=1"]);
+  const app = new App(cluster);
+  let isFrozen = true;
+  const freezingOnce = async (url, init) => {
+    if (isFrozen && init.body?.includes("text-delta")) {
+      isFrozen = false;
+      await until(() => init.signal.aborted);
+    }
+    return fetch(url, init);
+  };
+  app.routeClient = app.connect({ fetch: freezingOnce });
+  const chat = await app.open();
+  await chat.sendMessage({ text: "one" });
+  assert.deepEqual([chat.error, gist(chat.messages)], [undefined, ["one", "ok"]]);
+});

@@ -78,6 +78,8 @@ HANDOVER_CHECK = 0.05
 
 # A run's worker stores a beat this often. A reader gives up after twice this, and two seconds more.
 RUN_BEAT_INTERVAL = 2.5
+# For how long a beat may be unanswered before another is sent beside it.
+RUN_BEAT_OVERDUE = 2.0
 # How often a reader looks for a run that its worker has yet to begin.
 RUN_CREATION_POLL = 0.1
 # How often, at most, a LangGraph run renews the streams that 0.4.0 gave its thread's subgraphs.

@@ -56,7 +56,8 @@ async def store_run(
     if run.has_ended:
         return
     gate = EventGate(claim, _BEAT)
-    tasks = [asyncio.create_task(it) for it in (_store(events, run, gate), _keep_beating(gate))]
+    work = _store(events, run, gate), _keep_beating(client, stream, gate)
+    tasks = [asyncio.create_task(it) for it in work]
     try:
         waited: list[asyncio.Future[Any]] = [*tasks, gate.failure]
         ended, _ = await asyncio.wait(waited, return_when=asyncio.FIRST_COMPLETED)
@@ -102,10 +103,22 @@ async def _store(
             await close()
 
 
-async def _keep_beating(gate: EventGate) -> None:
+async def _keep_beating(client: AsyncFreshet, stream: str, gate: EventGate) -> None:
     while True:
-        await gate.beat()
+        beside = asyncio.create_task(_beat_while_overdue(client, stream))
+        try:
+            await gate.beat()
+        finally:
+            beside.cancel()
         await asyncio.sleep(_timing.RUN_BEAT_INTERVAL)
+
+
+async def _beat_while_overdue(client: AsyncFreshet, stream: str) -> None:
+    """The claim's records are in order, so one that waits at a frozen node holds all up. These beats wait for none."""
+    while True:
+        await asyncio.sleep(_timing.RUN_BEAT_OVERDUE)
+        with suppress(FreshetError):
+            await client.append(stream, [_BEAT])
 
 
 async def follow_run(
