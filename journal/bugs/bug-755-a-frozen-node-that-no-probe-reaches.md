@@ -13,5 +13,6 @@
 **Cost.** One more small append at a time for each such writer. A worker that is fenced, and has not heard of it, can hide its successor's death until its own call has timed out.
 
 **Open.** The call itself still waits 15 s. [The decision](../decisions/leaving-a-frozen-node.md) has the options. Those that need no probe add to a busy node's work.
+One was tried: to give a call up after three rounds of probes, whatever they find. With a running node whose store was frozen for 8 s, 20 appends were then sent 80 times, where they are now sent once each.
 
 **Test.** `a writer whose call waits at a frozen node does not look dead` and `test_a_worker_whose_call_waits_at_a_frozen_node_is_not_lost`. `a_call_leaves_a_frozen_node_that_its_balancer_has_dropped` is expected to fail.
