@@ -18,6 +18,6 @@
 | The crate `atomic-write-file` | It does not follow links or copy access lists, and brings a second version of `nix`. `tempfile` does the rest already. |
 | Writing in place | It keeps everything, even a mount of the single file. But a crash or a full disk tears the only copy of the keys. |
 
-**What is left.** A container that mounts the file, and not its folder, goes on seeing the old one. The command cannot see that, so the manual says to mount the folder.
+**What was left.** A container that mounted the file, and not its folder, went on seeing the old one. That is [bug 812](bug-812-mounted-file-kept-a-retired-key.md).
 
 **The tests** are in `crates/freshet/src/replace_file.rs`, and `a_key_is_retired_in_the_file_that_a_link_leads_to_whose_permissions_stay`. None of them covers the owner or an access list.

@@ -1,7 +1,8 @@
 //! Replacing a file's contents whole, so that whoever could read the old ones reads the new ones.
 //!
 //! A rename is what keeps a reader from seeing half of a file. But it replaces a name, and so by itself would leave a
-//! link's target as it was, and lose the file's owner and permissions.
+//! link's target as it was, and so a container's mount of the file. So the name leads to a draft only while the file
+//! itself is written, and then to the file again.
 
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
@@ -14,6 +15,7 @@ const ACCESS_LIST: &str = "system.posix_acl_access";
 /// Linux's limit on an extended attribute.
 const MAX_ACCESS_LIST_BYTES: usize = 64 << 10;
 const READ_BY_ALL: u32 = 0o444;
+const WRITTEN_BY_OWNER: u32 = 0o200;
 
 /// The absolute path of the file that `path` leads to, which need not exist yet.
 pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
@@ -26,25 +28,47 @@ pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
     }
 }
 
-/// Durably gives the file these contents, or creates it. A reader finds either the old contents or the new ones.
+/// Durably gives the file these contents, or creates it. Whoever opens it by this path finds either the old contents or
+/// the new ones, also after a crash.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let path = follow_links(path)?;
     let folder = path.parent().ok_or(ErrorKind::IsADirectory)?;
     let mut draft =
         tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(folder)?;
-    match fs::metadata(&path) {
-        Ok(old) if old.nlink() > 1 => {
-            let advice = "it has hard links, which would keep the old contents; use symbolic ones";
-            return Err(io::Error::other(advice));
+    let old = match fs::metadata(&path) {
+        Ok(old) => {
+            copy_access(&path, &old, draft.as_file())?;
+            let file = open_to_write(&path, &old)?;
+            Some((
+                file,
+                tempfile::Builder::new().make_in(folder, |aside| fs::hard_link(&path, aside))?,
+            ))
         }
-        Ok(old) => copy_access(&path, &old, draft.as_file())?,
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
         Err(error) => return Err(error),
-    }
+    };
     draft.write_all(contents)?;
     draft.as_file().sync_all()?;
     draft.persist(&path)?;
+    if let Some((mut file, aside)) = old {
+        File::open(folder)?.sync_all()?;
+        file.write_all(contents)?;
+        file.set_len(contents.len() as u64)?;
+        file.sync_all()?;
+        aside.persist(&path)?;
+    }
     File::open(folder)?.sync_all()
+}
+
+/// Opens a file that is read-only too, for its owner.
+fn open_to_write(path: &Path, old: &Metadata) -> io::Result<File> {
+    let open = || File::options().write(true).open(path);
+    open().or_else(|error| {
+        fs::set_permissions(path, Permissions::from_mode(old.mode() | WRITTEN_BY_OWNER))
+            .or(Err(error))?;
+        let file = open();
+        fs::set_permissions(path, old.permissions()).and(file)
+    })
 }
 
 fn copy_access(path: &Path, old: &Metadata, draft: &File) -> io::Result<()> {
@@ -66,6 +90,7 @@ fn copy_access(path: &Path, old: &Metadata, draft: &File) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Seek;
     use std::os::unix::fs::symlink;
 
     use super::*;
@@ -87,14 +112,28 @@ mod tests {
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 3);
     }
 
+    /// A mount of the file alone holds on to the file as this handle does.
     #[test]
-    fn a_file_with_hard_links_is_refused_and_left_as_it_is() {
+    fn a_mount_of_the_file_shows_every_change() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("file");
+        fs::write(&file, "the first").unwrap();
+        let mut mount = File::open(&file).unwrap();
+        for contents in ["second", "and the third"] {
+            replace_file(&file, contents.as_bytes()).unwrap();
+            mount.rewind().unwrap();
+            assert_eq!(io::read_to_string(&mount).unwrap(), contents);
+        }
+    }
+
+    #[test]
+    fn every_hard_link_to_a_file_shows_its_change() {
         let folder = tempfile::tempdir().unwrap();
         let [file, link] = ["file", "link"].map(|it| folder.path().join(it));
         fs::write(&file, "old").unwrap();
         fs::hard_link(&file, &link).unwrap();
-        assert!(replace_file(&link, b"new").unwrap_err().to_string().contains("hard links"));
-        assert_eq!(fs::read(&link).unwrap(), b"old");
+        replace_file(&link, b"new").unwrap();
+        assert_eq!([&file, &link].map(|it| fs::read(it).unwrap()), [b"new"; 2]);
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 2);
     }
 }
