@@ -383,3 +383,20 @@ async fn an_export_to_a_bucket_goes_on_from_there_and_has_each_deletion_once() {
     shell.refuses(&export, 1, "written twice").await;
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn an_export_has_the_deletion_of_a_stream_that_has_expired_unseen() {
+    let (cluster, shell) = start(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let export = format!("export brief/ --to {}", directory.path().display());
+    succeeded(shell.feed("append brief/a --create", "0").await);
+    assert_eq!(shell.json(&export).await["records"], 1);
+    shell.text("configure brief/a --ttl 1s").await;
+    let reported = async {
+        while shell.json(&export).await["deletions"] == 0 {
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    timeout(PATIENCE, reported).await.expect("no export tells of the expiry");
+    cluster.stop().await.unwrap();
+}

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use freshet_client::{Client, FeedEvent, FeedRequest, Info, StreamChange, StreamId};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use serde_json::json;
 
 use self::bucket::{ExportBucket, MANIFEST_KEY, MAX_FILE_BYTES};
@@ -81,6 +81,9 @@ fn parse_target(path: PathBuf) -> Result<ExportTarget, &'static str> {
 pub async fn export(flags: ExportFlags) -> Result<()> {
     let client = flags.connection.open().await?;
     let mut export = Export::open(&flags).await?;
+    // An expiry is logged only once somebody looks. A listing does, so the feed then has all that were due.
+    let listing = client.list_all(&flags.prefix).try_for_each(async |_| Ok(()));
+    listing.await.map_err(CommandFailure::from)?;
     let from = export.state.progress.position.clone();
     let request =
         FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false), limit: None };
