@@ -55,6 +55,6 @@ Recoveries can end a WAL differently, so the object is a list of copies, to whic
 and a rebuild writes the fence for the WALs that it recovers. Release 0.3.0 looks for other keys, so this begins with the cluster's version 3.
 Until then, a node that joins again still requests a purge if one has passed while it was sealed.
 
-**What is left.** A whole restore copies objects under their own keys, with no blank. One that is left running or frozen beside a second restore into the same place can go on copying after a purge. [The manual](../../docs/erasure.md) says so.
+**A whole restore** was left out, and is [bug 811](bug-811-restore-copied-erased-records-in.md).
 
 **The tests** are `no_upload_lands_after_a_confirmed_purge`, `no_copy_of_a_wals_end_lands_after_a_confirmed_purge`, `no_upload_of_an_overtaken_rebuild_lands_after_a_confirmed_purge`, `a_rebuild_fills_no_blank_that_has_landed_after_it_was_overtaken` and `a_node_fills_no_blank_until_it_knows_that_it_has_not_been_recovered_since`. The review's script `late_upload_outlives_a_confirmed_purge.py` finds no harm.

@@ -1,6 +1,6 @@
 # Bug 611: a second whole restore suspended a resumed tenant again
 
-**Fixed for a second restore, and open for a third.** **Found by** the review of `d26fb34c`.
+**Found by** the review of `d26fb34c`.
 
 A tenant was suspended in the backup, and resumed in the restored cluster. That cluster then compacted its log of settings, which writes no record for a subject without any.
 A second restore from the same backups put the backup's records first and the compacted log after them, so nothing lifted the suspension.
@@ -15,8 +15,16 @@ A second restore from the same backups put the backup's records first and the co
 **The first fix lost a revocation,** as a trial showed. A cluster that was restored from a restored one also has that one's records, under numbers that the first cluster may use later. So the first cluster's later revocation passed for inherited, and was trimmed.
 The trim now needs an original that one restore alone has made, by its notes.
 
-**What is left.** After a longer chain, a lifted suspension can still come back, which is the safe side. A fix needs each restore to store how far it has carried the first cluster's log.
+## Longer chains
+
+After two restores in a row, a lifted suspension still came back. Each restore now [notes the last record](../../crates/storage/src/backup/inherited.rs) that it has carried from the backups, by its number and a digest, and passes its original's notes on.
+A note is marked once a cluster's log has been trimmed past it. A later restore trims up to the last marked record that it finds in the backups. The rule by numbers stays for clusters that 0.4.0 has restored.
+
+A lead of the trials was true too. A log that had been compacted to no record at all was passed over, so even a first restore brought the backup's suspensions back.
+
 The two logs are joined as records, and not as tables. If both clusters change one subject, the restored cluster's word comes last, and its compaction counts as a word on every subject that has settings there.
 
-**The cost** is none. **The tests** are `a_second_restore_brings_back_no_setting_that_the_first_ones_cluster_has_compacted_away` and `a_third_restore_keeps_a_revocation_that_has_the_number_of_a_merged_record`.
-`a_third_restore_brings_back_no_setting_that_has_been_compacted_away` is expected to fail.
+**The cost** is an empty object for each restore of the chain, from version 4 on.
+
+**The tests** are `a_second_restore_brings_back_no_setting_that_the_first_ones_cluster_has_compacted_away`, `a_third_restore_keeps_a_revocation_that_has_the_number_of_a_merged_record`, `no_restore_of_a_chain_brings_back_a_compacted_setting_or_drops_another`,
+`a_third_restore_brings_back_no_setting_that_has_been_compacted_away` and `a_restore_brings_back_no_setting_of_a_log_that_has_been_compacted_to_nothing`. The last two failed without these fixes.

@@ -33,20 +33,24 @@ struct SweepOutcome {
     has_seen_every_page: bool,
     /// Whether a gap report has had to stay. Backups fail until it is gone.
     holds_gap_report: bool,
+    /// Whether a finished WAL has had to stay until the progress markers catch up, of which no map tells.
+    holds_wal: bool,
 }
 
 impl BucketSweeper {
     /// While this node is the coordinator, sweeps once a period. Crashes are what leaves orphans, so
     /// it also sweeps whenever a node has gone, or a recovered WAL no longer has to be kept.
+    /// While a finished WAL stays, it goes again after ever longer pauses, since a stopped shard can hold that for days.
     pub async fn run_forever(self) -> ! {
         let context = &self.context;
         let mut schedule = SweepSchedule::new(context);
         let is_coordinator = |map: &ClusterMap| map.coordinator() == Some(self.owner.epoch);
+        let mut pause = SWEEP_DELAY;
         loop {
             let before = context.map_watcher.wait_for(is_coordinator).await;
             context.host.sleep(context.config.sweep_every.min(SWEEP_DELAY)).await;
             let kept_wals = context.map().kept_logs();
-            let SweepOutcome { holds_gap_report, .. } = self.sweep(|_, _| {}).await;
+            let SweepOutcome { holds_gap_report, holds_wal, .. } = self.sweep(|_, _| {}).await;
             let may_have_new_orphans = |now: &ClusterMap| {
                 before.members.keys().any(|node| !now.members.contains_key(node))
                     || !kept_wals.is_empty() && !kept_wals.is_subset(&now.kept_logs())
@@ -56,8 +60,9 @@ impl BucketSweeper {
             let next_period = async { while !schedule.tick().await.includes(NameHash(0)) {} };
             tokio::select! {
                 biased;
-                _ = context.map_watcher.wait_for(may_have_new_orphans) => {}
+                _ = context.map_watcher.wait_for(may_have_new_orphans) => pause = SWEEP_DELAY,
                 () = next_period => {}
+                () = async { context.host.sleep(pause).await }, if holds_wal => pause *= 2,
             }
         }
     }
@@ -175,6 +180,7 @@ impl BucketSweeper {
             };
             objects += cleared.count();
             outcome.holds_gap_report |= cleared.holds_gap_report();
+            outcome.holds_wal |= cleared.holds_wal();
             if let Some(folder) = inventory.log_folder.as_ref().filter(|_| !inventory.has_wal())
                 && before.retired_log_buckets().any(|url| url == folder.bucket)
             {

@@ -196,7 +196,7 @@ impl Inventory {
         let possible_roots = self.possible_roots(map, roots);
         let kept_logs = &map.kept_logs() | &possible_roots;
         self.find_orphaned_slots(snapshot, &kept_logs, roots, &mut orphans);
-        orphans.delete.extend(self.orphaned_ring_keys(snapshot, map, &kept_logs, roots));
+        self.find_orphaned_ring_keys(snapshot, map, &kept_logs, roots, &mut orphans);
         orphans.delete.extend(self.orphaned_wal_receipts(snapshot, map, &kept_logs, roots));
         if self.log_folder.is_some() {
             return orphans;
@@ -292,13 +292,14 @@ impl Inventory {
     /// A writer deletes the rings that it has left, and then stops naming them. Keys of those remain if
     /// a bucket was down, or a blank landed late. A finished WAL goes whole, but for its fences: they stay
     /// for ever, since a writer that resumes could otherwise make their keys anew.
-    fn orphaned_ring_keys(
+    fn find_orphaned_ring_keys(
         &self,
         snapshot: &MetadataSnapshot,
         map: &ClusterMap,
         kept_logs: &BTreeSet<NodeEpoch>,
         roots: &Roots,
-    ) -> Vec<String> {
+        orphans: &mut Orphans,
+    ) {
         let mut logs = BTreeMap::<NodeEpoch, Vec<(BatchNo, &ListedObject)>>::new();
         for listed in self.slots.iter().filter(|listed| listed.bytes != FENCE_BYTES) {
             if let Some((log, key)) = WalKeys::parse_key(&listed.key) {
@@ -307,18 +308,23 @@ impl Inventory {
         }
         // Until the shards have later roots, the adoptions in a WAL's objects show the loss of a marker.
         let are_roots_latest = roots.are_up_to(map);
-        let mut orphans = Vec::new();
+        let kept_by_map = map.kept_logs();
         for (node, keys) in logs {
-            let is_finished = snapshot.epoch(node).is_none()
+            let is_let_go = snapshot.epoch(node).is_none() && !kept_by_map.contains(&node);
+            let is_finished = is_let_go
                 && !self.unfenced.contains(&node)
                 && !kept_logs.contains(&node)
                 && roots.need_wal_from(node).is_none()
                 && are_roots_latest;
             let oldest = map.named_rings(node).and_then(|rings| rings.firsts().first().copied());
-            let spent = keys.into_iter().filter(|&(ring, _)| is_finished || Some(ring) < oldest);
-            orphans.extend(spent.map(|(_, listed)| listed.key.clone()));
+            for (ring, ListedObject { key, .. }) in keys {
+                if is_finished || Some(ring) < oldest {
+                    orphans.delete.push(key.clone());
+                } else if is_let_go {
+                    orphans.held.push(key.clone());
+                }
+            }
         }
-        orphans
     }
 
     /// In WALs of earlier releases, the receipts of the batches that no recovery or rebuild would read.
@@ -391,6 +397,10 @@ impl Orphans {
 
     pub fn holds_gap_report(&self) -> bool {
         self.held.iter().any(|key| keys::parse_gap_report(key).is_some())
+    }
+
+    pub fn holds_wal(&self) -> bool {
+        self.held.iter().any(|key| WalKeys::parse_key(key).is_some())
     }
 
     /// Deletes or empties the orphans.

@@ -70,6 +70,8 @@ pub(crate) const BACKUP_PRUNING: &str = "backup-pruning";
 pub(crate) const BACKUP_RESTORES: &str = "backup-eras/restore-";
 /// The folder of those notes in a cluster's bucket.
 pub(crate) const RESTORES: &str = "restores/";
+/// The folder of the notes of which settings a restored cluster has inherited.
+pub(crate) const INHERITED: &str = "inherited/";
 pub(crate) const RESTORE_ID: &str = "restore-id";
 pub(crate) const TIME_SETTING: &str = "clock/setting";
 pub(crate) const JUMPS: &str = "clock/jumps";

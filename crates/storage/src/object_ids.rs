@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::Tag;
 
-/// Shows that a node epoch has not been recovered, or that a rebuild has not been overtaken.
+/// Shows that a node epoch has not been recovered, or that a rebuild or a restore has not been overtaken.
 pub trait EpochLiveness: Send + Sync {
     /// Returns once that is known of some moment of this call, and else never.
     fn confirm(&self) -> BoxFuture<'_, ()>;
@@ -20,7 +20,7 @@ pub trait EpochLiveness: Send + Sync {
 /// The source of one node epoch's object IDs, whose serials only rise.
 pub struct ObjectIdAllocator {
     node: NodeEpoch,
-    /// `None` for the objects of a backup or a restore.
+    /// `None` for the objects of a backup.
     liveness: Option<Arc<dyn EpochLiveness>>,
     state: Mutex<AllocatorState>,
 }
@@ -45,7 +45,7 @@ pub struct ObjectIdLease {
     blank: Mutex<Option<Blank>>,
 }
 
-/// An empty object, which an upload replaces. Only one PUT has been sent to its key, so only one bucket has it.
+/// An object without data, which an upload replaces. Only one PUT has had its key and tag, so only one bucket has it.
 pub struct Blank {
     pub key: String,
     pub(crate) object: ObjectId,

@@ -7,6 +7,7 @@ use freshet_core::stream::{Change, Creation, Entry, StreamHead, Write};
 use freshet_core::{Bodies, Seq, Span, StreamId, StreamName, StreamTag};
 
 use super::error::BackupError;
+use super::inherited::InheritedSettings;
 use super::reader::{BackupReader, SavedStream};
 use crate::ReadError;
 
@@ -38,7 +39,7 @@ impl CarriedLog {
         let head = later.head(name).await.map_err(BackupError::in_backup)?;
         let saved = SavedStream { name: name.clone(), head };
         let StreamHead { id, first, next, changed, .. } = saved.head;
-        let Some(settings) = saved.head.settings().filter(|_| first < next) else {
+        let Some(settings) = saved.head.settings().filter(|_| next > Seq(0)) else {
             return Ok(self.clone());
         };
         let reached = match self.reached {
@@ -85,12 +86,14 @@ impl CarriedLog {
     /// restore. The `restored` cluster's records then get later numbers, and no earlier timestamps than the others'.
     ///
     /// The settings that it has inherited and then trimmed are trimmed here too. A compaction writes no record for a
-    /// subject whose settings have been lifted, so those would be in force again. Numbers tell what it has inherited only
-    /// if it `is_first_restore`: a later one also has merged records, whose numbers the first cluster may have used since.
+    /// subject whose settings have been lifted, so those would be in force again. Its notes tell what it has `inherited`.
+    /// Release 0.4.0 left none, but numbers tell too if it `is_first_restore`. A later one also has merged records, whose
+    /// numbers the first cluster may have used since.
     pub async fn merged(
         &self,
         backup: &BackupReader,
         restored: &BackupReader,
+        inherited: &InheritedSettings,
         is_first_restore: bool,
     ) -> Result<Self, BackupError> {
         let name = &self.name;
@@ -103,15 +106,7 @@ impl CarriedLog {
         let Some(settings) = head.settings() else { return Ok(self.clone()) };
 
         let stream = self.entries.last().map_or(id, |entry| entry.stream);
-        let mut known = Vec::new();
-        if stream != self.new_id {
-            known = self.all_records(backup).await?;
-        }
-        for entry in &self.entries {
-            if let Change::Write(write) = &entry.change {
-                known.extend(single_records(&write.span));
-            }
-        }
+        let known = self.records(backup).await?;
         let mut timestamp = known.last().map(|record| record.timestamp).unwrap_or_default();
         let known = BTreeMap::from_iter(known.into_iter().map(|record| (record.first, record)));
 
@@ -119,9 +114,10 @@ impl CarriedLog {
         let at_restore = StreamTag::in_era(head.id, backup.era_of(name));
         let is_inherited = |&end: &Seq| head.accepts(at_restore.at(end), restored.era_of(name));
         let trimmed = known.range(..head.first).map(|(_, record)| record.end());
+        let by_numbers = trimmed.take_while(is_inherited).last().filter(|_| is_first_restore);
+        let by_notes = known.values().rfind(|it| inherited.is_compacted(it)).map(Span::end);
         if name.as_str() == StreamName::TENANTS
-            && is_first_restore
-            && let Some(before) = trimmed.take_while(is_inherited).last()
+            && let Some(before) = by_numbers.max(by_notes)
         {
             entries.push(Entry::new(name.clone(), stream, Change::Trim { before, at: timestamp }));
         }
@@ -135,6 +131,21 @@ impl CarriedLog {
             }
         }
         Ok(Self { name: name.clone(), new_id: self.new_id, reached: Some((id, end)), entries })
+    }
+
+    /// Each record that this has together with the `backup`, in a span of its own.
+    pub async fn records(&self, backup: &BackupReader) -> Result<Vec<Span>, BackupError> {
+        let mut records = Vec::new();
+        let is_replaced = self.entries.last().is_some_and(|entry| entry.stream == self.new_id);
+        if !is_replaced && self.end_in(backup).await?.is_some() {
+            records = self.all_records(backup).await?;
+        }
+        for entry in &self.entries {
+            if let Change::Write(write) = &entry.change {
+                records.extend(single_records(&write.span));
+            }
+        }
+        Ok(records)
     }
 
     /// Each record that a `copy` of the log still has, in a span of its own.

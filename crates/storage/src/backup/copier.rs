@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::slice;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,7 +13,7 @@ use tokio::sync::Semaphore;
 use super::progress::BackupProgress;
 use crate::lsm::{BlockRef, Table};
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, ReadError, RetryingStore, StorePriority, keys};
+use crate::{EpochLiveness, Put, ReadError, RetryingStore, StorePriority, keys};
 
 /// The most objects that are on their way, and so in memory. Few are larger than 16 MiB.
 pub(super) const PARALLEL_OBJECTS: usize = 64;
@@ -58,6 +59,8 @@ pub(super) struct ObjectCopier {
     /// Held while an object is mended, so that no mending undoes another.
     mending: tokio::sync::Mutex<()>,
     pub progress: BackupProgress,
+    /// That of a restore, none of whose copies may land once a cluster runs in the destination.
+    pub liveness: Option<Arc<dyn EpochLiveness>>,
 }
 
 impl ObjectCopier {
@@ -70,6 +73,7 @@ impl ObjectCopier {
             turns: Semaphore::new(PARALLEL_OBJECTS),
             mending: tokio::sync::Mutex::default(),
             progress,
+            liveness: None,
         }
     }
 
@@ -138,12 +142,21 @@ impl ObjectCopier {
     /// Returns whether the destination is known to have the object now. The PUT is conditional, so that
     /// a torn attempt cannot land late on top of a sound copy.
     async fn store_if_absent(&self, key: &str, body: &Bytes) -> bool {
-        let is_stored = self.to.put(key, slice::from_ref(body), Put::IfAbsent).await;
+        let is_stored = self.put(key, slice::from_ref(body), Put::IfAbsent).await;
         self.progress.update(|counts| {
             counts.objects_copied += 1;
             counts.bytes_copied += body.len() as u64;
         });
         is_stored
+    }
+
+    async fn put(&self, key: &str, body: &[Bytes], mode: Put) -> bool {
+        match &self.liveness {
+            Some(liveness) => {
+                self.to.put_while(&**liveness, key, body, mode == Put::Overwrite).await
+            }
+            None => self.to.put(key, body, mode).await,
+        }
     }
 
     /// Gives the copy the `checked` parts of the original, and the end that it lacks if it is torn. Its
@@ -166,7 +179,7 @@ impl ObjectCopier {
             mended[part].copy_from_slice(sound);
         }
         if mended != copy {
-            self.to.put(key, &[mended.into()], Put::Overwrite).await;
+            self.put(key, &[mended.into()], Put::Overwrite).await;
         }
         Ok(())
     }

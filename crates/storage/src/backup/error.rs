@@ -70,6 +70,10 @@ pub enum BackupError {
     )]
     Swapped(&'static str),
     #[error(
+        "another run has finished this restore, and its cluster has started; this run has stopped"
+    )]
+    Overtaken,
+    #[error(
         "cannot tell what has been erased since the backup: {0}. If that lasts, restore with \
          --include-erased, and repeat the erasures"
     )]

@@ -1,6 +1,7 @@
 //! Keeping the streams that have been erased since a backup, and the tokens that have been revoked, out of a new cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::{Era, NodeEpoch, StreamId, StreamName, Timestamp, erasure_log};
@@ -11,6 +12,7 @@ use super::carried_logs::CarriedLog;
 use super::deletions::{UnloggedDeletion, log_in_new_epoch};
 use super::erasures::{ErasedStreams, KnownErasures};
 use super::error::BackupError;
+use super::inherited::InheritedSettings;
 use super::original::Original;
 use super::reader::{BackupReader, DamagedBackups, SavedStream};
 use super::rounds::BackupSource;
@@ -20,7 +22,7 @@ use crate::lsm::TableSizes;
 use crate::lsm::checkpoint::Checkpoint;
 use crate::markers::MarkedShard;
 use crate::wal::{BatchRange, old_log_folders};
-use crate::{ObjectIdAllocator, RetryingStore};
+use crate::{EpochLiveness, ObjectIdAllocator, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 64;
 
@@ -28,6 +30,7 @@ const PARALLEL_STREAMS: usize = 64;
 pub struct LeftOut {
     streams: BTreeMap<StreamName, ErasedStream>,
     logs: Vec<CarriedLog>,
+    inherited: InheritedSettings,
     /// The last era that the original is known to have reached, as by a move.
     pub latest_era: Era,
     /// The folders in log buckets in which the original may have left records.
@@ -81,34 +84,48 @@ impl LeftOut {
         let era_of = |later: BackupReader| future::ok(later.latest_era());
         let mut latest_era = reader.read_latest(store, damaged, era_of).await?.unwrap_or_default();
         let mut log_folders = old_log_folders(&store.bucket).await;
+        let mut inherited = InheritedSettings::default();
+        // A restored cluster's records are merged in behind these.
+        let mut carried_settings = logs[0].clone();
         let succession = match original {
             None => Succession::read(store, None).await?,
             Some(original) => {
                 let (erasures, earlier, is_restored) = (&erasures, &logs, original.is_restored);
                 let is_first_restore = original.succession.is_first_restore;
+                let (noted, settings) = (&original.inherited_settings().await, &names[0]);
                 let learn = |last: BackupReader| async move {
+                    let mut inherited = noted.clone();
+                    let head = last.head(settings).await.map_err(BackupError::in_backup)?;
+                    inherited.note_trim(head.first);
                     if let Some(erasures) = erasures {
                         erasures.add_later(&last).await?;
                     }
                     let mut logs = Vec::new();
                     for log in earlier {
                         logs.push(match is_restored {
-                            true => log.merged(reader, &last, is_first_restore).await?,
+                            true => log.merged(reader, &last, &inherited, is_first_restore).await?,
                             false => log.extended(reader, &last).await?,
                         });
                     }
-                    Ok((logs, last.latest_era().max(latest_era)))
+                    Ok((logs, inherited, last.latest_era().max(latest_era)))
                 };
-                (logs, latest_era) = original.read(&names, learn).await?;
+                (logs, inherited, latest_era) = original.read(&names, learn).await?;
+                if !is_restored {
+                    carried_settings = logs[0].clone();
+                }
                 log_folders = original.log_folders().await?;
                 original.succession
             }
         };
+        // A backup whose settings are damaged fails when it is copied.
+        if let Some(last) = carried_settings.records(reader).await.unwrap_or_default().last() {
+            inherited.add(last);
+        }
         let streams = match erasures.filter(|it| !it.is_empty()) {
             Some(erasures) => Self::find_streams(reader, &erasures).await?,
             None => BTreeMap::new(),
         };
-        Ok(Self { streams, logs, latest_era, log_folders, succession })
+        Ok(Self { streams, logs, inherited, latest_era, log_folders, succession })
     }
 
     async fn find_streams(
@@ -143,8 +160,10 @@ impl LeftOut {
         &self,
         backup: &Backup,
         bucket: &RetryingStore,
+        liveness: Arc<dyn EpochLiveness>,
         shards: &mut [MarkedShard],
     ) {
+        self.inherited.save(backup, bucket).await;
         let deletions =
             self.streams.iter().map(|(name, &ErasedStream { id, changed, has_forks })| {
                 UnloggedDeletion {
@@ -168,7 +187,8 @@ impl LeftOut {
             end,
         };
         let node = NodeEpoch(backup.position.0);
-        let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
+        let lease =
+            ObjectIdAllocator::on_behalf_while(node, bucket.host().random(), liveness).lease();
         let written = checkpoint.write(bucket, &lease, batches).await;
         for written in written.expect("the shards cover all hashes") {
             shards[index_of(written.table.hashes.start)].tables.push(written.table);

@@ -19,6 +19,7 @@ mod erasures;
 mod error;
 mod forks;
 mod hold;
+mod inherited;
 mod left_out;
 mod original;
 mod progress;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::copier::ObjectCopier;
 use super::cut::{ShardCutter, read_roots};
 use super::error::BackupError;
+use super::inherited::InheritedSettings;
 use super::reader::BackupReader;
 use super::rounds::BackupSource;
 use super::shard::{EarlierCopies, ShardCopier};
@@ -82,6 +83,10 @@ impl<'a> Original<'a> {
                 learnt => return learnt.map_err(as_refusal),
             }
         }
+    }
+
+    pub async fn inherited_settings(&self) -> InheritedSettings {
+        InheritedSettings::read(&self.source.bucket).await
     }
 
     /// The folders in log buckets in which it may have left records.

@@ -263,7 +263,55 @@ async fn a_third_restore_keeps_a_revocation_that_has_the_number_of_a_merged_reco
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 611")]
 async fn a_third_restore_brings_back_no_setting_that_has_been_compacted_away() {
-    assert!(!settings_after_three_restores().await.contains(&"lifted".to_owned()), "bug 611");
+    assert!(!settings_after_three_restores().await.contains(&"lifted".to_owned()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_brings_back_no_setting_of_a_log_that_has_been_compacted_to_nothing() {
+    let (first, settings) = (Rig::new(), named(StreamName::TENANTS));
+    let old = first.start(1).await.remove(0);
+    revoke(&old, "lifted").await;
+    let vault = Vault::of(&first);
+    let backup = vault.take().await;
+    revoke(&old, "the lifting").await;
+    old.call(settings.clone(), Op::Trim { before: Seq(2) }).await.unwrap();
+
+    let (node, _second) = take_over(&vault, &backup, &first, "second").await;
+    revoke(&node, "later").await;
+    assert_eq!(read_all(&node, &settings).await.unwrap(), ["later"]);
+}
+
+/// The first cluster's last setting reaches the backups only after the second restore.
+#[tokio::test(start_paused = true)]
+async fn no_restore_of_a_chain_brings_back_a_compacted_setting_or_drops_another() {
+    for compacting in 0..4 {
+        let (first, settings) = (Rig::new(), named(StreamName::TENANTS));
+        let old = first.start(1).await.remove(0);
+        revoke(&old, "lifted").await;
+        let vault = Vault::of(&first);
+        let backup = vault.take().await;
+        revoke(&old, "lifted too").await;
+
+        let (mut node, mut rig) = take_over(&vault, &backup, &first, "0").await;
+        let mut expected = Vec::new();
+        for restore in 0..4 {
+            if restore == compacting {
+                let end = read_all(&node, &settings).await.unwrap().len();
+                node.call(settings.clone(), Op::Trim { before: Seq(end as u64) }).await.unwrap();
+                expected.clear();
+            }
+            revoke(&node, &format!("in {restore}")).await;
+            expected.push(format!("in {restore}"));
+            if restore == 1 {
+                vault.take().await;
+            }
+            (node, rig) = take_over(&vault, &backup, &rig, &(restore + 1).to_string()).await;
+        }
+        revoke(&old, "in the old cluster").await;
+        vault.take().await;
+        expected.insert(0, "in the old cluster".to_owned());
+        let (node, _last) = take_over(&vault, &backup, &rig, "last").await;
+        assert_eq!(read_all(&node, &settings).await.unwrap(), expected, "{compacting}");
+    }
 }

@@ -9,6 +9,7 @@
 //! 3. It replaces the blank, with `If-Match`. That fails once the blank is deleted.
 //!
 //! An upload that clients wait for can have its first two steps [done ahead](RetryingStore::put_run_blank).
+//! A restore takes the same steps [at keys that it cannot choose](RetryingStore::put_while).
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -16,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshet_core::ObjectId;
+use freshet_host::{Backoff, Instant};
 
 use super::RetryingStore;
 use super::write::{bytes_of, put_of};
@@ -24,6 +26,9 @@ use crate::{Blank, EpochLiveness, ObjectIdLease, Put, Store, StoreError, Tag, ke
 /// After so many failed or overdue attempts, the first key is given up, since it may lie in a slow partition. Each later
 /// key gets twice as many, so that an upload to a store that is slow throughout ends too.
 const ATTEMPTS_AT_FIRST_KEY: u32 = 3;
+
+/// The size of a blank for a key that may get several. Each is a random number, so that no two have the same tag.
+const RANDOM_BLANK_BYTES: u64 = size_of::<u64>() as u64;
 
 fn next_key(
     lease: &ObjectIdLease,
@@ -58,9 +63,10 @@ impl RetryingStore {
                         Some(blank) => blank,
                         None => self.put_blank(&mut new_key, &key_of, liveness).await,
                     };
-                    (blank.object, self.fill_blank(&blank, body, attempts).await)
+                    let Blank { key, object, tag, written } = blank;
+                    (object, self.fill_blank(&key, (&tag, written), body, attempts).await)
                 }
-                // No cluster runs among backups, nor in a bucket that a restore has yet to fill.
+                // No cluster runs among backups.
                 None => (self.put_new(&mut new_key, body, Put::Overwrite).await.0, true),
             };
             if is_stored && self.confirm_write(&key_of(object), Some(body)).await {
@@ -73,6 +79,41 @@ impl RetryingStore {
 
         self.delete_unused(tried, stored, key_of);
         stored
+    }
+
+    /// Stores `body` under a `key` that other runs of a restore write too, by a PUT that can land only if it was sent with
+    /// this `liveness`. It returns false for a key that has more than a blank, unless it `replaces` that object.
+    pub(crate) async fn put_while(
+        &self,
+        liveness: &dyn EpochLiveness,
+        key: &str,
+        body: &[Bytes],
+        replaces: bool,
+    ) -> bool {
+        let mut backoff = Backoff::new(&self.host, "a conditional write");
+        loop {
+            let tag = match self.create(key, || self.random_blank()).await {
+                None => match self.get_front(key, RANDOM_BLANK_BYTES).await {
+                    Some(found) if found.size != RANDOM_BLANK_BYTES && !replaces => return false,
+                    found => found.map(|it| it.tag),
+                },
+                tag => tag,
+            };
+            if let Some(tag) = tag {
+                let written = self.host.now();
+                liveness.confirm().await;
+                if self.fill_blank(key, (&tag, written), body, u32::MAX).await
+                    && self.confirm_write(key, Some(body)).await
+                {
+                    return true;
+                }
+            }
+            backoff.wait("another write to the key has come between").await;
+        }
+    }
+
+    fn random_blank(&self) -> Bytes {
+        self.host.random().to_le_bytes().to_vec().into()
     }
 
     /// Writes a blank for a run, to be [offered](ObjectIdLease::offer_blank) to a later upload under a node's `lease`.
@@ -120,20 +161,36 @@ impl RetryingStore {
     ) -> (ObjectId, Tag) {
         let call = |store: Arc<dyn Store>| {
             let ((object, key), body, mode) = (new_key(), body.to_vec(), mode.clone());
-            async move { store.put(&key, body, mode).await.map(|tag| (object, tag)) }
+            let this = self.clone();
+            async move {
+                let stored = match store.put(&key, body, mode.clone()).await {
+                    // S3 asks for a conditional PUT that has met a conflict to be repeated at its key. Should the first
+                    // blank land late after all, no upload has its tag.
+                    Err(StoreError::Failed(_)) if mode == Put::IfAbsent => {
+                        store.put(&key, vec![this.random_blank()], mode).await
+                    }
+                    stored => stored,
+                };
+                stored.map(|tag| (object, tag))
+            }
         };
         self.retry_forever("a new object", put_of(body), call).await
     }
 
-    /// Returns whether it is known to have replaced the `blank`.
+    /// Returns whether it is known to have replaced the blank with this `tag`, which was `written` then.
     ///
     /// Some stores take only one write a second for a key. So a throttled attempt within that second is kept from the
     /// congestion controller, which would slow all uploads down, and makes uploads wait for their keys instead.
-    async fn fill_blank(&self, blank: &Blank, body: &[Bytes], attempts: u32) -> bool {
-        let rested = blank.written + timing::KEY_WRITE_INTERVAL;
+    async fn fill_blank(
+        &self,
+        key: &str,
+        (tag, written): (&Tag, Instant),
+        body: &[Bytes],
+        attempts: u32,
+    ) -> bool {
+        let rested = written + timing::KEY_WRITE_INTERVAL;
         let call = |store: Arc<dyn Store>| {
-            let (key, body, mode) =
-                (blank.key.clone(), body.to_vec(), Put::IfMatch(blank.tag.clone()));
+            let (key, body, mode) = (key.to_owned(), body.to_vec(), Put::IfMatch(tag.clone()));
             let host = self.host.clone();
             async move {
                 let is_early = host.now() < rested;
