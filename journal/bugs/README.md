@@ -643,11 +643,11 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 720](bug-720-undelete-said-too-little.md): `undelete` took too much, and said too little.
 - [Bug 721](bug-721-purge-waited-for-rare-checkpoints.md): a purge waited for rare checkpoints.
 - [Bug 722](bug-722-wrong-boot-expired-streams-for-good.md): a boot with a wrong clock expired streams for good.
-- [Bug 723](bug-723-repeated-undo-gives-another-stream.md): an undo that is repeated after a further deletion gives another stream.
+- [Bug 723](bug-723-repeated-undo-gives-another-stream.md): an undo that was repeated after a further deletion gave another stream.
 - [Bug 730](bug-730-retried-deletion-after-a-later-stream.md): a retried deletion came after the name's later stream.
 - [Bug 731](bug-731-export-kept-erased-metadata.md): an export never told of the erasure of a stream with only metadata.
 - [Bug 732](bug-732-fenced-receiver-moved-cursors.md): a fenced receiver's answer moved its cursors.
-- [Bug 733](bug-733-restore-cut-short-is-a-deletion.md): a fork's restore that is cut short counts as a deletion.
+- [Bug 733](bug-733-restore-cut-short-is-a-deletion.md): a fork's restore that was cut short counted as a deletion.
 - [Bug 741](bug-741-blocking-graph-hung-the-worker.md): a blocking graph hung its worker.
 - [Bug 742](bug-742-job-failed-with-the-run-that-began-it.md): a job failed with the run that began it.
 - [Bug 743](bug-743-old-worker-wrote-a-subgraphs-memory.md): a worker of 0.4.0 wrote a subgraph's memory.
@@ -667,6 +667,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 759](bug-759-a-load-reset-an-open-chat.md): a load whose result was not used reset an open chat.
 - [Bug 760](bug-760-fork-within-a-skip.md): a fork at a lost record's offset counted lost numbers as records.
 - [Bug 761](bug-761-rust-handles-dropped-their-guards.md): the Rust client's handles dropped their guards in silence.
+- [Bug 762](bug-762-export-missed-an-expiry.md): an export was late to report an expired stream.
 - [Bug 764](bug-764-second-undelete-hid-older-streams.md): a second `undelete` hid the older streams.
 - [Bug 766](bug-766-full-wake-got-413.md): a full wake could not be acknowledged.
 - [Bug 767](bug-767-done-ignored-in-a-long-answer.md): `{"done": true}` was ignored in a long answer.
@@ -674,6 +675,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 769](bug-769-deleted-groups-snapshot-in-its-successor.md): a deleted group's snapshot landed in its successor.
 - [Bug 770](bug-770-evicted-backlog-went-in-circles.md): an evicted backlog made a subscription go round in circles.
 - [Bug 771](bug-771-one-large-record-stalled-the-rust-producer.md): one record that was too large stalled the Rust producer.
+- [Bug 772](bug-772-restore-blamed-an-earlier-erasure.md): `restore --as` blamed an erasure from before its backup.
 - [Bug 773](bug-773-reloaded-asker-got-no-call.md): a reloaded tab got no call that was made while it loaded.
 - [Bug 774](bug-774-regeneration-dropped-an-unseen-file.md): a regeneration dropped a file that its page had never shown.
 - [Bug 775](bug-775-key-refused-for-its-metadata.md): a keyed append with a small number in its metadata got `key_reused` from the other client.
@@ -684,8 +686,12 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 781](bug-781-head-in-pieces-was-dated-by-its-end.md): a request whose head came in pieces was dated by the last.
 - [Bugs 782 to 784](bug-782-what-the-check-of-late-changes-leaves.md): what the check of late changes leaves.
 - [Bug 785](bug-785-erasure-passed-over-kept-streams.md): an erasure succeeded, and left the kept streams that began with its prefix.
-- [Bug 786](bug-786-an-old-owner-keeps-no-overwritten-stream.md): an owner of 0.4.0 keeps no stream that a restore overwrites.
+- [Bug 786](bug-786-an-old-owner-keeps-no-overwritten-stream.md): an owner of 0.4.0 kept no stream that a restore overwrote.
 - [Bug 787](bug-787-overtaken-append-is-refused.md): a patient append that another has overtaken is refused at once.
-- [Bug 788](bug-788-recovered-wal-waits-for-the-next-sweep.md): a recovered node's WAL can wait for the next daily sweep.
+- [Bug 788](bug-788-recovered-wal-waits-for-the-next-sweep.md): a recovered node's WAL could wait for the next daily sweep.
+- [Bug 810](bug-810-deletions-ended-undos-without-a-word.md): a fifth deletion, and the overwrite of a fork, ended an undo without a word.
+- [Bug 811](bug-811-restore-copied-erased-records-in.md): a whole restore copied erased records in after a purge.
+- [Bug 812](bug-812-mounted-file-kept-a-retired-key.md): a container that mounted the file of keys went on trusting a retired key.
+- [Bug 813](bug-813-upload-never-ended-after-conflicts.md): an upload never ended if each new key met a conflict.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)

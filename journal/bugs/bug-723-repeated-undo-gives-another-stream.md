@@ -1,9 +1,19 @@
-# Bug 723: an undo that is repeated after a further deletion gives another stream
+# Bug 723: an undo that was repeated after a further deletion gave another stream
 
-**Open.** **Found by** [a trial of the undo](../measurements/trial-of-the-undo.md). A name has two kept streams, and `undelete --since` brings back the first. That stream is deleted again, and the same command now brings back the second. Neither is lost.
+**Found by** [a trial of the undo](../measurements/trial-of-the-undo.md). A name had two kept streams, and `undelete --since` brought back the first. That stream was deleted again, and the same command brought back the second.
 
-**The cause.** The command takes the name's earliest deletion since that time. An undeletion takes its deletion off the list, so the first stream counts only by its later one.
+**The cause.** The command takes the name's earliest deletion since that time. An undeletion takes its deletion off the list, so the first stream counted only by its later one.
 
-**Why it is open.** The time of the undone deletion would have to be stored in the head, which needs new versions of the WAL and the tables. To take the oldest stream instead would leave no `--since` that reaches the second.
+| Option | Verdict |
+|---|---|
+| Take the oldest stream, or the one that has been back | No `--since` would reach the second. |
+| Store the undone deletion's time in the live head | It needs new versions of the WAL and the tables. |
+| **Each kept stream notes the deletions that came before its own** | Chosen. Only the streams behind an undone one need to know of it, and they stay on the list. |
 
-**The test** is `an_undo_that_is_repeated_after_a_further_deletion_gives_the_same_stream`, which is expected to fail.
+A listing with `since` orders a name's streams by their first deletions since then, so the command of 0.4.0 chooses rightly too.
+The notes also tell whether a live stream is an earlier run's. That went by its time of change, so an append made a repeat say that the name was in use.
+
+**The cost.** Up to eight notes of about 16 bytes for each kept stream that has another before it. They follow its encoded head, from version 4 on.
+They are of the earliest deletions, so a `--since` that is later than eight undone ones counts only the deletions that are still on the list.
+
+**The tests** are `an_undo_that_is_repeated_after_a_further_deletion_gives_the_same_stream` and `each_time_reaches_the_same_stream_however_often_that_is_brought_back_and_deleted`. Both failed without the fix.

@@ -28,8 +28,6 @@ Each test runs on the paused clock or on a pure function, and is expected to fai
 | 695 | The review of `d26fb34c` | An upgrade from 0.3.0 beside an open transaction made heartbeats scan their table. | PostgreSQL withholds the new index until older transactions end, and the old key is dropped at once. | None. It needs PostgreSQL's own planner. |
 | 696 | The review of `d26fb34c` | A rolling deploy took 14 writers to 37, and moved 630 shards. | Not traced. A leaving writer's shards seem to be spread as in a failover. | None. It was seen in one run on 80 machines, and has no small reproduction. |
 | 341 | The review of `d26fb34c` | With listings of 8 s, a busy node's failover took 11 to 16 s, in spite of [the fix](bug-341-long-wal-and-slow-listings.md). | Not traced. | `a_node_that_has_been_busy_throughout_slow_listings_fails_over_in_time`. Its failover takes 14 to 18 s. |
-| 762 | A tester of the tools | 55 s after 20 streams had expired, an export wrote no deletion. | The export follows the feed, which tells of an expiry only within `--reclaim-within`. | None. The export is a command on the real clock, and the feed keeps its own promise. |
-| 772 | A tester of the tools | `restore --as` left every stream out, if its new prefix had been erased up to 10 s before the backup. | `erased_outcome` compares the new name's erasures with the original's time of change. | `an_erasure_of_the_new_prefix_just_before_the_backup_keeps_no_stream_out` |
 
 ## Bug 676 is gone
 

@@ -14,5 +14,5 @@ but [clients took it for a deletion](../bugs/bug-610-fork-cut-short-was-a-deleti
 The memory has 4,096 entries. The oldest makes room by raising a floor, below which every probe counts as aborted.
 The floor never passes the open batch, or an idle owner would refuse all forks. If that leaves no room, the abort is a tombstone, which ends the batch.
 
-A restored fork is created by an import, which is conditional on its name's last deletion and has no probe. So its abort is still a tombstone.
+A restored fork is created by an import, which is conditional on its name's last deletion and has no probe. So its abort is still a tombstone, [which feeds pass over](../bugs/bug-733-restore-cut-short-is-a-deletion.md).
 An owner of 0.4.0 knows no rule about epochs, which is why the memory waits for version 4.

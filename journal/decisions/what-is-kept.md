@@ -55,7 +55,5 @@ Only a model on real processes saw that. The test of bug 624 now has a snapshot.
 
 ## What is left
 
-- Forks, sources with live forks, and copies that name ancestors are not kept, and say so. A `Replace` of one cannot say so, since its answer is an append's.
-- A name's fifth deletion releases its oldest kept stream without a word.
-- `undelete --since` takes a name's earliest deletion since then. A stream that has been brought back and deleted again counts by its later deletion, so a repeat can then give another stream of the name. That is [bug 723](../bugs/bug-723-repeated-undo-gives-another-stream.md).
+- Forks, sources with live forks, and copies that name ancestors are not kept, and say so. An overwrite and a name's fifth deletion [say so too](../bugs/bug-810-deletions-ended-undos-without-a-word.md).
 - A salvage cannot report a stream that it has lost wholly as deleted, since its name is lost with it. The log gives the range of names.

@@ -41,7 +41,8 @@ impl DeletedStream {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct DeletedPage {
-    /// In the order of their names, and then oldest first.
+    /// In the order of their names, and then oldest first. Given a `since`, a stream that has been brought back and
+    /// deleted again counts by its first deletion since then.
     pub streams: Vec<DeletedStream>,
     /// The free names whose last stream has gone since that time, and cannot be brought back. Such a name is
     /// remembered for five minutes at least, by default, or until a purge.

@@ -37,8 +37,9 @@ pub enum Answer {
         epoch: u64,
         info: Info,
     },
-    /// Like `Deleted`, for a [`Delete`](super::Op::Delete) that cannot be undone. Before the cluster's version 4, and to a
-    /// client that does not [ask for it](crate::batch::UNKEPT_MEDIA_TYPE), the answer is `Deleted` all the same.
+    /// Like `Deleted`, for a [`Delete`](super::Op::Delete) that cannot be undone, or that ends [another's
+    /// undo](NotKept::Oldest). Before the cluster's version 4, and to a client that does not [ask for it](crate::batch::UNKEPT_MEDIA_TYPE),
+    /// the answer is `Deleted` all the same.
     DeletedForGood(NotKept),
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::fork::{
     Ancestor, CopyState, Fork, ForkRef, ForkReply, ForkStep, Lineage, Relatives, SourceRange,
-    StreamAncestry,
+    StreamAncestry, is_made_up,
 };
 use super::rules::{
     check_last_deletion, cleared, decide, deletion, may_have_been_deleted_since_sent, refuse,
@@ -227,6 +227,8 @@ fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Contex
         answer_with(ForkReply::Aborted)
     } else {
         let tombstone = Change::Delete { cleared: context.after, at: context.timestamp(head) };
+        // Feeds pass over a tombstone with a made-up ID, so that must not take the place of a stream's.
+        let id = if head.is_deleted() && is_made_up(id) { head.id } else { id };
         Decision::Log(id, tombstone, ForkReply::Aborted.into())
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::deletion_history::DeletionHistory;
 use super::fork::{
     AncestorNames, CopyState, ForkLinks, ForkRef, KeptRecords, Lineage, RestoreGoal,
     StreamAncestry, original_of,
@@ -530,17 +531,38 @@ impl StreamHead {
         }
     }
 
-    pub(super) fn encode_to_keep(&self) -> Bytes {
+    /// An empty `history` takes no bytes, as in release 0.4.0.
+    pub(super) fn encode_to_keep(&self, history: &DeletionHistory) -> Bytes {
         let mut bytes = Vec::new();
         codec::encode(&(self, &self.salts, &self.annotations), &mut bytes);
+        if !history.is_empty() {
+            codec::encode(history, &mut bytes);
+        }
         bytes.into_boxed_slice().into()
     }
 
     /// The stream's state just before its deletion.
     pub fn of_kept(kept: &KeptStream) -> Result<Self, DecodeError> {
-        let (head, salts, annotations): (Self, _, _) = codec::decode(&kept.head)?;
+        Ok(Self::decode_kept(kept)?.0)
+    }
+
+    fn decode_kept(kept: &KeptStream) -> Result<(Self, DeletionHistory), DecodeError> {
+        let mut rest = &kept.head[..];
+        let (head, salts, annotations): (Self, _, _) = codec::take(&mut rest)?;
+        let history = if rest.is_empty() { <_>::default() } else { codec::decode(rest)? };
         let is_sound = head.id == kept.id && head.settings().is_some();
-        is_sound.then_some(Self { salts, annotations, ..head }).ok_or(DecodeError::Malformed)
+        let head = Self { salts, annotations, ..head };
+        is_sound.then_some((head, history)).ok_or(DecodeError::Malformed)
+    }
+
+    /// The deletions of the name's kept streams, and those that they note.
+    pub fn deletion_history(&self) -> DeletionHistory {
+        let mut history = DeletionHistory::default();
+        for kept in self.kept_streams() {
+            let noted = Self::decode_kept(kept).map(|(_, noted)| noted).unwrap_or_default();
+            history.add(kept.id, kept.deleted, noted);
+        }
+        history
     }
 
     /// The stream's state once it is back. Its TTL counts from then, and its readers have left.

@@ -23,7 +23,8 @@ pub struct KeptStream {
     /// A [`DeletionPlace`], in the form that release 0.4.0 can decode.
     #[serde(rename = "last_loss")]
     pub(super) place: Option<LogPosition>,
-    /// Its [head](super::StreamHead::of_kept), encoded. Each creation under the name logs the list again.
+    /// Its [head](super::StreamHead::of_kept), encoded, and from the cluster's version 4 on any
+    /// [earlier deletions](super::DeletionHistory). Each creation under the name logs the list again.
     pub head: Bytes,
 }
 
@@ -68,7 +69,7 @@ impl DeletionPlace {
     }
 }
 
-/// Why a deletion that a user has asked for keeps nothing.
+/// What a deletion that a user has asked for does not keep. That is its own stream, for every reason but `Oldest`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum NotKept {
     #[error("it was a fork")]
@@ -83,6 +84,9 @@ pub enum NotKept {
     DiskFull,
     #[error("--keep-deleted is zero, or its fixed expiry had passed")]
     NoTime,
+    /// The deleted stream is kept, in place of its name's oldest.
+    #[error("its name keeps only {} deletions", KeptStream::MAX_PER_NAME)]
+    Oldest,
 }
 
 impl NotKept {
@@ -95,6 +99,7 @@ impl NotKept {
             Self::Internal => "internal",
             Self::DiskFull => "disk_full",
             Self::NoTime => "no_time",
+            Self::Oldest => "oldest",
         }
     }
 }

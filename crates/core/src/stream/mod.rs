@@ -15,6 +15,7 @@ mod answer;
 mod claim;
 mod configure;
 mod decision;
+mod deletion_history;
 mod encoding;
 mod entry;
 mod expiry;
@@ -51,6 +52,7 @@ pub use annotations::{Annotate, Annotations, SnapshotMark};
 pub use answer::{Ack, Answer, Chunk, Outcome, Page, Refusal, Shortage, add_salts};
 pub use configure::shortened_retention;
 pub use decision::{Context, Decision};
+pub use deletion_history::DeletionHistory;
 pub use entry::{Change, CopyChange, Creation, Entry, Reconfiguration, Write};
 pub use expiry::{StreamUsage, Use, due_expiry_change};
 pub use fence::{FencePage, ProducerFence};
@@ -75,6 +77,8 @@ pub use skipped_time::{ClockJump, ClockSteps, ClusterStop, SkippedTime};
 pub use terms::{OffsetTerm, Terms};
 pub use ttl::{TailState, Ttl};
 pub use undo_horizon::UndoHorizon;
-pub use undo_rules::{KeepTerms, due_release, end_of_undo, keep, keep_beyond, keep_expired};
+pub use undo_rules::{
+    KeepTerms, displaces_oldest, due_release, end_of_undo, keep, keep_beyond, keep_expired,
+};
 
 pub use crate::producer_id::{BadProducerId, ProducerId};

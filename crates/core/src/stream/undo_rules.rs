@@ -19,7 +19,9 @@
 use std::time::Duration;
 
 use super::fork::{ForkReply, Relatives};
-use super::{Change, Context, Decision, Expiry, KeptStream, NotKept, Refusal, StreamHead};
+use super::{
+    Change, Context, Decision, DeletionPlace, Expiry, KeptStream, NotKept, Refusal, StreamHead,
+};
 use crate::{StreamId, StreamName, StreamTag, Timestamp};
 
 /// What the owner knows of a deletion, beyond the stream's head.
@@ -67,6 +69,11 @@ fn keep_until(
     if let Some((_, reason)) = obstacles.into_iter().find(|&(applies, _)| applies) {
         return Err(reason);
     }
+    let earlier = head.kept_streams();
+    let earlier = &earlier[earlier.len().saturating_sub(KeptStream::MAX_PER_NAME - 1)..];
+    let history = head.deletion_history().to_note(|id| {
+        context.undo.is_finalised() && (id == head.id || earlier.iter().any(|it| it.id == id))
+    });
     let stream = KeptStream {
         id: head.id,
         deleted,
@@ -74,11 +81,18 @@ fn keep_until(
         until,
         by: by.map(|it| it[..it.floor_char_boundary(KeptStream::MAX_SUBJECT_BYTES)].to_owned()),
         place: context.undo.place_of_deletion().encoded(),
-        head: head.encode_to_keep(),
+        head: head.encode_to_keep(&history),
     };
-    let earlier = head.kept_streams();
-    let earlier = &earlier[earlier.len().saturating_sub(KeptStream::MAX_PER_NAME - 1)..];
     Ok(Change::Keep { kept: earlier.iter().cloned().chain([stream]).collect(), released: None })
+}
+
+/// Whether to [keep] the head's stream would release one that could otherwise be brought back.
+pub fn displaces_oldest(head: &StreamHead, context: &Context) -> bool {
+    let (kept, undo) = (head.kept_streams(), context.undo);
+    // Of a deletion before the cluster's version 4, it is not known whether the last purge is still to take it.
+    let awaits_purge =
+        |it: &KeptStream| matches!(it.place(), DeletionPlace::At(_)) && undo.purges(it);
+    kept.len() >= KeptStream::MAX_PER_NAME && undo.lets_return(&kept[0]) && !awaits_purge(&kept[0])
 }
 
 fn fixed_expiry(head: &StreamHead) -> Option<Timestamp> {

@@ -3,7 +3,8 @@
 use freshet_core::listing::NameRange;
 use freshet_core::stream::fork::{Ancestor, Fork, ForkRef, ForkReply, ForkStep, Lineage, copy_id};
 use freshet_core::stream::{
-    AbortedForks, Annotations, Answer, Context, Create, Decision, Expiry, Op, Refusal,
+    AbortedForks, Annotations, Answer, Context, Create, Decision, Expiry, Op, Origin, Refusal,
+    StreamHead,
 };
 use freshet_core::{
     BatchNo, HashSeed, LogPosition, LogicalTime, NodeEpoch, Seq, StreamEpoch, StreamId, StreamName,
@@ -252,10 +253,20 @@ fn a_tombstone_aborts_a_fork_only_until_the_upgrade_is_finalised() {
     assert!(!is_aborted_by_a_tombstone(ID, true));
 }
 
-/// A fix must stop the restore's import in another way.
+/// Feeds pass over the made-up ID, and one that lags may see only the name's last tombstone.
 #[test]
-#[should_panic(expected = "bug 733")]
-fn a_forks_restore_that_is_cut_short_is_no_deletion() {
-    let copy = copy_id(StreamTag(1), &StreamName::new("f").unwrap(), None);
-    assert!(!is_aborted_by_a_tombstone(copy, true), "bug 733");
+fn the_abort_of_a_forks_restore_hides_no_deletion() {
+    let id = copy_id(StreamTag(1), &StreamName::new("f").unwrap(), None);
+    let mut owner = Owner::default();
+    let deleted = Origin::Deleted { cleared: LogicalTime::default() };
+    for (head, expected) in [
+        (StreamHead::default(), id),
+        (StreamHead { id: ID, origin: deleted, ..<_>::default() }, ID),
+    ] {
+        owner.head = head;
+        let resolve = ForkStep::Resolve { id, since: owner.moment(), seen: SEEN };
+        let decision =
+            AbortedForks::default().decide(&owner.head, resolve, true, &owner.context(None));
+        assert!(matches!(decision, Decision::Log(named, ..) if named == expected));
+    }
 }

@@ -27,6 +27,7 @@ use clap::Subcommand;
 pub use self::connection::ConnectionFlags;
 pub use self::failure::CommandFailure;
 pub use self::output::{OutputFormat, print_completions, with_progress};
+pub use self::undo::deleted_pages;
 
 #[derive(Subcommand)]
 pub enum ClientCommand {

@@ -8,6 +8,7 @@ use freshet_client::{
     Answer, Client, ContentType, Error, Expiry, Info, Item, Offset, Op, ProducerId, Refusal,
     Retention, Seq, Settings, Stream, StreamName, Timestamp,
 };
+use freshet_core::stream::NotKept;
 use freshet_core::stream::{Start, skips};
 use freshet_core::{LogicalTime, MarkedOffset};
 use serde_json::{Value, json};
@@ -341,8 +342,12 @@ pub async fn remove(
             Vec::from_iter(kept.iter().map(warn))
         }
     };
-    lines
-        .extend(not_kept.iter().map(|(name, why)| format!("{name} cannot be brought back: {why}")));
+    lines.extend(not_kept.iter().map(|(name, why)| match why {
+        NotKept::Oldest => {
+            format!("the oldest deleted stream of {name} can no longer be brought back: {why}")
+        }
+        _ => format!("{name} cannot be brought back: {why}"),
+    }));
     let mut json = json!({ "deleted": names });
     if !kept.is_empty() {
         json["kept"] = json!(kept);

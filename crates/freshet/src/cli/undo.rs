@@ -139,6 +139,10 @@ pub async fn undelete(
     lines.extend(all.gone.iter().map(|name| format!("{name} is no longer kept")));
     let not_kept = not_kept.take();
     lines.extend(not_kept.iter().map(|name| format!("{name} is not kept")));
+    lines.extend(full_names.borrow().iter().map(|name| {
+        let most = KeptStream::MAX_PER_NAME;
+        format!("{name} keeps only {most} deletions, so an earlier one since then may be final")
+    }));
     let mut json = json!(all);
     json["not_kept"] = json!(not_kept);
     format.print(json, lines.join("\n"))?;

@@ -1,6 +1,7 @@
 //! `freshet restore`: makes a new cluster out of a backup, or brings some of its streams into a running one.
 
 mod original;
+mod replaced;
 mod spool;
 mod unfinished;
 
@@ -10,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args};
 use freshet_client::{Client, ConditionalItem, Error, StreamName};
-use freshet_core::cluster::SupportedVersions;
+use freshet_core::cluster::{ClusterVersion, SupportedVersions};
 use freshet_host::Host;
 use freshet_node::{
     ItemOutcome, NodeConfig, Rejection, RestoreError, StreamOutcome, StreamRestore,
@@ -25,6 +26,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 
 use self::original::OriginalFlags;
+use self::replaced::ReplacedStreams;
 use self::spool::SpoolFolder;
 use self::unfinished::UnfinishedRestore;
 use crate::backup::{
@@ -180,6 +182,7 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         prefix,
         new_prefix: new_prefix.clone(),
         overwrite,
+        has_old_owners: version < ClusterVersion::V4,
         erased,
         ..<_>::default()
     };
@@ -212,6 +215,10 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
         );
         spool = Some(spool_folder.create()?);
     }
+    let replaced = match overwrite {
+        true => Some(ReplacedStreams::begin(&client, &new_prefix).await),
+        false => None,
+    };
     let mut restore = StreamRestore {
         now: note.cluster_time,
         seed,
@@ -225,7 +232,11 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
             spool,
             ..selection
         },
-        send: |items| send(&client, items),
+        send: async |items: Vec<_>| {
+            let outcomes = send(&client, items.clone()).await?;
+            replaced.iter().for_each(|it| it.note(&items, &outcomes));
+            anyhow::Ok(outcomes)
+        },
         link: async |forks: Vec<_>| {
             Ok(client.link_restored_forks(&forks).await.map_err(CommandFailure::from)?)
         },
@@ -238,6 +249,9 @@ pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
     let restoring = restore.run(|name, outcome| tally.lock().add(name, outcome));
     with_progress(restoring, || tally.lock().describe()).await?;
     let tally = tally.into_inner();
+    if let Some(replaced) = &replaced {
+        replaced.report(tally.has_failures()).await;
+    }
     if !tally.has_failures() {
         // The note goes last. A run that is killed after that has finished, and its repeat is a new restore.
         for hold in holds.into_iter().filter(|_| overwrite) {

@@ -673,10 +673,9 @@ async fn is_restored_under_a_prefix_erased_earlier(seconds: u64) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 772")]
 async fn an_erasure_of_the_new_prefix_just_before_the_backup_keeps_no_stream_out() {
     assert!(is_restored_under_a_prefix_erased_earlier(30).await);
-    assert!(is_restored_under_a_prefix_erased_earlier(2).await, "bug 772");
+    assert!(is_restored_under_a_prefix_erased_earlier(2).await);
 }
 
 #[tokio::test(start_paused = true)]

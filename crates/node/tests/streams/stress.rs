@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::{Command, Plan};
-use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
+use freshet_core::stream::{Answer, Append, NotKept, Op, Outcome, Refusal, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_host::{Event, Host};
 use freshet_node::Node;
@@ -154,7 +154,11 @@ async fn churn(nodes: &[Node], name: &StreamName, done: &AtomicBool) {
         let outcome = call(Op::read(Start::Oldest)).await;
         let Ok(Answer::Read(chunk)) = outcome else { panic!("{name}: {outcome:?}") };
         assert!(chunk.bodies().eq([body(name, life * 8 + 7).as_bytes()]));
-        assert!(matches!(call(Op::Delete).await, Ok(Answer::Deleted) | Err(Refusal::NotFound)));
+        let deleted = call(Op::Delete).await;
+        assert!(matches!(
+            deleted,
+            Ok(Answer::Deleted | Answer::DeletedForGood(NotKept::Oldest)) | Err(Refusal::NotFound)
+        ));
         assert_eq!(call(Op::Inspect).await, Err(Refusal::NotFound));
     }
 }

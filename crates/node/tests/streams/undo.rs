@@ -11,12 +11,13 @@ use freshet_core::stream::{
     Annotate, Answer, Append, Create, Expiry, NotKept, OffsetTerm, Op, ProducerId, Refusal,
     Settings, SnapshotMark, Stamp, Start, Terms,
 };
+use freshet_core::undo::DeletedStream;
 use freshet_core::{Bodies, Seq, StreamId, StreamName, StreamTag, Timestamp};
 use freshet_node::Node;
 use freshet_rig::backups::Vault;
 use freshet_rig::clocks::{DAY_MS, rig_with_one_clock};
 use freshet_rig::erasure::{has_completed, purge};
-use freshet_rig::feed::open;
+use freshet_rig::feed::{catch_up, last_position, open};
 use freshet_rig::restored_streams::{restore, select};
 use freshet_rig::undo::{delete_and_keep, list_deleted, undelete};
 use freshet_rig::{Rig, append, create, name, read_all, soon, stamped};
@@ -413,4 +414,62 @@ async fn only_the_return_of_an_older_stream_counts_as_an_earlier_run_of_the_undo
     assert_eq!(undelete(node, &list_deleted(node).await[1]).await.undeleted, 1);
     let others = list_deleted(node).await.into_iter().map(|it| it.other_undeleted_ms.is_some());
     assert_eq!(Vec::from_iter(others), [false, true]);
+}
+
+/// A purge checks the link, and stops the import that has not come.
+#[tokio::test(start_paused = true)]
+async fn a_forks_restore_that_is_cut_short_is_no_deletion() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let streams = node.streams(Tenant::DEFAULT);
+    let look_up = async || node.call(name(1), Op::LookUpName).await.unwrap();
+    let (condition, position) = (look_up().await, last_position(node).await);
+    let id = copy_id(StreamTag(1), &name(1), None);
+    let link = RestoredFork { name: name(1), id, ancestor: name(0) };
+    streams.link_restored_forks(vec![link]).await.unwrap();
+
+    let id = node.request_purge().await.unwrap();
+    let ends_without_a_word = async || {
+        assert_eq!(catch_up(node, position.clone()).await.summary(), [].into());
+        let deleted = streams.deleted(NameRange::default(), Timestamp(0)).await.unwrap();
+        assert!(!deleted.not_kept.contains(&name(1)));
+        has_completed(node, id)
+    };
+    rig.until("the purge", ends_without_a_word).await;
+    assert_ne!(look_up().await, condition);
+}
+
+/// The streams of the name `name(0)` that were deleted `since` then, in the order in which an undo takes them.
+async fn deleted_since(node: &Node, since: Timestamp) -> Vec<DeletedStream> {
+    node.streams(Tenant::DEFAULT).deleted(NameRange::default(), since).await.unwrap().streams
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_time_reaches_the_same_stream_however_often_that_is_brought_back_and_deleted() {
+    let rig = Rig::new();
+    let mut node = rig.start(1).await.remove(0);
+    for life in ["first", "second", "third"] {
+        create_with_record(&node, &name(0), life).await;
+        delete_and_keep(&node, &name(0)).await;
+    }
+    let at_first = list_deleted(&node).await;
+    for (round, wanted) in [0, 0, 1, 0, 2, 1, 1, 0, 2, 0, 1, 2].into_iter().enumerate() {
+        let DeletedStream { id, deleted_ms: since, .. } = &at_first[wanted];
+        let chosen = deleted_since(&node, *since).await.remove(0);
+        assert_eq!(chosen.id, *id, "round {round}");
+        assert_eq!(undelete(&node, &chosen).await.undeleted, 1);
+        append(&node, &name(0), 1, "more").await;
+        // A repeat has nothing left to do. One from before an older stream's deletion finds the name in use.
+        for (index, earlier) in at_first.iter().enumerate().take(wanted + 1) {
+            let others = deleted_since(&node, earlier.deleted_ms).await;
+            let first = others.iter().find(|it| it.other_undeleted_ms.is_none());
+            let expected = (index < wanted).then_some(&earlier.id);
+            assert_eq!(first.map(|it| &it.id), expected, "round {round}");
+        }
+        delete_and_keep(&node, &name(0)).await;
+        if round % 4 == 0 {
+            drop(node);
+            node = rig.start(1).await.remove(0);
+        }
+    }
 }

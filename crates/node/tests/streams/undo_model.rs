@@ -52,7 +52,8 @@ impl ModelName {
     }
 
     async fn delete(&mut self, node: &Node, name: &StreamName) {
-        assert_eq!(delete_and_keep(node, name).await, None, "{name}");
+        let displaced = (self.kept.len() == KeptStream::MAX_PER_NAME).then_some(NotKept::Oldest);
+        assert_eq!(delete_and_keep(node, name).await, displaced, "{name}");
         self.keep_live();
     }
 

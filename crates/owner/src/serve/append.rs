@@ -350,8 +350,15 @@ impl Sequencer {
             _ => return None,
         };
         let (terms, undo) = self.terms_of_keeping(stream, by);
-        let kept = stream::keep(&stream.head, &terms, &Context { undo, ..*context });
-        if let (&Err(reason), Some(answer)) = (&kept, answer.filter(|_| undo.is_finalised())) {
+        let context = Context { undo, ..*context };
+        let kept = stream::keep(&stream.head, &terms, &context);
+        let not_kept = match kept {
+            Ok(_) => {
+                stream::displaces_oldest(&stream.head, &context).then_some(stream::NotKept::Oldest)
+            }
+            Err(reason) => Some(reason),
+        };
+        if let (Some(reason), Some(answer)) = (not_kept, answer.filter(|_| undo.is_finalised())) {
             *answer = Answer::DeletedForGood(reason);
         }
         Some((stream.head.id, kept.ok()?))

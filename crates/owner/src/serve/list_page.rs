@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
-use freshet_core::stream::{ClockSteps, Context, Origin, StreamHead, end_of_undo};
+use freshet_core::stream::fork::is_made_up;
+use freshet_core::stream::{ClockSteps, Context, KeptStream, Origin, StreamHead, end_of_undo};
 use freshet_core::undo::DeletedStream;
 use freshet_core::view::{MAX_ORDERED, StreamDetails, View, keep_newest};
 use freshet_core::{HashRange, StreamName, Timestamp};
@@ -119,7 +120,19 @@ impl PageBuilder {
         moment: &Context,
     ) -> Option<ListedStream> {
         let mut deleted = Vec::new();
-        for kept in head.kept_streams().iter().filter(|it| it.deleted >= since) {
+        let history = head.deletion_history();
+        let first_of = |id| history.first_of(id, since);
+        let mut kept = Vec::from_iter(head.kept_streams().iter().filter(|it| it.deleted >= since));
+        if since > Timestamp(0) {
+            kept.sort_by_key(|it| first_of(it.id));
+        }
+        // Whether an undo of the deletions since then would have chosen the name's present stream before this one.
+        let comes_after_present = |kept: &KeptStream| match history.first_of(head.id, Timestamp(0))
+        {
+            Some(_) => first_of(head.id).is_some_and(|first| Some(first) <= first_of(kept.id)),
+            None => head.changed < kept.deleted,
+        };
+        for kept in kept {
             let end = end_of_undo(kept, moment);
             if moment.now < end
                 && moment.undo.lets_return(kept)
@@ -134,11 +147,12 @@ impl PageBuilder {
                     first: own.first,
                     next: own.next,
                     in_use: !head.is_free(),
-                    other_undeleted_ms: head.undeleted().filter(|_| head.changed < kept.deleted),
+                    other_undeleted_ms: head.undeleted().filter(|_| comes_after_present(kept)),
                 });
             }
         }
-        if deleted.is_empty() && !(head.is_deleted() && head.changed >= since) {
+        let has_gone = head.is_deleted() && !is_made_up(head.id) && head.changed >= since;
+        if deleted.is_empty() && !has_gone {
             return None;
         }
         self.details.insert(name.clone(), StreamDetails { id: head.id, meta: None, deleted });

@@ -226,6 +226,11 @@ impl StreamCopy {
         self.step == CopyStep::Write && self.written.counter == 0
     }
 
+    /// Whether it has found a live stream that it is to replace, and has not touched that yet.
+    pub fn is_about_to_replace(&self) -> bool {
+        self.step == CopyStep::Rehearse
+    }
+
     /// The ID under which its ancestors' names are to refer to it. The `era` is the saved stream's.
     pub fn link_id(&self, era: Era) -> StreamId {
         let condition = (!self.is_begun()).then_some(self.last_deletion);

@@ -29,8 +29,8 @@ use freshet_core::erasure::RestoredFork;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::fork::AncestorNames;
 use freshet_core::stream::{
-    Answer, Change, ClockSteps, Context, OffsetTerm, Op, ProducerId, SavedHead, StreamUsage,
-    due_expiry_change, due_retention_trim,
+    Answer, Change, ClockSteps, Context, NotKept, OffsetTerm, Op, ProducerId, SavedHead,
+    StreamUsage, due_expiry_change, due_retention_trim,
 };
 use freshet_core::{HashSeed, Record, StreamId, StreamName, Timestamp, erasure_log};
 use freshet_storage::backup::{
@@ -54,6 +54,9 @@ const GROUP_BYTES: usize = 8 << 20;
 /// The most streams of a shard whose records are being read at once.
 const PARALLEL_READS: usize = 16;
 
+const NOT_FINALISED: &str = "the live stream is left as it is, since a node of 0.4.0 would not keep it for an undo. \
+    Finalise the upgrade, or delete the stream with `freshet rm`, which keeps it, and run this again";
+
 /// Which streams to restore, and how.
 #[derive(Default)]
 pub struct StreamSelection {
@@ -62,6 +65,8 @@ pub struct StreamSelection {
     pub new_prefix: String,
     /// Whether to delete a live stream that has one of those names.
     pub overwrite: bool,
+    /// Whether an owner may be of release 0.4.0, which keeps no stream that it replaces. No stream is replaced then.
+    pub has_old_owners: bool,
     pub erased: ErasedStreams,
     /// The bucket of the cluster that served last, which knows the latest erasures. `None` if that is the cluster that
     /// is written to, or is lost.
@@ -153,7 +158,7 @@ impl RestoringStream {
         if known.cover(saved, &self.ancestors) {
             return Some(StreamOutcome::Erased);
         }
-        known.cover(saved, &self.new_names).then_some(StreamOutcome::NewNameErased)
+        known.cover_new_names(&self.new_names).then_some(StreamOutcome::NewNameErased)
     }
 }
 
@@ -426,6 +431,9 @@ where
         }
         for (mut stream, answer) in sent.into_iter().zip((self.send)(items).await?) {
             let outcome = stream.copy.note_answer(answer, &self.selection.surveys);
+            let is_refused = self.selection.has_old_owners && stream.copy.is_about_to_replace();
+            let refusal = || StreamOutcome::Failed(NOT_FINALISED.to_owned());
+            let outcome = outcome.or_else(|| is_refused.then(refusal));
             group.push((stream, outcome));
         }
         Ok(group)
@@ -496,7 +504,11 @@ where
         };
         for ((_, outcome), deleted) in erased.into_iter().zip(deleted) {
             // Its last fork may have gone between the two.
-            let is_kept = was_forked && matches!(deleted, Ok(Some(Answer::Deleted)));
+            let is_kept = was_forked
+                && matches!(
+                    deleted,
+                    Ok(Some(Answer::Deleted | Answer::DeletedForGood(NotKept::Oldest)))
+                );
             if let Some(why) =
                 deleted.err().or(is_kept.then(|| "its deletion can be undone".into()))
             {

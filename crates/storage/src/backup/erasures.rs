@@ -22,6 +22,8 @@ use crate::{ReadError, timing};
 
 const READ_BYTES: usize = 1 << 20;
 const AFTER_THE_BACKUP: Timestamp = Timestamp(u64::MAX);
+/// Later than every record of the backup.
+const END_OF_THE_BACKUP: Timestamp = Timestamp(AFTER_THE_BACKUP.0 - 1);
 
 /// What a restore does with the streams that have been erased since its backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -137,12 +139,26 @@ impl<'a> KnownErasures<'a> {
         visit_from(from, read, |record| self.add(seed, &record, AFTER_THE_BACKUP)).await
     }
 
-    /// Whether the stream has been erased, or one of these `others`.
-    pub fn cover(&self, saved: &SavedStream, others: &BTreeSet<(StreamName, StreamId)>) -> bool {
-        self.marks.lock().iter().any(|(&seed, marks)| {
-            let others = others.iter().map(|(name, id)| (name, *id));
-            let mut streams = others.chain([(&saved.name, saved.head.id)]);
-            streams.any(|(name, id)| marks.cover(HashSeed(seed), name, id, saved.head.last_event()))
+    /// Whether the stream has been erased, or one of its `ancestors`.
+    pub fn cover(&self, saved: &SavedStream, ancestors: &BTreeSet<(StreamName, StreamId)>) -> bool {
+        let ancestors = ancestors.iter().map(|(name, id)| (name, *id));
+        self.cover_any(ancestors.chain([(&saved.name, saved.head.id)]), saved.head.last_event())
+    }
+
+    /// Whether any of the names that a restore gives to streams has been erased since the backup. An erasure that the
+    /// backup has is older than every stream that the restore makes, however old that stream's records are.
+    pub fn cover_new_names(&self, names: &BTreeSet<(StreamName, StreamId)>) -> bool {
+        self.cover_any(names.iter().map(|(name, id)| (name, *id)), END_OF_THE_BACKUP)
+    }
+
+    fn cover_any<'n>(
+        &self,
+        mut streams: impl Iterator<Item = (&'n StreamName, StreamId)>,
+        changed: Timestamp,
+    ) -> bool {
+        let marks = self.marks.lock();
+        streams.any(|(name, id)| {
+            marks.iter().any(|(&seed, marks)| marks.cover(HashSeed(seed), name, id, changed))
         })
     }
 

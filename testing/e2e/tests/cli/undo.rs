@@ -106,7 +106,6 @@ async fn a_deletion_that_keeps_nothing_says_why_over_http() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 723")]
 async fn an_undo_that_is_repeated_after_a_further_deletion_gives_the_same_stream() {
     let (cluster, shell) = start(1).await;
     for life in ["first", "second"] {
@@ -120,5 +119,35 @@ async fn an_undo_that_is_repeated_after_a_further_deletion_gives_the_same_stream
         shell.text("rm order").await;
     }
     cluster.stop().await.unwrap();
-    assert_eq!(undone[0], undone[1], "bug 723");
+    assert_eq!(undone[0], undone[1]);
+}
+
+#[tokio::test]
+async fn a_fifth_deletion_and_an_overwrite_say_what_can_no_longer_be_brought_back() {
+    let (cluster, mut shell) = start(1).await;
+    let folder = tempfile::tempdir().unwrap();
+    let backups = folder.path().to_str().unwrap();
+    shell.variables.push(("FRESHET_BACKUPS", backups.to_owned()));
+    for deletion in 1..=5 {
+        shell.text("create y/busy").await;
+        let told = shell.text("rm y/busy").await;
+        assert_eq!(told.contains("the oldest deleted stream of y/busy"), deletion == 5, "{told}");
+    }
+    let told = shell.text("undelete y/busy --since 1h").await;
+    assert!(told.contains("y/busy keeps only 4 deletions"), "{told}");
+
+    shell.text("rm y/busy").await;
+    for line in ["y/busy", "y/plain", "source", "y/fork --fork-of source"] {
+        shell.text(&format!("create {line}")).await;
+    }
+    assert!(cluster.back_up(backups).await.unwrap().status.success());
+    let output = shell.feed("restore --prefix y/ --overwrite", "").await;
+    let told = String::from_utf8_lossy(&output.stderr);
+    let lines = Vec::from_iter(told.lines().filter(|line| line.starts_with("not kept: ")));
+    let expected = [
+        "not kept: y/busy: the oldest deleted stream of that name can no longer be brought back",
+        "not kept: y/fork: the stream that has been replaced cannot be brought back",
+    ];
+    assert!(output.status.success() && lines == expected, "{told}");
+    cluster.stop().await.unwrap();
 }

@@ -90,18 +90,22 @@ async fn kept_streams_from_the_last_release_come_back_before_and_after_finalisin
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 786")]
-async fn an_owner_from_the_last_release_keeps_the_stream_that_a_restore_overwrites() {
+async fn a_restore_has_no_owner_from_the_last_release_replace_a_stream_for_good() {
     let mut frozen = Frozen::on_sqlite(LAST_RELEASE).await;
     frozen.program = programs::last_release().unwrap();
-    let _node = frozen.start().await;
+    let node = frozen.start().await;
     frozen.program = programs::freshet().unwrap();
     frozen.run("backup --backups=new-backups").await;
-    frozen.run("restore --backups=new-backups --prefix=logged/annotated --overwrite").await;
-    frozen.run("rm compacted/annotated").await;
-    let kept = frozen.run("ls --deleted").await;
-    assert!(kept.contains("compacted/annotated"), "{kept}");
-    assert!(kept.contains("logged/annotated"), "bug 786: the overwritten stream is not kept");
+    let id = async || frozen.run("info logged/annotated").await;
+    let (before, records) = (id().await, node.records("logged/annotated").await);
+    let overwrite = "restore --backups=new-backups --prefix=logged/annotated --overwrite";
+    frozen.refuses(overwrite, "the live stream is left as it is").await;
+    assert_eq!(id().await, before);
+
+    frozen.run("rm logged/annotated").await;
+    frozen.run(overwrite).await;
+    assert_eq!(node.records("logged/annotated").await.len(), records.len());
+    assert!(frozen.run("ls --deleted").await.contains("logged/annotated"));
 }
 
 /// A rollback restores the earlier release's streams as they were, so each adoption of its archive stands for one upgrade.

@@ -18,6 +18,11 @@ pub fn copy_id(original: StreamTag, name: &StreamName, condition: Option<Logical
     StreamId { node: NodeEpoch(attempt | COPY_BIT), serial: original.0 }
 }
 
+/// Whether no stream has ever had this ID. A tombstone with such an ID has only stopped an import, and is no deletion.
+pub fn is_made_up(id: StreamId) -> bool {
+    original_of(id).is_some()
+}
+
 /// The original's tag, if this is a [`copy_id`].
 pub fn original_of(id: StreamId) -> Option<StreamTag> {
     (id.node.0 & COPY_BIT != 0).then_some(StreamTag(id.serial))

@@ -29,7 +29,7 @@ mod request;
 mod step;
 
 pub use ancestry::StreamAncestry;
-pub use copy_id::{copy_id, original_of};
+pub use copy_id::{copy_id, is_made_up, original_of};
 pub use copy_state::{AncestorNames, CopyState, RestoreGoal};
 pub use fork_ref::{ForkRef, ForkRefCheck};
 pub use kept::KeptRecords;

@@ -26,6 +26,7 @@ pub enum JsonResult<'a> {
     Read(JsonPage<'a>),
     Deleted {
         /// Why the deletion cannot be undone, if it cannot: `fork`, `has_forks`, `copy`, `internal`, `disk_full` or `no_time`.
+        /// With `oldest` it can be undone, but the oldest of the name's four earlier deletions no longer can.
         #[serde(skip_serializing_if = "Option::is_none")]
         not_kept: Option<&'static str>,
     },

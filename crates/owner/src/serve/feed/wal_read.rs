@@ -2,6 +2,7 @@
 
 use freshet_core::feed::{CatchUpScan, FeedKind, FeedProgress, StreamChange, Watermark};
 use freshet_core::stream::Change;
+use freshet_core::stream::fork::is_made_up;
 use freshet_core::{HashRange, StreamEpoch, StreamName, Timestamp};
 use freshet_membership::context::NodeContext;
 use freshet_peer::feed_cursor::{FeedCursor, FeedPoll, WalPoint, WalProgress};
@@ -64,7 +65,8 @@ pub(super) fn read_wal(
         let skipped = if batch == start.batch { start.entry } else { 0 };
         for (place, entry) in entries.enumerate().skip(skipped) {
             let name = entry.name.as_str();
-            if !name.starts_with(&poll.query.prefix) || !is_wanted(name) {
+            if !name.starts_with(&poll.query.prefix) || !is_wanted(name) || is_made_up(entry.stream)
+            {
                 continue;
             }
             let Some(time) = poll.kind.time_of(&entry.change) else { continue };

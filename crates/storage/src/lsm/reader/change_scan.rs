@@ -9,6 +9,7 @@ use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::feed::{FeedKind, FeedQuery, ScanPoint, StreamChange, Watermark};
 use freshet_core::stream::StreamHead;
+use freshet_core::stream::fork::is_made_up;
 use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
@@ -245,6 +246,7 @@ impl ChangedStream {
 
     fn has_write_or_deletion(&self) -> bool {
         let head = &self.head;
-        head.next > Seq(0) || head.closed || head.is_fresh_start() || head.is_deleted()
+        !is_made_up(head.id)
+            && (head.next > Seq(0) || head.closed || head.is_fresh_start() || head.is_deleted())
     }
 }
