@@ -8,7 +8,7 @@ use freshet_names::first_to_connect;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use tokio::time::timeout;
-use tokio_postgres::config::SslMode;
+use tokio_postgres::config::{SslMode, TargetSessionAttrs};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, Client, Error};
 
@@ -31,7 +31,12 @@ impl PostgresConnection {
     pub async fn open(server: &Server) -> Answered<Self> {
         let addresses = server.addresses().await?;
         let connecting = timeout(server.connect_timeout, async {
-            let (config, tls) = server.current_settings().await?;
+            let (mut config, tls) = server.current_settings().await?;
+            // A nearer standby would win every race. A lone address saves the round trip of this check, since a
+            // standby fails the first statement.
+            if addresses.as_ref().is_some_and(|addresses| addresses.len() > 1) {
+                config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+            }
             let connect = |address: Option<IpAddr>| {
                 let (mut config, tls) = (config.clone(), tls.clone());
                 address.map(|address| config.hostaddr(address));

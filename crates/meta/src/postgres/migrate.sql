@@ -12,6 +12,9 @@ begin
         {replica_identities}
     end if;
     if {has_earlier_heartbeats} then
+        -- An index over rows that were updated in place is withheld from the planner until every older transaction
+        -- of the server has ended. A rewritten table has no such rows.
+        cluster freshet.heartbeats using heartbeats_pkey;
         {heartbeats}
     end if;
     {make_durable}

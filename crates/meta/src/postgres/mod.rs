@@ -35,6 +35,13 @@ use crate::{Answered, Database, DatabaseLineage, Incarnation, OpenError, Pairing
 
 /// The version of the tables and of the functions.
 const SCHEMA_VERSION: u32 = 7;
+/// `freshet.require_primary()`, for a database that may have no functions yet. It must be the statement that fails,
+/// since only that closes the connection, and has the server's name looked up again.
+const REQUIRE_PRIMARY: &str = "do $$ begin
+    if current_setting('transaction_read_only')::boolean then
+        raise 'this server is read-only, so it is not the primary';
+    end if;
+end $$";
 const REPLICA_IDENTITIES: &str = include_str!("replica_identities.sql");
 /// Whether the schema lacks any of [`REPLICA_IDENTITIES`].
 const LACKS_REPLICA_IDENTITIES: &str = "exists (select from pg_class where relkind = 'r'
@@ -63,7 +70,6 @@ pub struct Postgres {
     bulk: Arc<PostgresSession>,
     /// For the control session.
     padding: PaddingSchedule,
-    hosts: Arc<PostgresHosts>,
 }
 
 impl Postgres {
@@ -79,7 +85,6 @@ impl Postgres {
             durable: session(durable, [bulk, urgent, control]),
             bulk: session(bulk, [durable, urgent, control]),
             padding: PaddingSchedule::default(),
-            hosts,
         })
     }
 
@@ -115,24 +120,19 @@ impl Postgres {
 #[async_trait]
 impl Database for Postgres {
     async fn identity(&self) -> Answered<Option<Bytes>> {
-        // The functions that guard every other statement may not be installed yet.
         let sql = format!(
-            "select current_setting('transaction_read_only')::boolean, exists (
-            select from pg_tables where schemaname = 'freshet' and tablename = 'cluster'),
-            {LACKS_REPLICA_IDENTITIES} or {HAS_EARLIER_MAKE_DURABLE} or {HAS_EARLIER_HEARTBEATS}"
+            "{REQUIRE_PRIMARY}; select case
+            when not exists (select from pg_tables where schemaname = 'freshet' and tablename = 'cluster')
+                then 'missing'
+            when {LACKS_REPLICA_IDENTITIES} or {HAS_EARLIER_MAKE_DURABLE} or {HAS_EARLIER_HEARTBEATS}
+                then 'earlier'
+            else 'current' end"
         );
-        let rows = self.bulk.read(&sql, Vec::new()).await?;
-        let row = rows.first().ok_or_else(malformed)?;
-        let (is_read_only, has_schema): (bool, bool) = (get(row, 0)?, get(row, 1)?);
-        if is_read_only {
-            self.hosts.suspect(self.hosts.primary());
-            return Err(Unavailable("this server is read-only, so it is not the primary".into()));
-        } else if !has_schema {
-            return Ok(None);
-        }
-        // This comes first, since `make_durable` is among the statements that a publication stops.
-        if get(row, 2)? {
-            self.migrate().await?;
+        match self.bulk.write(&sql).await?.as_str() {
+            "missing" => return Ok(None),
+            // This comes first, since `make_durable` is among the statements that a publication stops.
+            "earlier" => self.migrate().await?,
+            _ => {}
         }
         let sql = "select version || ' ' || encode(identity, 'hex'), freshet.make_durable()
             from freshet.cluster";

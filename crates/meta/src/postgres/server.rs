@@ -113,7 +113,7 @@ impl Server {
         format!("{}/{}", self.name, database.unwrap_or_default())
     }
 
-    /// Its addresses as of now, unless it is a socket. If one is a standby's, it does not come first every time.
+    /// Its addresses as of now, unless it is a socket. One whose server cannot commit does not come first every time.
     pub async fn addresses(&self) -> Answered<Option<Vec<IpAddr>>> {
         let Some(host) = &self.host else { return Ok(None) };
         freshet_names::look_up_shuffled(host).await.map(Some).map_err(Unavailable::because)

@@ -27,15 +27,15 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const STUCK: &str = "from pg_stat_activity where wait_event = 'SyncRep'";
 
 /// A primary and its standby, whose log has one command: the join of `node`.
-struct Pair {
-    primary: Postgres,
-    standby: Postgres,
+pub struct Pair {
+    pub primary: Postgres,
+    pub standby: Postgres,
     node: NodeEpoch,
     _logs: TempDir,
 }
 
 impl Pair {
-    async fn start(pgbouncer: bool) -> Result<Self> {
+    pub async fn start(pgbouncer: bool) -> Result<Self> {
         let logs = TempDir::new()?;
         let primary = Postgres::start(&logs.path().join("log"), pgbouncer).await?;
         let db = open(&primary.url()).await?;
@@ -64,7 +64,7 @@ async fn attempt<T>(call: impl Future<Output = Answered<T>>) -> Option<T> {
     timeout(ATTEMPT, call).await.ok()?.ok()
 }
 
-async fn retry<T, F: Future<Output = Answered<T>>>(call: impl Fn() -> F) -> Result<T> {
+pub async fn retry<T, F: Future<Output = Answered<T>>>(call: impl Fn() -> F) -> Result<T> {
     let attempts = async {
         loop {
             match attempt(call()).await {

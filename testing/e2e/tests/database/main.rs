@@ -2,6 +2,7 @@
 
 mod contract;
 mod failover;
+mod names;
 mod postgres;
 mod races;
 mod rig;

@@ -418,6 +418,31 @@ async fn a_heartbeat_and_its_reading_pass_none_of_the_versions_that_an_open_tran
 }
 
 #[tokio::test]
+async fn the_heartbeats_new_key_is_used_at_once_though_an_older_transaction_is_open() -> Result<()>
+{
+    let (server, db, _logs) = start().await?;
+    join(&*db, 1).await?;
+    let earlier = "alter table freshet.heartbeats drop constraint heartbeats_pkey, add primary key (node); \
+        create table unrelated ()";
+    server.query(earlier).await?;
+    let upgrade = async {
+        until(&server, "wait_event = 'PgSleep'").await?;
+        server.query("update freshet.heartbeats set at = clock_timestamp()").await?;
+        db.identity().await?;
+        let explain = "set enable_sort = off; \
+            explain select from freshet.heartbeats where node = 1 order by at desc limit 1";
+        let plan = server.query(explain).await?;
+        assert!(plan.contains("Backward using heartbeats_pkey"), "bug 695: {plan}");
+        assert_eq!(db.read_heartbeats().await?.len(), 1);
+        Ok(())
+    };
+    tokio::select! {
+        ended = server.query("insert into unrelated default values; select pg_sleep(600)") => panic!("{ended:?}"),
+        upgraded = upgrade => upgraded,
+    }
+}
+
+#[tokio::test]
 async fn a_role_that_may_not_change_the_schema_of_an_earlier_release_can_still_use_it() -> Result<()>
 {
     let (server, url, _logs) = start_with_restricted_role().await?;
