@@ -26,7 +26,7 @@ pub struct Wire {
     /// The number of links that the relay has made. Probes do not count.
     pub links: AtomicUsize,
     /// The links up to this number carry nothing any more, and neither end is told.
-    silent_links: AtomicUsize,
+    pub silent_links: AtomicUsize,
     /// The same two for tail links.
     pub tail_links: AtomicUsize,
     pub silent_tail_links: AtomicUsize,

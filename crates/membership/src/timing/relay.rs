@@ -136,6 +136,9 @@ pub const PONG_OVERDUE_TICKS: u32 = 5;
 /// puts its calls in doubt and interrupts its readers. It is longer than P3's 2 s on purpose: for
 /// that long, a dead link looks like one whose ping waits behind a large append or a retransmission.
 pub const LINK_BROKEN_AFTER_TICKS: u32 = 15;
+/// Ticks without a link after which a peer is unreachable, although it is well by its probe. They cover two attempts
+/// to connect.
+pub const LINKLESS_AFTER_TICKS: u32 = 2 * UNREACHABLE_AFTER_TICKS + 1;
 /// Ticks without a byte on a link after which its tails move to another, if the peer answers its probe.
 pub const MOVE_TAILS_AFTER_TICKS: u32 = HOLD_CALLS_AFTER_TICKS;
 /// Ticks without a pong after which a link seems jammed, if its owner is receiving without a break.

@@ -374,6 +374,21 @@ async fn a_cut_off_relay_ends_a_large_append_in_time_for_a_retry_elsewhere() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_relay_whose_probes_pass_while_no_link_opens_turns_unready_until_one_does() {
+    let mut rig = Rig::new();
+    let pair = Pair::start(&mut rig, 2048).await;
+    let epoch = pair.owner.epoch();
+    pair.wire.silent_links.store(usize::MAX - 1, Relaxed);
+    rig.host.sleep(Duration::from_secs(10)).await;
+    assert!(!pair.relay.is_ready(), "bug 831");
+
+    pair.wire.silent_links.store(0, Relaxed);
+    rig.until("a link", async || pair.relay.is_ready()).await;
+    append(&pair.relay, &name(0), 0, "x").await;
+    assert_eq!(pair.owner.epoch(), epoch);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_append_and_the_changes_behind_it_may_take_longer_than_a_lease() {
     let mut rig = Rig::new();
     let pair = Pair::start(&mut rig, 8192).await;

@@ -61,7 +61,7 @@ impl PeerConnection {
             let timeout = async {
                 for _ in 0..UNREACHABLE_AFTER_TICKS {
                     host.sleep(PEER_TICK).await;
-                    self.count_silent_tick();
+                    self.table.note_linkless_tick(node, self.count_silent_tick());
                 }
             };
             let connected = tokio::select! {
@@ -87,7 +87,7 @@ impl PeerConnection {
                 // A probe would only be refused too.
                 self.silent_ticks.fetch_add(1, Relaxed);
             } else {
-                self.count_silent_tick();
+                self.table.note_linkless_tick(node, self.count_silent_tick());
             }
             if self.silent_ticks.load(Relaxed) > FAST_REDIALS {
                 host.sleep(SLOW_REDIAL_PAUSE).await;

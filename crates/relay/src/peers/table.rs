@@ -8,13 +8,14 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::{ClusterMap, Shard, failure_detector};
 use freshet_host::Task;
 use freshet_membership::timing::relay::{
-    PEER_TICK, PROBE_AFTER_TICKS, SUSPECTED_AFTER_TICKS, UNREACHABLE_AFTER_TICKS,
+    LINKLESS_AFTER_TICKS, PEER_TICK, PROBE_AFTER_TICKS, SUSPECTED_AFTER_TICKS,
+    UNREACHABLE_AFTER_TICKS,
 };
 use freshet_peer::handshake::Dialer;
 use parking_lot::RwLock;
 
 use super::link::{LinkObserver, PeerLink};
-use super::prober::Prober;
+use super::prober::{ProbeStatus, Prober};
 
 /// A node always keeps links to its *neighbours*: this many successors on the ring of live node
 /// epochs. So a death is noticed in an idle cluster too.
@@ -43,6 +44,8 @@ struct PeerEntry {
     refused: bool,
     /// Ticks for which the peer has been silent, across connections.
     silent_ticks: Arc<AtomicU32>,
+    /// Ticks in a row in which no link could be opened, although the peer was well by its probe.
+    linkless_ticks: u32,
     /// The task that keeps the link up. The local owner needs none.
     _connection: Option<Task<()>>,
 }
@@ -104,12 +107,22 @@ impl PeerTable {
             return link.into_iter().for_each(|unwanted| unwanted.close());
         };
         peer.refused = refused;
+        if link.is_some() {
+            peer.linkless_ticks = 0;
+        }
         let replaced = std::mem::replace(&mut peer.link, link);
         drop(peers);
         if let Some(replaced) = replaced {
             self.close(&replaced);
         }
         self.notify(|observer| observer.on_peer_changed());
+    }
+
+    /// Records that a tick has passed in vain attempts to open the link to `node`.
+    pub(super) fn note_linkless_tick(&self, node: NodeEpoch, probe: ProbeStatus) {
+        if let Some(peer) = self.peers.write().get_mut(&node) {
+            peer.linkless_ticks = if probe.is_well() { peer.linkless_ticks + 1 } else { 0 };
+        }
     }
 
     /// The link that stands in for the silent or jammed one to `node`, if there is one.
@@ -240,10 +253,12 @@ impl PeerTable {
     }
 
     /// The peers that pass `test`, which gets the ticks for which each has been silent. Once a peer
-    /// is being probed, only the ticks in which the probe fails too are counted.
+    /// is being probed, only the ticks in which the probe fails too are counted. A probe excuses a peer
+    /// that is busy or slow, but not one to which no link can be opened, since that peer serves this node nothing.
     fn silent_peers(&self, test: impl Fn(&PeerEntry, u32) -> bool) -> Vec<NodeEpoch> {
         let ticks = |node, peer: &PeerEntry| match peer.silent_ticks.load(Relaxed) {
             on_link if peer.refused || on_link <= PROBE_AFTER_TICKS => on_link,
+            on_link if peer.linkless_ticks >= LINKLESS_AFTER_TICKS => on_link,
             on_link => on_link.min(PROBE_AFTER_TICKS + self.prober.status(node).silent_ticks),
         };
         let peers = self.peers.read();
