@@ -44,7 +44,8 @@ pub enum Mismatch {
     #[error(
         "this is not the bucket of the database's cluster: its object {0} is missing, or is not \
          the database's. Check --store, and that its volume is mounted. Nothing has been recovered \
-         or deleted. If it is the right bucket, restore that object, or run `freshet rebuild --replace`"
+         or deleted. If it is the right bucket, restore that object, or run `freshet adopt-database`. \
+         If that says the same, run `freshet rebuild --replace`"
     )]
     WrongBucket(String),
     #[error(

@@ -60,7 +60,8 @@ pub async fn last(bucket: &RetryingStore, known: BucketClaim) -> LastClaim {
     last
 }
 
-pub(crate) async fn read(bucket: &RetryingStore, generation: Generation) -> Option<LastClaim> {
+/// `None` if the bucket has nothing at this generation.
+pub async fn read(bucket: &RetryingStore, generation: Generation) -> Option<LastClaim> {
     // A failover waits for this read, so it must not queue behind WAL recovery's reads and fences.
     let bucket = bucket.with_priority(StorePriority::Load);
     let key = keys::claim(generation);

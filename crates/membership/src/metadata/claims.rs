@@ -239,7 +239,12 @@ impl BucketClaims {
             )
             .await;
             self.fatal.unwrap_or_stop(eligible).await;
-            if snapshot.has_claim() && last.generation == snapshot.generation() {
+            // Only an adoption gets here with a damaged claim, and makes the next one in its place.
+            if snapshot.has_claim()
+                && last.generation == snapshot.generation()
+                && (claimant != Claimant::AdoptDatabase
+                    || claim::is_in(&self.bucket, snapshot.pairing.claim).await)
+            {
                 return self.remember(&snapshot.pairing);
             }
             let Some(claim) = self.extend_chain(&snapshot, last).await else { continue };
@@ -264,7 +269,7 @@ impl BucketClaims {
         }
     }
 
-    /// Makes the checks that need no write, so that a mistaken claimant changes nothing.
+    /// Makes the checks that come before any write, so that a mistaken claimant changes nothing.
     async fn check_eligible(
         &self,
         claimant: Claimant,
@@ -276,6 +281,13 @@ impl BucketClaims {
             Claimant::Starting if !snapshot.pairing.has_bucket() => {}
             Claimant::AdoptDatabase if !snapshot.pairing.has_bucket() => {
                 return Err(Mismatch::NoCluster);
+            }
+            Claimant::AdoptDatabase
+                if *bucket_name == self.bucket_name && self.has_lost(*claim).await =>
+            {
+                // The chain may have no gap. A damaged claim stays, and counts as a torn one.
+                self.rollback_check.list_and_check().await;
+                claim::create(&self.bucket, *claim).await;
             }
             Claimant::Starting | Claimant::AdoptDatabase => {
                 self.check_pairing(&snapshot.pairing).await?
@@ -293,6 +305,16 @@ impl BucketClaims {
             self.check_is_original(snapshot).await?;
         }
         Ok(())
+    }
+
+    /// Whether `claim` is missing or damaged, although a marker shows that nodes have used this bucket under its
+    /// generation. An empty bucket has no such marker, and nor has a copy from before the claim.
+    async fn has_lost(&self, claim: BucketClaim) -> bool {
+        claim::read(&self.bucket, claim.generation).await.is_none_or(|it| it.claim.is_none())
+            && ProgressMarker::list(&self.bucket)
+                .await
+                .iter()
+                .any(|it| it.generation == claim.generation)
     }
 
     /// Fails for a new incarnation of the database at an address that no node has used, or of another

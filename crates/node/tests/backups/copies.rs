@@ -658,3 +658,39 @@ async fn a_rebuild_that_finds_no_wals_in_the_log_buckets_locks_no_database_out()
         assert_eq!(rig.keys("").await, before);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn adopting_the_database_replaces_a_last_claim_that_is_lost_or_damaged() {
+    for is_damaged in [false, true] {
+        let mut production = Production::start(2).await;
+        production.nodes.clear();
+        let rig = &production.rig;
+        let key = keys::claim(rig.pairing().await.claim.generation);
+        rig.store.delete(std::slice::from_ref(&key)).await.unwrap();
+        if is_damaged {
+            rig.store.put(&key, vec!["rubbish".into()], Put::IfAbsent).await.unwrap();
+        }
+        assert!(matches!(refusal(rig.try_start().await), Mismatch::WrongBucket(_)));
+
+        rig.adopt(rig, Adoption::Database).await.expect("bug 832");
+        assert!(rig.keys("").await.contains(&key));
+        production.nodes = production.rig.start(2).await;
+        production.assert_unharmed().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn adopting_the_database_puts_no_claim_into_an_empty_bucket_or_a_copy_from_before_that_claim()
+{
+    let mut production = Production::start(1).await;
+    let earlier = production.rig.copy().await;
+    production.nodes.clear();
+    production.rig.restart_database();
+    drop(production.rig.start(1).await);
+    for wrong in [earlier, production.rig.empty_beside()] {
+        let before = wrong.keys("").await;
+        let adopted = wrong.adopt(&production.rig, Adoption::Database).await;
+        assert!(matches!(refusal(adopted), Mismatch::WrongBucket(_)));
+        assert_eq!(wrong.keys("").await, before);
+    }
+}
