@@ -376,7 +376,11 @@ impl Sequencer {
 
     /// Whether the disk is too full for a write. An erasure must work on a full disk, and writes its log first.
     fn lacks_space_for(&self, stream: &ResidentStream) -> bool {
-        self.context.bucket.space().is_low && stream.name.as_str() != erasure_log::NAME
+        let space = self.context.bucket.space();
+        // A bucket has no limit, and its appends are spared a look at counts that all threads change.
+        let is_spoken_for =
+            space.free_bytes < u64::MAX && space.free_bytes < self.wal.bytes_to_be_stored() as u64;
+        (space.is_low || is_spoken_for) && stream.name.as_str() != erasure_log::NAME
     }
 
     /// Logs a deletion and then an import, and returns their bytes and the answer. The entries are in one

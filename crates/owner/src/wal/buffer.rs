@@ -168,6 +168,11 @@ impl WalBuffer {
         self.unsent.limits.uncheckpointed_bytes()
     }
 
+    /// The room that the accepted changes may still take in the store.
+    pub fn bytes_to_be_stored(&self) -> usize {
+        self.unsent.limits.bytes_to_be_stored()
+    }
+
     /// Lets readers see the batches before `durable`. This must precede their acknowledgements, or
     /// a read that follows an acknowledgement could miss its record.
     pub(super) fn set_durable(&self, durable: BatchNo) {

@@ -144,6 +144,12 @@ impl WalLimits {
         self.uncheckpointed_bytes.load(Relaxed)
     }
 
+    /// The room that the accepted changes may still take in the store. Each needs a checkpoint, and a compaction of
+    /// that. Until it is durable, it needs its copies in the WAL too.
+    pub fn bytes_to_be_stored(&self) -> usize {
+        2 * self.memory.used() + 2 * self.costs.used()
+    }
+
     pub fn is_open_batch_full(&self) -> bool {
         self.open.0.entry_bytes.load(Relaxed) >= FULL_BATCH_BYTES
     }

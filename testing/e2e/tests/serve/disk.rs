@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{env, io};
 
 use base64::prelude::*;
+use futures::future::join_all;
 use reqwest::Method;
 use serde_json::json;
 use tempfile::TempDir;
@@ -18,18 +19,23 @@ use crate::stream::Version::Http1;
 
 const ON_SMALL_DISK: &str = "FRESHET_TEST_ON_SMALL_DISK";
 
-/// Runs the current test again in a mount namespace of its own, with 192 MiB of tmpfs for its
-/// temporary files. Returns true in that second run, and false in the first once that has passed.
 async fn is_on_small_disk() -> bool {
+    is_on_disk_of("192m").await
+}
+
+/// Runs the current test again in a mount namespace of its own, with a tmpfs of this `size` for its
+/// temporary files. Returns true in that second run, and false in the first once that has passed.
+async fn is_on_disk_of(size: &str) -> bool {
     if env::var_os(ON_SMALL_DISK).is_some() {
         return true;
     }
     let (mount_point, thread) = (TempDir::new().unwrap(), std::thread::current());
     let run = Command::new("unshare")
         .args(["--map-root-user", "--mount", "sh", "-c"])
-        .arg(r#"mount -t tmpfs -o size=192m none "$TMPDIR" && exec "$0" --exact "$1""#)
+        .arg(r#"mount -t tmpfs -o size="$2" none "$TMPDIR" && exec "$0" --exact "$1""#)
         .arg(env::current_exe().unwrap())
         .arg(thread.name().unwrap())
+        .arg(size)
         .env("TMPDIR", mount_point.path())
         .env(ON_SMALL_DISK, "1")
         .output();
@@ -86,6 +92,24 @@ async fn a_node_that_has_filled_its_disk_restarts_reads_deletes_and_takes_append
     node.crash_and_restart().await;
     let refusal = node.stream("kept", Http1).post("2").expect(507).await;
     assert_eq!(header(&refusal, "freshet-outcome"), Some("refused"));
+    assert_eq!(node.stream("kept", Http1).read("").await, json!([1]));
+    node.stream("large", Http1).request(Method::DELETE, "").expect(204).await;
+    until("room for appends", async || takes_appends(&node).await).await;
+}
+
+#[tokio::test]
+async fn a_burst_leaves_a_very_small_disk_the_room_for_a_restart_and_a_deletion() {
+    if !is_on_disk_of("48m").await {
+        return;
+    }
+    let mut node = Solo::start().await;
+    node.stream("kept", Http1).put("1").expect(201).await;
+    let (large, record) = (node.stream("large", Http1), large_record());
+    large.put("").expect(201).await;
+    let fill = async || while large.post(&record).send().await.unwrap().status() == 204 {};
+    timeout(PATIENCE, join_all((0..16).map(|_| fill()))).await.expect("bug 517: appends hang");
+
+    node.crash_and_restart().await;
     assert_eq!(node.stream("kept", Http1).read("").await, json!([1]));
     node.stream("large", Http1).request(Method::DELETE, "").expect(204).await;
     until("room for appends", async || takes_appends(&node).await).await;

@@ -178,7 +178,9 @@ fn describe(folder: &str, key: String, entry: &fs::DirEntry) -> io::Result<Optio
 impl Store for DirectoryStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<Tag, StoreError> {
         let (path, key) = (self.files.root.join(key), key.to_owned());
+        let bytes = body.iter().map(|part| part.len() as u64).sum();
         let stored = self.run(move |files| files.staging.store(&key, &path, &body, &mode)).await?;
+        self.files.space.note_write(bytes);
         stored.ok_or(StoreError::Exists)
     }
 

@@ -39,6 +39,11 @@ impl DiskSpace {
         Space { free_bytes: self.free_bytes.load(Relaxed), is_low: self.low.load(Relaxed) }
     }
 
+    /// Takes a write off the free space until the next measurement, which a burst would outrun.
+    pub fn note_write(&self, bytes: u64) {
+        _ = self.free_bytes.fetch_update(Relaxed, Relaxed, |free| Some(free.saturating_sub(bytes)));
+    }
+
     pub fn keep_room_for_a_prune(&self) -> io::Result<()> {
         // What is there stays, or another program could take its blocks meanwhile.
         let path = self.folder.join(PRUNE_BALLAST);
