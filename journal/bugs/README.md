@@ -509,7 +509,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 491](bug-491-replays-starved-new-tails.md): a batch tail's wait for memory rises in priority.
 - [Bug 493](bug-493-replays-stopped-feeds.md): replays do not count against the memory of feeds and webhooks.
 - [Bug 514](bug-514-unacknowledged-streams-starve-a-subscription.md): 256 unacknowledged streams kept all others out of a subscription's wakes.
-- [Bug 517](bug-517-burst-fills-a-small-disk.md): open, and without a test. A quarter of a very small disk does not hold a checkpoint.
+- [Bug 517](bug-517-burst-fills-a-small-disk.md): an append is refused while the accepted ones need the free space.
 - [Bug 478](bug-478-init-beside-a-mistyped-store.md): `init` checks a used database's pairing.
 - [Bug 479](bug-479-comment-in-a-log-bucket-or-a-sqlite-path.md): a log bucket's URL and a SQLite path may not end in a comment.
 - [Bug 480](bug-480-rebuild-forgets-the-grace.md): markers and backups have the shards' outages.
@@ -628,6 +628,10 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 666](bug-666-key-on-every-post-stopped-the-clients.md): a browser's `Idempotency-Key` on every POST stopped the clients.
 - [Bug 672](bug-672-limit-starved-creates.md): a tenant at its limit could create and delete nothing.
 - [Bug 680](bug-680-slow-create-was-refused.md): a small create that took 10 s to send always got 503.
+- [Bug 691](bug-691-cut-off-standby-inherits.md): a cut-off standby inherited every shard.
+- [Bug 692](bug-692-nearer-standby-wins.md): a nearer standby of the database won every race.
+- [Bug 693](bug-693-first-met-a-standby.md): a node that first met a read-only server never started.
+- [Bug 695](bug-695-withheld-index.md): an upgrade beside an open transaction made heartbeats scan their table.
 - [Bug 700](bug-700-late-change-over-a-stalled-link.md): abandoned changes crossed a stalled link into later streams.
 - [Bug 701](bug-701-late-append-from-the-reorder-buffer.md): an append that waited for its predecessor entered a later stream.
 - [Bug 702](bug-702-purge-in-doubt-was-called-not-given.md): a purge in doubt was called not given.
@@ -693,5 +697,9 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 811](bug-811-restore-copied-erased-records-in.md): a whole restore copied erased records in after a purge.
 - [Bug 812](bug-812-mounted-file-kept-a-retired-key.md): a container that mounted the file of keys went on trusting a retired key.
 - [Bug 813](bug-813-upload-never-ended-after-conflicts.md): an upload never ended if each new key met a conflict.
+- [Bug 830](bug-830-large-wal-onto-a-small-node.md): a WAL that its new owner could not hold was uploaded one range at a time.
+- [Bug 831](bug-831-probes-pass-and-no-link-opens.md): a node that could open no link stayed ready.
+- [Bug 832](bug-832-lost-last-claim.md): one lost claim left only a rebuild.
+- [Bug 833](bug-833-checkpoints-that-cannot-be-uploaded.md): a writer whose checkpoints alone cannot be uploaded is never sealed.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)

@@ -14,6 +14,8 @@ and dies. The store loses the same two keys, which held that batch. The store, t
 A writer could store a notice before it acknowledges without a witness, and a recovery take the lack of one for an upper bound. But the loss of that notice with the two keys would then be silent,
 where today no number of lost objects is. A crash of the database can also take a heartbeat back. So that would trade a safe stop for a wrong answer, and was not built.
 
+Since [named witnesses](../decisions/named-witnesses.md), that proof holds only for a writer that is alone. [A fix for the others](../decisions/older-stops-that-stay.md#two-lost-unused-keys) is not built.
+
 **What has changed.** The reason for the stop says that nothing can tell whether the keys held records. It once said that no record was known to be lost, which was as true of the second history, and invited a resume
 in place of a repair. `two_lost_unused_keys_stop_the_shards_and_a_resume_keeps_every_record` checks the words.
 

@@ -12,3 +12,5 @@ The owner then ends its epoch, and the next one replays the WAL, which the map s
 **The cost.** Where the store's address leads to two buckets, a long replay can cost its new owner a failover.
 
 **A later independent check.** Its script passes twice, but barely: 9.5 and 9.8 s, with a debug build on a busy machine.
+
+**The rest.** The review of `d26fb34c` measured 11 to 16 s on a busier node. That was [bug 830](bug-830-large-wal-onto-a-small-node.md).

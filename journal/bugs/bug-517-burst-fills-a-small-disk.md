@@ -1,11 +1,11 @@
-# Bug 517: a burst fills a very small disk for good
-
-**Open.**
+# Bug 517: a burst filled a very small disk for good
 
 **How it showed.** An independent check of the inventory found it. Four writers filled a disk of 48 MiB with records of 1 MiB. Deletions then freed nothing, and a restarted node took no create. Disks of 128 and 256 MiB recovered in five runs of five.
 
-**Cause.** Appends are refused once only a quarter of the disk is free. On such a disk, that does not hold the checkpoint of a burst's WAL.
+**Cause.** Appends were refused once only a quarter of the disk was free, by a measurement that a burst outran. On such a disk, that quarter does not hold the checkpoint of the burst's WAL.
 
-**No fix was tried.** The headroom could grow by the WAL's bytes that are in no checkpoint yet, as they are admitted.
+**The fix.** Each write is taken off the free space at once. An append is also refused while the accepted changes may need all of that: twice their size until their checkpoint, and four times until they are durable.
 
-**It has no test.** The burst must outrun the node's measurements of free space, which one writer did in only one run of two.
+**The cost.** A burst can get 507 on a small disk that has room again after the next checkpoint.
+
+**The test** is `a_burst_leaves_a_very_small_disk_the_room_for_a_restart_and_a_deletion`. With sixteen writers it failed in six runs of six without the fix.

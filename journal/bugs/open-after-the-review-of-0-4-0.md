@@ -21,13 +21,8 @@ Each test runs on the paused clock or on a pure function, and is expected to fai
 | 684 | The review of `d26fb34c` | A million deleted names made an ordered view seconds late. | `Lister::list` limits only the live streams. | None. The cost is real CPU time, and shows only with far more streams than a quick test can make. |
 | 685 | The review of `d26fb34c` | SIGTERM reset a slow HTTP/2 reader after 2 s. | The door takes a response for delivered once the kernel has it. The client's next window update meets a closed socket. | `a_shutdown_lets_a_slow_http2_reader_finish_its_response`. It imitates the kernel's reset. |
 | 690 | The review of `d26fb34c` | A restart that spared two of 80 nodes kept streams away for 96 s. | `StoppedNodes::find` awaits replacements only if the coordinator is new too. The survivors take the shards and the clients, and are then too busy to give either away. | `a_node_that_a_restart_has_spared_waits_for_the_others_replacements`. It shows only the first cause. |
-| 691 | The review of `d26fb34c` | A cut-off standby got every shard when the only writer died. | `partition_blame` counts only pairs of living nodes, and a tie goes against the younger. | `a_standby_that_is_cut_from_its_peers_does_not_inherit_the_only_writers_shards` |
-| 692 | The review of `d26fb34c` | A node never reached the primary again, beside a nearer standby of the same name. | `PostgresConnection::open` races whole handshakes, and a standby's counts as a success. | None. It needs real PostgreSQL servers, and real time. |
-| 693 | The review of `d26fb34c` | A node that first met a read-only server never started. | The statement that finds this out succeeds, so the connection is kept. | None. It needs real PostgreSQL servers, and real time. |
 | 694 | The review of `d26fb34c` | A failover refused plain appends to streams with a retention, trims or metadata. | `WalSuffix::add` takes the owner's own trims, and an earlier append's, for a later call's. | `appends_in_flight_at_a_crash_succeed_though_their_stream_has_a_retention` |
-| 695 | The review of `d26fb34c` | An upgrade from 0.3.0 beside an open transaction made heartbeats scan their table. | PostgreSQL withholds the new index until older transactions end, and the old key is dropped at once. | None. It needs PostgreSQL's own planner. |
 | 696 | The review of `d26fb34c` | A rolling deploy took 14 writers to 37, and moved 630 shards. | Not traced. A leaving writer's shards seem to be spread as in a failover. | None. It was seen in one run on 80 machines, and has no small reproduction. |
-| 341 | The review of `d26fb34c` | With listings of 8 s, a busy node's failover took 11 to 16 s, in spite of [the fix](bug-341-long-wal-and-slow-listings.md). | Not traced. | `a_node_that_has_been_busy_throughout_slow_listings_fails_over_in_time`. Its failover takes 14 to 18 s. |
 
 ## Bug 676 is gone
 

@@ -153,6 +153,7 @@ Each entry has its status, the problem, the options with their numbers, and what
 - [The owner decides what is kept, and a short list releases it](what-is-kept.md)
 - [A fork is aborted in its owner's memory](aborting-a-fork.md)
 - [What a node cannot decide for a client](what-a-node-cannot-decide-for-a-client.md): five issues of clients, with the trials that failed and the proofs.
+- [Five older stops that stay](older-stops-that-stay.md)
 
 ## CPU, memory and scale
 

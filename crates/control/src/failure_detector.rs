@@ -129,7 +129,7 @@ impl FailureDetector {
         self.store_probe.note_heartbeats(&heartbeats);
         let map = context.map();
         failover.note_heartbeats(&map, &heartbeats, self.last_read().1);
-        self.relay.isolation.set_blamed(is_blamed_for_partition(&map, &heartbeats, self.own));
+        self.relay.isolation.note_blame(is_blamed_for_partition(&map, &heartbeats, self.own));
         let observer = self.observe(&map, &heartbeats, failover);
         let mut sealed = Vec::new();
         for (node, cause) in suspects(&map, &heartbeats, &observer) {

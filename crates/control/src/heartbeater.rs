@@ -136,10 +136,11 @@ impl Heartbeater {
         let [earlier_round_trip, round_trip] = *self.round_trips.lock();
         let Strain { busy_percent, wake_delay, waived_parts } = *self.strain.lock();
         // No node is worth sealing for the sake of a node that serves no client yet.
-        let (unreachable, doubted) = match self.has_joined() {
+        let (unreachable, mut doubted) = match self.has_joined() {
             true => (self.relay.peers.unreachable(map), self.relay.peers.suspected()),
             false => (Vec::new(), Vec::new()),
         };
+        doubted.extend(self.relay.isolation.is_still_at_fault(map).then_some(self.owner.epoch));
         let mut report = NodeReport {
             settled: settled && !self.owner.refuser.is_refusing(),
             unreachable,

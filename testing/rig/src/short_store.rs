@@ -38,6 +38,8 @@ pub struct Limits {
     pub run_puts_stuck_for: Option<Duration>,
     /// Whether the blanks before those uploads are stuck too.
     pub sticks_blanks: bool,
+    /// A PUT of more than so many bytes gets no answer, as on a path that drops large packets.
+    pub puts_stuck_beyond: Option<usize>,
     pub slow_partition: Option<SlowPartition>,
     pub listings_take: Option<Duration>,
     /// One in so many PUTs to WALs is throttled, whatever their rate.
@@ -137,6 +139,9 @@ impl Store for ShortStore {
         let bytes = body.iter().map(Bytes::len).sum();
         let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
         let limits = *self.limits.lock();
+        if limits.puts_stuck_beyond.is_some_and(|most| bytes > most) {
+            std::future::pending::<()>().await;
+        }
         let stuck_for = limits.run_puts_stuck_for.filter(|_| bytes > 0 || limits.sticks_blanks);
         if let Some(stuck_for) = stuck_for.filter(|_| key.starts_with(keys::RUNS)) {
             self.host.sleep(stuck_for).await;

@@ -302,9 +302,16 @@ fn remove_far_from_database(
     }
 }
 
-/// Whether `node` is the one to give way, of two living nodes that cannot reach each other.
-pub fn is_blamed_for_partition(map: &ClusterMap, heartbeats: &Heartbeats, node: NodeEpoch) -> bool {
-    partition_blame(map, heartbeats).contains_key(&node)
+/// Whether `node` is the one to give way, of two living nodes that cannot reach each other. `None` if the heartbeats
+/// show it in no such pair, as they also do while they are old.
+pub fn is_blamed_for_partition(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    node: NodeEpoch,
+) -> Option<bool> {
+    let broken = complaining_pairs(map, heartbeats, |report| &report.unreachable);
+    let is_in_a_pair = broken.iter().any(|&(older, younger)| node == older || node == younger);
+    is_in_a_pair.then(|| partition_blame(map, heartbeats).contains_key(&node))
 }
 
 /// The nodes that are blamed for a partition, although they reach over half of their peers.
@@ -356,7 +363,9 @@ fn complaining_pairs(
         let peers = complaints(&heartbeat.report).iter().filter(must_answer);
         peers.map(move |&peer| (node.min(peer), node.max(peer)))
     });
-    complaining_pairs.filter(|&(older, younger)| is_alive(older) && is_alive(younger)).collect()
+    complaining_pairs
+        .filter(|&(older, younger)| older != younger && is_alive(older) && is_alive(younger))
+        .collect()
 }
 
 /// For how many *broken pairs* each node is blamed: pairs of living nodes that cannot reach each
@@ -369,6 +378,9 @@ fn complaining_pairs(
 ///
 /// Every node links to the writers, and few to a standby, so a writer is in more pairs whichever side
 /// of a partition it is on. Against a standby it is therefore blamed only if it has lost a majority.
+///
+/// Of two standbys, the one that [has been blamed](NodeReport::doubted) stays so, unless it alone could own shards.
+/// Its clients have moved to the other, and the death of a third node changes the pairs without mending any link.
 ///
 /// No majority helps a node that has lost every owner and cannot take shards itself. Sealing the owners for
 /// its sake would leave the shards with nobody. An idle node tests the store only once it begins to lose the
@@ -397,8 +409,13 @@ fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEp
                 && can_own(other)
                 && has_lost_every_owner(node)
     };
+    let was_blamed = |node| heartbeats[&node].report.doubted.contains(&node);
+    let stays_blamed =
+        |node, other| was_blamed(node) && !was_blamed(other) && (can_own(other) || !can_own(node));
     let blame = |&(older, younger): &Pair| {
         let blames_older = match (owners.contains(&older), owners.contains(&younger)) {
+            (false, false) if stays_blamed(older, younger) => true,
+            (false, false) if stays_blamed(younger, older) => false,
             _ if gives_way_to(older, younger) => true,
             _ if gives_way_to(younger, older) => false,
             (true, false) => is_worse_off(older, younger),

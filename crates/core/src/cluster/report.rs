@@ -21,7 +21,8 @@ pub struct NodeReport {
     pub settled: bool,
     /// Peers that have not answered for a while.
     pub unreachable: Vec<NodeEpoch>,
-    /// Peers that have been silent for a shorter time, and will be `unreachable` if that goes on.
+    /// Peers that have been silent for a shorter time, and will be `unreachable` if that goes on. A node that has
+    /// been blamed for a partition also doubts itself, for as long as some peer is unreachable.
     pub doubted: Vec<NodeEpoch>,
     /// For how long the store has answered none of the node's requests, its probes included.
     pub stalled: Duration,

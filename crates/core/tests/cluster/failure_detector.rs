@@ -186,6 +186,36 @@ fn of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other() {
 }
 
 #[test]
+fn a_standby_that_has_been_blamed_stays_so_against_a_standby_but_takes_no_owners_blame() {
+    let (mut scene, writers, standbys) = Scene::with_standbys();
+    let (older, younger) = (standbys[0], standbys[1]);
+    scene.node(older).report.doubted.push(NodeEpoch(older));
+    assert_eq!(scene.unfit(), [0; 0], "a node that misses no living peer is fit");
+    scene.cannot_reach(younger, older);
+    assert_eq!(scene.unfit(), [older]);
+    scene.cannot_reach(younger, standbys[2]);
+    assert_eq!(scene.unfit(), [older, younger]);
+
+    scene.node(younger).report.unreachable.clear();
+    standbys.iter().for_each(|&standby| scene.cannot_reach(standby, writers[0]));
+    assert_eq!(scene.unfit(), [writers[0]]);
+}
+
+#[test]
+fn the_silence_of_dying_writers_does_not_move_the_blame_unless_the_sound_standby_cannot_own() {
+    let (mut scene, writers, standbys) = Scene::with_standbys();
+    let (cut, sound) = (standbys[0], standbys[1]);
+    writers.iter().chain([&sound]).for_each(|&peer| scene.cannot_reach(cut, peer));
+    scene.node(cut).report.doubted.push(NodeEpoch(cut));
+    scene.node(sound).report.doubted.extend(writers.iter().map(|&it| NodeEpoch(it)));
+    assert_eq!(scene.unfit(), [cut]);
+
+    writers.iter().for_each(|&writer| scene.node(writer).age = LONG);
+    scene.node(sound).report.stalled = LONG;
+    assert!(!scene.unfit().contains(&cut));
+}
+
+#[test]
 fn failing_to_reach_the_dead_is_not_held_against_a_node() {
     let mut scene = Scene::of(&[1; 4]);
     for dead in [2, 3] {

@@ -104,11 +104,43 @@ async fn time_failover_under_load(listings_take: Option<Duration>) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 341")]
 async fn a_node_that_has_been_busy_throughout_slow_listings_fails_over_in_time() {
     assert!(time_failover_under_load(None).await < PROMISED);
     let time = time_failover_under_load(Some(Duration::from_secs(8))).await;
     assert!(time < PROMISED, "bug 341: it took {time:?}");
+}
+
+/// Whether each of a thousand appends of 20 kB is stored in time, though its first writer's PUTs of more than `bytes` hang.
+/// Together they exceed that writer's WAL.
+async fn appends_go_on_though_puts_hang_beyond(bytes: usize) -> bool {
+    let mut rig = Rig::new();
+    rig.config.set_process_memory(256 << 20);
+    rig.config.tuning = NodeConfig::default().tuning;
+    rig.config.checkpoint_every = NodeConfig::default().checkpoint_every;
+    let sound = rig.start(2).await;
+    let store = ShortStore::install(&mut rig);
+    let impaired = rig.start(1).await.remove(0);
+    let stream = name_at(&impaired);
+    create(&sound[0], &stream).await;
+    store.limits.lock().puts_stuck_beyond = Some(bytes);
+    for _ in 0..1000 {
+        let append = async {
+            while sound[0].call(stream.clone(), random_append(&rig, 20_000)).await.is_err() {
+                rig.host.sleep(Duration::from_millis(100)).await;
+            }
+        };
+        if rig.host.timeout(PROMISED, append).await.is_none() {
+            return false;
+        }
+    }
+    true
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 833")]
+async fn a_writer_whose_checkpoints_alone_cannot_be_uploaded_is_replaced() {
+    assert!(appends_go_on_though_puts_hang_beyond(1400).await);
+    assert!(appends_go_on_though_puts_hang_beyond(100_000).await, "bug 833");
 }
 
 #[tokio::test(start_paused = true)]

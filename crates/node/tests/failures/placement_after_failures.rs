@@ -25,7 +25,6 @@ async fn sound_standby_serves(is_older_cut: bool) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 691")]
 async fn a_standby_that_is_cut_from_its_peers_does_not_inherit_the_only_writers_shards() {
     assert!(sound_standby_serves(false).await);
     assert!(sound_standby_serves(true).await, "bug 691");

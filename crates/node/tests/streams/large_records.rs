@@ -287,3 +287,23 @@ async fn a_node_with_little_memory_soon_takes_over_large_records() {
     let took = rig.host.now() - began;
     assert!(took < Duration::from_secs(2), "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_can_hold_only_a_third_of_a_wal_of_large_records_takes_it_over_in_time() {
+    let mut rig = Rig::new();
+    leave_large_batches(&mut rig).await;
+
+    (rig.config.memory_bytes, rig.config.tuning.checkpoint_bytes) = (256 << 20, 32 << 20);
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.delay_reads(A_MOMENT);
+    faults.delay_writes(A_MOMENT);
+    let node = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let began = rig.host.now();
+    while node.call(name(0), Op::Inspect).await.is_err() {}
+    let took = rig.host.now() - began;
+    assert!(took < Duration::from_secs(10), "bug 830: {took:?}");
+
+    rig.until_replayed(&node).await;
+    let found = node.call(name(0), Op::Inspect).await;
+    assert!(matches!(found, Ok(Answer::Found(info)) if info.next == Seq(120)));
+}

@@ -99,6 +99,56 @@ impl ReplayedRuns {
     }
 }
 
+/// The ranges of a replay that is under way.
+///
+/// An upload takes several round trips, and the reader's allowance has room for only one or two ranges. So once a range
+/// has found no room, a part of the held ones is uploaded too. Their room then serves for all further ranges, until each
+/// has been uploaded, and the reading goes on meanwhile.
+struct BuiltRanges {
+    replayer: WalReplayer,
+    awaits_proofs_until: Instant,
+    done: Vec<ReplayedRange>,
+    spills: Vec<Task<ReplayedRange>>,
+    is_full: bool,
+}
+
+impl BuiltRanges {
+    /// One in so many held ranges gives up its room.
+    const SPILLED_ONE_IN: usize = 3;
+
+    fn new(replayer: WalReplayer, awaits_proofs_until: Instant) -> Self {
+        Self { replayer, awaits_proofs_until, done: Vec::new(), spills: Vec::new(), is_full: false }
+    }
+
+    /// Takes a range that more will follow.
+    fn push(&mut self, range: ReplayedRange) {
+        if self.is_full {
+            self.spill(range);
+        } else if matches!(range, ReplayedRange::Stored(_)) {
+            self.is_full = true;
+            let oldest = Vec::from_iter(self.done.drain(..self.done.len() / Self::SPILLED_ONE_IN));
+            oldest.into_iter().chain([range]).for_each(|range| self.spill(range));
+        } else {
+            self.done.push(range);
+        }
+    }
+
+    fn spill(&mut self, range: ReplayedRange) {
+        match range {
+            ReplayedRange::Held(held) => {
+                let spill = self.replayer.clone().spill(held, self.awaits_proofs_until);
+                self.spills.push(self.replayer.context.host.spawn(ThreadPool::Compute, spill));
+            }
+            ReplayedRange::Stored(_) => self.done.push(range),
+        }
+    }
+
+    async fn finish(mut self, last: Vec<ReplayedRange>) -> ReplayedRuns {
+        self.done.extend(join_all(self.spills).await.into_iter().chain(last));
+        ReplayedRuns(self.done)
+    }
+}
+
 impl WalReplayer {
     /// Replays one WAL for `shards`, which have the epochs that they had in it. Never returns if this release cannot
     /// decode the WAL. A new gap is looked for twice, because every key is missing while the store's address leads
@@ -134,7 +184,7 @@ impl WalReplayer {
         let mut reader =
             DeferredReader::open(bucket, log_stores, recovery_budget, &log, wanted).await;
         let mut builds = FuturesUnordered::new();
-        let mut ranges = Vec::new();
+        let mut ranges = BuiltRanges::new(self.clone(), awaits_proofs_until);
         let read = async {
             let mut decoded_bytes = 0;
             while let Some(range) = reader.next_range(range_bytes).await? {
@@ -158,11 +208,10 @@ impl WalReplayer {
             tracing::error!(node = %writer, %error, "a sealed node's log needs a release that can read it");
             std::future::pending().await
         }
-        ranges.extend(builds.map(|(built, _)| built).collect::<Vec<_>>().await);
-        (ReplayedRuns(ranges), reader.gap())
+        (ranges.finish(builds.map(|(built, _)| built).collect().await).await, reader.gap())
     }
 
-    /// A range that cannot be held is uploaded. That is repeated if its proof fails before `awaits_proofs_until`.
+    /// A range that cannot be held is uploaded.
     async fn build(
         self,
         writer: NodeEpoch,
@@ -170,7 +219,7 @@ impl WalReplayer {
         BatchRange { batches, end }: BatchRange,
         awaits_proofs_until: Instant,
     ) -> ReplayedRange {
-        let NodeContext { host, bucket, config, identity, run_reader, .. } = &*self.context;
+        let NodeContext { bucket, config, identity, run_reader, .. } = &*self.context;
         let checkpoint = Checkpoint {
             seed: identity.seed,
             sizes: self.context.table_sizes(),
@@ -181,17 +230,24 @@ impl WalReplayer {
         let held = HeldCheckpoint::build(checkpoint, bucket, writer, batches).await;
         let held = held.expect("the other shards' entries have been dropped");
         if !self.server.streams.make_room_for_held_runs() {
-            loop {
-                let stored = self.store(&held, StorePriority::Recovery).await;
-                let patience = awaits_proofs_until - host.now();
-                if host.timeout(patience, stored.proof.clone()).await != Some(false) {
-                    return ReplayedRange::Stored(stored);
-                }
-                host.sleep(UPLOAD_PROOF_PATIENCE).await;
-            }
+            return self.spill(held, awaits_proofs_until).await;
         }
         held.tables().iter().for_each(|written| run_reader.admit(written));
         ReplayedRange::Held(held)
+    }
+
+    /// Uploads a range to free its memory. That is repeated if its proof fails before `awaits_proofs_until`.
+    async fn spill(self, held: HeldCheckpoint, awaits_proofs_until: Instant) -> ReplayedRange {
+        let NodeContext { host, run_reader, .. } = &*self.context;
+        run_reader.forget(held.tables().iter().map(|it| &it.table), |_| false);
+        loop {
+            let stored = self.store(&held, StorePriority::Recovery).await;
+            let patience = awaits_proofs_until - host.now();
+            if host.timeout(patience, stored.proof.clone()).await != Some(false) {
+                return ReplayedRange::Stored(stored);
+            }
+            host.sleep(UPLOAD_PROOF_PATIENCE).await;
+        }
     }
 
     async fn store(&self, held: &HeldCheckpoint, priority: StorePriority) -> StoredRange {

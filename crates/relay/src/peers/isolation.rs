@@ -35,16 +35,28 @@ pub struct IsolationDetector {
     is_isolated: AtomicBool,
     /// Whether the latest heartbeats that this node has read blame it for a partition.
     is_blamed: AtomicBool,
+    /// Whether it has been blamed, and has since neither been cleared of that nor reached all of its peers.
+    is_at_fault: AtomicBool,
 }
 
 impl IsolationDetector {
     pub fn new(context: Arc<NodeContext>, peers: Arc<PeerTable>) -> Self {
-        let (suspected_since, is_isolated, is_blamed) = Default::default();
-        Self { context, peers, suspected_since, is_isolated, is_blamed }
+        let (suspected_since, is_isolated, is_blamed, is_at_fault) = Default::default();
+        Self { context, peers, suspected_since, is_isolated, is_blamed, is_at_fault }
     }
 
-    pub fn set_blamed(&self, is_blamed: bool) {
-        self.is_blamed.store(is_blamed, Relaxed);
+    /// Takes in whether the latest heartbeats blame this node. `None` means that they show it in no partition.
+    pub fn note_blame(&self, is_blamed: Option<bool>) {
+        self.is_blamed.store(is_blamed == Some(true), Relaxed);
+        if let Some(is_blamed) = is_blamed {
+            self.is_at_fault.store(is_blamed, Relaxed);
+        }
+    }
+
+    /// Whether a partition that has been blamed on this node goes on.
+    pub fn is_still_at_fault(&self, map: &ClusterMap) -> bool {
+        let goes_on = self.is_at_fault.load(Relaxed) && !self.peers.unreachable(map).is_empty();
+        self.is_at_fault.fetch_and(goes_on, Relaxed) && goes_on
     }
 
     pub fn is_isolated(&self) -> bool {
