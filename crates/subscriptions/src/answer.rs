@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use super::state::MAX_REPORT_BYTES;
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const MAX_OUTLINE_BYTES: usize = 16 << 10;
 /// No longer string is a spelling of `done`, even with every letter escaped.
 const MAX_STRING_BYTES: usize = 24;
@@ -35,9 +36,12 @@ impl AnswerOutline {
 
     /// Takes the answer's next bytes, or says which limit they exceed.
     pub fn add(&mut self, bytes: &[u8]) -> Result<(), String> {
+        let start = self.answer_bytes;
         self.answer_bytes += bytes.len();
-        for &byte in bytes {
-            self.add_byte(byte);
+        for (place, &byte) in (start..).zip(bytes) {
+            if BYTE_ORDER_MARK.get(place) != Some(&byte) {
+                self.add_byte(byte);
+            }
             if !self.may_be_object() {
                 return Ok(());
             }
@@ -120,6 +124,16 @@ mod tests {
                 assert_eq!(outline.says_done(), is_done, "{}", answer.escape_ascii());
             }
         }
+    }
+
+    #[test]
+    fn done_counts_behind_a_byte_order_mark() {
+        let mut outline = AnswerOutline::default();
+        for byte in "\u{feff}{\"done\":true}".bytes() {
+            outline.add(&[byte]).unwrap();
+            assert!(outline.may_be_object());
+        }
+        assert!(outline.says_done());
     }
 
     #[test]
