@@ -107,7 +107,13 @@ export class ChatState<Message extends UIMessage> {
   /** Notes that the application has given the page the messages `shown`, which may be those of the chat's `latest` load. */
   noteGiven(shown: Message[], latest: ChatLoad<Message> | undefined): void {
     const isNew = latest && latest.number > (this.#loaded?.number ?? 0);
-    if (isNew && endsWith(shown, latest.pages[0]![0])) this.show(latest);
+    if (isNew && endsWith(shown, latest.pages[0]![0])) {
+      const known = new Map(this.#storedCalls);
+      this.show(latest);
+      // The page may keep older messages before the load's. Their results are still not its own to post.
+      for (const { id } of shown)
+        if (known.has(id) && !this.#storedCalls.has(id)) this.#storedCalls.set(id, known.get(id)!);
+    }
     this.seen.noteMessages(shown);
   }
 

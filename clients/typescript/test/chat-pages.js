@@ -159,6 +159,23 @@ const CASES = {
     assert.deepEqual(gist(await rig.app.history()), ["one", "here[weather output-available]"]);
   },
 
+  async "nor does one that keeps older messages before the load's"(rig) {
+    const [asker, opened] = [await rig.app.open(), gate()];
+    rig.app.tools.weather = { execute: () => "rain" };
+    rig.app.script.push([call("weather", "old")], paused(words("here"), opened, call("weather")));
+    await asker.sendMessage({ text: "one" });
+    const asked = asker.sendMessage({ text: "two" });
+    await until(() => asker.texts[3] === "here");
+    const watcher = await rig.mount(undefined, GOES_ON);
+    const resumed = watcher.resumeStream();
+    await until(() => watcher.texts[3] === "here");
+    const { messages } = await rig.transport.loadPage(rig.app.id, { size: 1 });
+    watcher.messages = [...watcher.messages.slice(0, 2), ...messages];
+    opened.open();
+    await Promise.all([asked, resumed]);
+    assert.deepEqual([rig.app.prompts.length, watcher.error], [2, undefined]);
+  },
+
   async "a call goes back to the asker if the chat that has taken it over stops"(rig) {
     const [pane, opened] = [await rig.mount(), gate()];
     rig.follow(pane);
