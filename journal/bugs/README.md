@@ -697,6 +697,12 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 811](bug-811-restore-copied-erased-records-in.md): a whole restore copied erased records in after a purge.
 - [Bug 812](bug-812-mounted-file-kept-a-retired-key.md): a container that mounted the file of keys went on trusting a retired key.
 - [Bug 813](bug-813-upload-never-ended-after-conflicts.md): an upload never ended if each new key met a conflict.
+- [Bug 820](bug-820-wide-step-failed-after-a-failover.md): a wide LangGraph step failed after a failover.
+- [Bug 821](bug-821-wide-step-stalled-its-client.md): a wide LangGraph step stalled its client after a failover.
+- [Bug 822](bug-822-repeated-put-asked-twice.md): a repeated PUT stored its question twice.
+- [Bug 823](bug-823-watcher-with-older-messages-posted.md): a watching tab that kept older messages posted the next step.
+- [Bug 824](bug-824-cut-off-chunks-stayed-pending.md): a call that was cut off in its chunks stayed pending.
+- [Bug 825](bug-825-done-behind-a-byte-order-mark.md): `done` was ignored behind a byte order mark.
 - [Bug 830](bug-830-large-wal-onto-a-small-node.md): a WAL that its new owner could not hold was uploaded one range at a time.
 - [Bug 831](bug-831-probes-pass-and-no-link-opens.md): a node that could open no link stayed ready.
 - [Bug 832](bug-832-lost-last-claim.md): one lost claim left only a rebuild.

@@ -25,7 +25,7 @@ from rig import NODES, URL, FaultyTransport, mint
 
 from freshet import AsyncFreshet, Freshet, FreshetError
 from freshet.agui import follow_run, store_run
-from freshet.langgraph import FreshetSaver
+from freshet.langgraph import FreshetSaver, StaleWorkerError
 
 EXAMPLE = Path(__file__).parents[3] / "examples/agent"
 JUDGE = Path(__file__).parents[3] / "testing/clients/agui/judge.js"
@@ -239,6 +239,12 @@ class Takeovers(IsolatedAsyncioTestCase):
         for seen in await self.judged(*([first[:cut], last] for cut in range(len(first) + 1))):
             self.assertEqual(seen, expected)
 
+    async def test_a_call_in_chunks_stays_for_the_page_only_if_it_is_whole(self):
+        first = new_event("TOOL_CALL_CHUNK", toolCallId="pay", toolCallName="pay")
+        chunks = [first, first | {"delta": '{"euros": 1'}, new_event("TOOL_CALL_CHUNK", delta="}")]
+        seen = await self.judged(*([chunks[:cut], message("no")] for cut in (1, 2, 3)))
+        self.assertEqual([it["pending"] for it in seen], [[], [], ["pay"]])
+
     async def test_a_successor_may_go_on_behind_a_stored_step(self):
         """The first worker's whole call stays for the page, and its subagent can still succeed."""
         *started, finished = step(*call("pay", "pay"))
@@ -326,6 +332,45 @@ class RunsOfGraphs(IsolatedAsyncioTestCase):
 
         state = await self.state_after_a_refused_word(events)
         self.assertEqual(state, ({}, ("model",)), "bug 651")
+
+    async def test_a_fenced_worker_stores_nothing_after_its_successors_look(self):
+        network, is_held, has_looked = FaultyTransport(), asyncio.Event(), asyncio.Event()
+        arrivals = []
+
+        async def arrive_late(forward):
+            await has_looked.wait()
+            await (await forward()).aread()
+
+        async def hold_the_threads_writes(forward):
+            if b'"base64"' not in network.requests[-1]:
+                return await forward()
+            arrivals.append(asyncio.create_task(arrive_late(forward)))
+            is_held.set()
+            await asyncio.wait(arrivals)
+            return await forward()
+
+        async def model(_):
+            return {"answer": "first"}
+
+        async def first_events():
+            yield STARTED
+            graph = self.graph(model).builder.compile(FreshetSaver(held_client))
+            await graph.ainvoke({"answer": "question"}, self.thread)
+
+        async def look_twice():
+            saver = FreshetSaver(self.client)
+            self.assertIsNone(await saver.aget_tuple(self.thread))
+            has_looked.set()
+            await asyncio.gather(*arrivals)
+            self.assertIsNone(await saver.aget_tuple(self.thread))
+
+        network.plan = [hold_the_threads_writes] * 1000
+        held_client = await self.connect(transport=network)
+        first = asyncio.create_task(store_run(self.client, "twice", first_events()))
+        await is_held.wait()
+        await store_run(await self.connect(), "twice", iterate([STARTED, look_twice, FINISHED]))
+        with self.assertRaises((FreshetError, StaleWorkerError)):
+            await first
 
     async def test_a_blocking_call_on_another_thread_does_not_wait_for_the_loop(self):
         saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint)))

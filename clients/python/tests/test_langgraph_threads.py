@@ -27,6 +27,7 @@ from rig import URL, FaultyTransport, lose_response, mint
 from test_langgraph import State, chain, new_thread, step
 
 from freshet import AsyncFreshet, Freshet, FreshetError
+from freshet._threads.guarded_log import CONTENT_TYPE, GuardedLog
 from freshet.langgraph import FreshetSaver, StaleWorkerError
 
 BYTES = {"content_type": "application/octet-stream"}
@@ -129,6 +130,59 @@ class Fence(WithSavers):
         graph = chain(("a", work)).compile(await self.saver(transport=network))
         with self.assertRaises(StaleWorkerError):
             await graph.ainvoke({"steps": []}, self.thread, durability="exit")
+
+    async def test_a_wide_step_takes_few_connections_while_its_writes_wait(self):
+        network, flying, counts = FaultyTransport(), set(), []
+
+        async def delay_appends(forward):
+            if b'"append"' not in network.requests[-1]:
+                return await forward()
+            flying.add(forward)
+            counts.append(len(flying))
+            try:
+                await asyncio.sleep(1.5)
+                return await forward()
+            finally:
+                flying.remove(forward)
+
+        async def work(number):
+            await asyncio.sleep(number / 100)
+            return {"steps": [number]}
+
+        network.plan = [delay_appends] * 10_000
+        steps = StateGraph(State).add_node("work", work)
+        steps.add_conditional_edges(START, lambda _: [Send("work", it) for it in range(100)])
+        graph = steps.compile(await self.saver(transport=network))
+        await graph.ainvoke({"steps": []}, self.thread)
+        self.assertEqual((await graph.aget_state(self.thread)).values["steps"], [*range(100)])
+        self.assertLessEqual(max(counts), 16)
+
+    async def test_a_write_is_repeated_after_the_stream_has_forgotten_its_number(self):
+        network, answers, is_far_behind = FaultyTransport(), [], asyncio.Event()
+
+        async def lose_the_first_answer(forward):
+            response = await forward()
+            answers.append(await response.aread())
+            if len(answers) > 1:
+                return httpx.Response(200, content=response.content)
+            await is_far_behind.wait()
+            raise httpx.ReadError("lost")
+
+        client = (await self.saver(transport=network))._client
+        log = await GuardedLog.claim(
+            client, self.prefix + "log", {"content_type": CONTENT_TYPE}, None
+        )
+        network.plan = [lose_the_first_answer] * 1000
+        log.append(b"first")
+        first = log._latest
+        while not answers:
+            await asyncio.sleep(0.01)
+        for _ in range(33):
+            log.append(b"later")
+            await log.wait_until_stored()
+        is_far_behind.set()
+        await first
+        self.assertEqual((await client.info(self.prefix + "log")).next, 34)
 
     async def test_a_subgraph_that_begins_late_does_not_join_the_newer_run(self):
         await self.check_late_subgraph(control=None)

@@ -4,6 +4,10 @@ A successor goes on behind the last step that the thread has stored, so readers 
 step's events by then. `store_run` therefore puts a gate into the context in which it iterates its
 events, and the checkpointer stores nothing until the gate lets it.
 
+A successor also looks at the thread to decide how to go on, and the earlier worker's graph must store
+nothing after that look. So a graph names its claim in the run's stream before it writes, and a successor
+ends that claim before it looks.
+
 Only a call that is awaited on the gate's own event loop waits there, and it holds no lock meanwhile.
 Any other call may be the very one that the loop is waiting for.
 """
@@ -32,12 +36,18 @@ async def on_loop(loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, T])
     return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(work, loop))
 
 
+def claim_named_in(headers: Headers | None) -> dict[str, int]:
+    return {headers["thread"]: int(headers["epoch"])} if headers and "thread" in headers else {}
+
+
 class EventGate:
     """Stores a run's events under its claim, and knows how far they are durable."""
 
-    def __init__(self, claim: AsyncClaim, beat: object) -> None:
+    def __init__(self, claim: AsyncClaim, beat: object, earlier_claims: dict[str, int]) -> None:
         self._claim = claim
         self._beat = beat
+        self.earlier_claims = earlier_claims
+        """By a thread's stream, the epoch of an earlier worker's claim that may still hold."""
         self.loop = asyncio.get_running_loop()
         self._taken = 0
         # It is clear while an event waits for room in the client's buffer.
@@ -63,8 +73,8 @@ class EventGate:
             await asyncio.shield(self._last)
         self.has_ended = True
 
-    async def beat(self) -> None:
-        await asyncio.shield(await self._append(self._beat))
+    async def beat(self, headers: Headers | None = None) -> None:
+        await asyncio.shield(await self._append(self._beat, headers))
 
     async def _append(self, value: object, headers: Headers | None = None) -> asyncio.Future[int]:
         receipt = await self._claim.append(value, headers=headers)
@@ -118,6 +128,11 @@ class Passage:
     async def confirm(self) -> None:
         """Raises unless the worker has held the run at some time after this call began."""
         await on_loop(self._gate.loop, self._pass(self._gate.beat))
+
+    async def name_claim(self, stream: str, epoch: int) -> None:
+        """Raises unless every successor will know of the graph's claim."""
+        headers = {"thread": stream, "epoch": str(epoch)}
+        await on_loop(self._gate.loop, self._pass(lambda: self._gate.beat(headers)))
 
     async def _pass(self, check: Callable[[], Awaitable[None]]) -> None:
         gate = self._gate

@@ -1,7 +1,8 @@
 """What a run's events have left open, and what a successor adds and leaves out to make one run of two."""
 
+import json
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 Event = Mapping[str, Any]
@@ -32,6 +33,16 @@ class _Call:
     tool: str
     owner: Event
     state: Literal["current", "a predecessor's", "void"] = "current"
+    chunks: list[str] = field(default_factory=list)
+    """Its arguments, if it comes in chunks. No event ends such a call."""
+
+    def lacks_chunks(self, is_last: bool) -> bool:
+        """Empty arguments are whole once another event has followed them."""
+        try:
+            json.loads("".join(self.chunks))
+        except ValueError:
+            return is_last or any(self.chunks)
+        return False
 
 
 def _owner(event: Event) -> Event:
@@ -52,6 +63,8 @@ class RunSoFar:
         self._is_taken_over = False
         self._endings: dict[_Name, Event] = {}
         self._calls: dict[str, _Call] = {}
+        # The ID of the call that the last event was a chunk of.
+        self._chunked: str | None = None
         # Whether each subagent is still at work. An ID can be started and ended only once in a run.
         self._subagents: dict[str, bool] = {}
 
@@ -61,10 +74,10 @@ class RunSoFar:
         self.has_begun |= kind == "RUN_STARTED"
         self.has_ended |= kind in LAST_TYPES
         if kind in _ENDINGS:
-            ending, field = _ENDINGS[kind]
+            ending, key = _ENDINGS[kind]
             self._endings[_name(ending, event)] = {
                 "type": ending,
-                field: event[field],
+                key: event[key],
                 **_owner(event),
             }
         elif kind in _FIELDS:
@@ -73,8 +86,17 @@ class RunSoFar:
             self._subagents[event["subagentRunId"]] = kind == "SUBAGENT_STARTED"
         elif kind == "TOOL_CALL_RESULT":
             self._calls.pop(event["toolCallId"], None)
-        if kind in ("TOOL_CALL_START", "TOOL_CALL_CHUNK") and event.get("toolCallName"):
+        goes_on = kind == "TOOL_CALL_CHUNK" and event.get("toolCallId") in (None, self._chunked)
+        if (
+            kind in ("TOOL_CALL_START", "TOOL_CALL_CHUNK")
+            and event.get("toolCallName")
+            and not goes_on
+        ):
             self._note_call(event["toolCallId"], _Call(event["toolCallName"], _owner(event)))
+        is_chunk = kind == "TOOL_CALL_CHUNK"
+        self._chunked = (event.get("toolCallId") or self._chunked) if is_chunk else None
+        if self._chunked in self._calls:
+            self._calls[self._chunked].chunks.append(event.get("delta") or "")
 
     def _note_call(self, call_id: str, call: _Call) -> None:
         """A predecessor's whole call may be from a step that was stored. A repeat shows that it is not."""
@@ -90,7 +112,8 @@ class RunSoFar:
         """
         self._is_taken_over = True
         for call_id, call in self._calls.items():
-            if ("TOOL_CALL_END", call_id, None) in self._endings:
+            is_open = ("TOOL_CALL_END", call_id, None) in self._endings
+            if is_open or call.lacks_chunks(call_id == self._chunked):
                 call.state = "void"
             elif call.state == "current":
                 call.state = "a predecessor's"

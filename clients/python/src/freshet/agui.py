@@ -15,7 +15,7 @@ from . import _timing
 from ._batch import Item, send_batch
 from ._client import AsyncFreshet
 from ._error import FreshetError
-from ._event_gate import CURRENT_GATE, EventGate
+from ._event_gate import CURRENT_GATE, EventGate, claim_named_in
 from ._records import Record, StreamSettings
 from ._run_so_far import LAST_TYPES, WORKER_LOST, RunSoFar
 from ._tail import Start
@@ -48,14 +48,17 @@ async def store_run(
     """
     claim = await client.claim(stream, create=True, **settings)
     run = RunSoFar()
+    earlier_claims: dict[str, int] = {}
     async for record in client.read(stream, before=claim.info.next_offset):
         if record.headers == _TAKEOVER:
             run.take_over()
-        elif record.value != _BEAT:
+        elif record.value == _BEAT:
+            earlier_claims |= claim_named_in(record.headers)
+        else:
             run.note(record.value)
     if run.has_ended:
         return
-    gate = EventGate(claim, _BEAT)
+    gate = EventGate(claim, _BEAT, earlier_claims)
     work = _store(events, run, gate), _keep_beating(client, stream, gate)
     tasks = [asyncio.create_task(it) for it in work]
     try:

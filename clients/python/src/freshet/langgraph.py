@@ -32,12 +32,13 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from ._client import AsyncFreshet
+from ._event_gate import CURRENT_GATE, EventGate
 from ._plain import Freshet
 from ._records import StreamSettings
 from ._threads import codec, released
 from ._threads.callers import Callers, hold_if_updates, is_nested, mark_seen, seen_by, take_held
 from ._threads.codec import namespace_of
-from ._threads.guarded_log import CONTENT_TYPE
+from ._threads.guarded_log import CONTENT_TYPE, end_claim
 from ._threads.queued import QueuedCheckpoints
 from ._threads.thread import Thread, ThreadDeleted
 from ._threads.writers import Run, StaleWorkerError, Write, write_alone
@@ -74,10 +75,11 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         self._queued = QueuedCheckpoints()
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return self._call(self._load(config, self._run_of(config)))
+        return self._call(self._load(config, self._run_of(config), CURRENT_GATE.get()))
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return await self._acall(self._load(config, self._run_of(config, is_awaited=True)))
+        run = self._run_of(config, is_awaited=True)
+        return await self._acall(self._load(config, run, CURRENT_GATE.get()))
 
     def list(
         self,
@@ -216,7 +218,13 @@ class FreshetSaver(BaseCheckpointSaver[int]):
             await write_alone(self._client, stream, self._settings, writes, seen_by(config, stream))
         return codec.config_of(thread_id, write.content.namespace, write.content.checkpoint_id)
 
-    async def _load(self, config: RunnableConfig, run: Run | None) -> CheckpointTuple | None:
+    async def _load(
+        self, config: RunnableConfig, run: Run | None, gate: EventGate | None
+    ) -> CheckpointTuple | None:
+        stream = self._stream(config["configurable"]["thread_id"])
+        if gate and not run and (epoch := gate.earlier_claims.get(stream)):
+            await end_claim(self._client, stream, epoch)
+            gate.earlier_claims.pop(stream, None)
         namespace, wanted = namespace_of(config), get_checkpoint_id(config) or None
 
         async def load(thread: Thread) -> CheckpointTuple | None:

@@ -2,13 +2,14 @@
 
 import asyncio
 import json
-from collections.abc import Awaitable, Callable
-from typing import Self
+from collections.abc import Awaitable, Callable, Sequence
+from itertools import count
+from typing import Any, Self
 
 from .._batch import Item, last_deletion_of, send_batch
 from .._client import AsyncFreshet
 from .._error import FreshetError
-from .._operations import AppendOptions, AtomicAppend, TakeOver, TakeStamp
+from .._operations import Appended, AppendOptions, AtomicAppend, TakeOver, TakeStamp
 from .._records import StreamInfo, StreamSettings, encode_settings
 from .._stream_queue import ClaimedOpening
 
@@ -16,29 +17,46 @@ CONTENT_TYPE = "application/octet-stream"
 # The refusals that show that the holder has lost the stream.
 OVERTAKEN = ("stale_producer", "not_next", "not_found", "gone", "deleted_since")
 _NAME_IS_CONTESTED = ("deleted_since", "exists")
+# The most appends in flight. After a failover they come out of order, and each then holds a connection.
+_WINDOW = 16
+# Records that wait together share an append up to this size, which a proxy's limit of 1 MiB lets through.
+_JOINED_BYTES = 512 << 10
 
 
 class _StampedAppend(AtomicAppend):
     """An append whose stamp and last deletion are its claim's."""
 
     def __init__(
-        self, stream: str, value: bytes, seq: int, claim: ClaimedOpening, counter: int
+        self, stream: str, values: Sequence[bytes], seq: int, claim: ClaimedOpening, counter: int
     ) -> None:
-        super().__init__(stream, [value], AppendOptions(content_type=CONTENT_TYPE, if_next=seq))
+        super().__init__(stream, values, AppendOptions(content_type=CONTENT_TYPE, if_next=seq))
         self.looks_up = None
+        self._seq = seq
         self._stamp = json.dumps({"id": claim.id, "epoch": claim.epoch, "seq": counter})
         self._last_deletion = claim.last_deletion
 
     def item(self, last_deletion: str, take_stamp: TakeStamp) -> Item:
         return super().item(self._last_deletion, lambda _: self._stamp)
 
+    def decode(self, reply: dict[str, Any], last_deletion: str) -> Appended:
+        """The answer to an old append's retry has no numbers, but the condition has fixed them."""
+        return Appended(self._seq, self._seq + len(self.records), reply.get("next_offset", ""))
+
     def ends_doubt(self, refusal: FreshetError) -> bool:
         """A holder that has lost the stream must be told that, even if an earlier attempt was stored."""
         return refusal.code in OVERTAKEN
 
 
+async def end_claim(client: AsyncFreshet, stream: str, epoch: int) -> None:
+    """Fences the claim with this epoch, and no later one. All that its holder has stored can then be read."""
+    item = Item(stream, "idempotent", json.dumps({"claim": {"stream": stream, "if_epoch": epoch}}))
+    await send_batch(client._cluster, [item], client._cluster.router.owner_of(stream))
+    if isinstance(item.last, FreshetError) and item.last.code not in OVERTAKEN:
+        raise item.last
+
+
 class GuardedLog:
-    """No append waits for the one before. Each has the claim's counter, and a condition on the end.
+    """Within a window, no append waits for the one before. Each has the claim's counter, and a condition on the end.
 
     So the owner puts them in order, and takes none behind one that it has refused. The condition is for
     writers without a claim, and lets the holder know each record's number beforehand.
@@ -49,7 +67,13 @@ class GuardedLog:
         self._client = client
         self._stream = info.name
         self._claim = claim
-        self._first = self._end = self._stored_end = info.next
+        self.epoch = claim.epoch
+        self._end = self._stored_end = info.next
+        self._counters = count()
+        # The records of the last append, until that is sent.
+        self._unsent: list[bytes] = []
+        self._unsent_bytes = 0
+        self._unsettled: list[asyncio.Task[None]] = []
         # The last append, unless that is stored. A task keeps its caller's context alive.
         self._latest: asyncio.Task[None] | None = None
 
@@ -92,8 +116,17 @@ class GuardedLog:
 
     def append(self, value: bytes) -> None:
         """Gives the record its place at once, and stores it in the background."""
-        self._latest = asyncio.create_task(self._store(value, self._end, self._latest))
-        self._latest.add_done_callback(self._note_outcome)
+        if not self._unsent or self._unsent_bytes + len(value) > _JOINED_BYTES:
+            self._unsent, self._unsent_bytes = [], 0
+            awaited = self._unsettled[-_WINDOW] if len(self._unsettled) >= _WINDOW else None
+            storing = self._store(
+                self._unsent, self._end, next(self._counters), self._latest, awaited
+            )
+            self._latest = asyncio.create_task(storing)
+            self._latest.add_done_callback(self._note_outcome)
+            self._unsettled.append(self._latest)
+        self._unsent.append(value)
+        self._unsent_bytes += len(value)
         self._end += 1
 
     async def wait_until_stored(self, end: int | None = None) -> None:
@@ -102,13 +135,28 @@ class GuardedLog:
             await asyncio.shield(self._latest)
 
     def _note_outcome(self, task: asyncio.Task[None]) -> None:
+        self._unsettled.remove(task)
         if not task.cancelled() and not task.exception() and task is self._latest:
             self._latest = None
 
-    async def _store(self, value: bytes, seq: int, earlier: asyncio.Task[None] | None) -> None:
+    async def _store(
+        self,
+        values: list[bytes],
+        seq: int,
+        counter: int,
+        earlier: asyncio.Task[None] | None,
+        awaited: asyncio.Task[None] | None,
+    ) -> None:
+        """`earlier` is the append before this one, and `awaited` the one that must make room for it."""
+        try:
+            if awaited:
+                await asyncio.shield(awaited)
+        finally:
+            if self._unsent is values:
+                self._unsent = []
         if earlier and earlier.done():
             earlier.result()
-        operation = _StampedAppend(self._stream, value, seq, self._claim, seq - self._first)
+        operation = _StampedAppend(self._stream, values, seq, self._claim, counter)
         executor = self._client._executors.get()
         try:
             await executor.one(operation)
@@ -122,4 +170,4 @@ class GuardedLog:
             except FreshetError as again:
                 is_in_doubt = error.code == "unknown" and again.code not in OVERTAKEN
                 raise (error if is_in_doubt else again) from None
-        self._stored_end = max(self._stored_end, seq + 1)
+        self._stored_end = max(self._stored_end, seq + len(values))

@@ -184,6 +184,8 @@ class Run:
         log = await GuardedLog.claim(
             self.client, self.stream, self._settings, passage.confirm if passage else None
         )
+        if passage:
+            await passage.name_claim(self.stream, log.epoch)
         thread = await Thread.open(self.client, self.stream, log.claimed_at)
         await _check_seen(thread, self.seen)
         thread.wait_until_stored = log.wait_until_stored

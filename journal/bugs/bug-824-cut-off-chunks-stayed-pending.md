@@ -1,0 +1,13 @@
+# Bug 824: a call that was cut off in its chunks stayed pending
+
+**Found by** a tester of the clients.
+
+**How it showed.** After a takeover, AG-UI's own client was left to run a call with half of its arguments.
+
+**Cause.** A call counted as cut off only if its `TOOL_CALL_END` was due, and `TOOL_CALL_CHUNK` has none.
+
+**Fix.** Such a call is cut off if its arguments are no whole JSON. Empty ones are whole once another event has followed.
+
+**Cost.** A worker keeps the arguments of such calls until they have a result. A successor that repeats a cut-off call under the same ID still has the page join both calls' arguments.
+
+**Test.** `test_a_call_in_chunks_stays_for_the_page_only_if_it_is_whole`.
