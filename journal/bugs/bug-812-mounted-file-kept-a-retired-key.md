@@ -12,6 +12,7 @@
 | **Let the name lead to a draft while the file is written, and then to the file again** | Chosen. The name always has whole contents, and the file stays the same. |
 
 A node that reads through its mount at that moment may find torn contents. It ignores those, and reads again. Hard links now follow too, so their refusal is gone.
+At first every replaced file was written so. But an export's folder may be on a file system without hard links, and its hard links may be backups.
 
 **The cost.** Two more syncs. The user must own the file or be allowed to write it, and its file system must have hard links.
 A crash between the two renames leaves the name with the draft, so mounts must then be made again.

@@ -1,8 +1,7 @@
 //! Replacing a file's contents whole, so that whoever could read the old ones reads the new ones.
 //!
 //! A rename is what keeps a reader from seeing half of a file. But it replaces a name, and so by itself would leave a
-//! link's target as it was, and so a container's mount of the file. So the name leads to a draft only while the file
-//! itself is written, and then to the file again.
+//! link's target as it was, and lose the file's owner and permissions.
 
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
@@ -28,35 +27,38 @@ pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
     }
 }
 
-/// Durably gives the file these contents, or creates it. Whoever opens it by this path finds either the old contents or
-/// the new ones, also after a crash.
+/// Durably gives the path these contents, or creates it. A reader finds either the old contents or the new ones.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let path = follow_links(path)?;
     let folder = path.parent().ok_or(ErrorKind::IsADirectory)?;
     let mut draft =
         tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(folder)?;
-    let old = match fs::metadata(&path) {
-        Ok(old) => {
-            copy_access(&path, &old, draft.as_file())?;
-            let file = open_to_write(&path, &old)?;
-            Some((
-                file,
-                tempfile::Builder::new().make_in(folder, |aside| fs::hard_link(&path, aside))?,
-            ))
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
+    match fs::metadata(&path) {
+        Ok(old) => copy_access(&path, &old, draft.as_file())?,
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
         Err(error) => return Err(error),
-    };
+    }
     draft.write_all(contents)?;
     draft.as_file().sync_all()?;
     draft.persist(&path)?;
-    if let Some((mut file, aside)) = old {
-        File::open(folder)?.sync_all()?;
-        file.write_all(contents)?;
-        file.set_len(contents.len() as u64)?;
-        file.sync_all()?;
-        aside.persist(&path)?;
-    }
+    File::open(folder)?.sync_all()
+}
+
+/// Like [`replace_file`], but the file stays the same, so that its hard links and a container's mount of it get the new
+/// contents too. The path leads to a replacement only while the file itself is written.
+pub fn rewrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let path = follow_links(path)?;
+    let folder = path.parent().ok_or(ErrorKind::IsADirectory)?;
+    let mut file = match fs::metadata(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return replace_file(&path, contents),
+        old => open_to_write(&path, &old?)?,
+    };
+    let aside = tempfile::Builder::new().make_in(folder, |aside| fs::hard_link(&path, aside))?;
+    replace_file(&path, contents)?;
+    file.write_all(contents)?;
+    file.set_len(contents.len() as u64)?;
+    file.sync_all()?;
+    aside.persist(&path)?;
     File::open(folder)?.sync_all()
 }
 
@@ -120,7 +122,7 @@ mod tests {
         fs::write(&file, "the first").unwrap();
         let mut mount = File::open(&file).unwrap();
         for contents in ["second", "and the third"] {
-            replace_file(&file, contents.as_bytes()).unwrap();
+            rewrite_file(&file, contents.as_bytes()).unwrap();
             mount.rewind().unwrap();
             assert_eq!(io::read_to_string(&mount).unwrap(), contents);
         }
@@ -132,7 +134,7 @@ mod tests {
         let [file, link] = ["file", "link"].map(|it| folder.path().join(it));
         fs::write(&file, "old").unwrap();
         fs::hard_link(&file, &link).unwrap();
-        replace_file(&link, b"new").unwrap();
+        rewrite_file(&link, b"new").unwrap();
         assert_eq!([&file, &link].map(|it| fs::read(it).unwrap()), [b"new"; 2]);
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 2);
     }

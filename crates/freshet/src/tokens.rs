@@ -13,7 +13,7 @@ use freshet_http::{Grant, Scope, TokenClaims};
 use jsonwebtoken::jwk::{Jwk, JwkSet, ThumbprintHash};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 
-use crate::replace_file::{follow_links, replace_file};
+use crate::replace_file::{follow_links, rewrite_file};
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -183,7 +183,7 @@ impl TrustedKeys {
     }
 
     fn write(&self, set: &JwkSet) -> anyhow::Result<()> {
-        replace_file(&self.auth_keys, (serde_json::to_string_pretty(set)? + "\n").as_bytes())
+        rewrite_file(&self.auth_keys, (serde_json::to_string_pretty(set)? + "\n").as_bytes())
             .with_context(|| format!("cannot write {}", self.auth_keys.display()))
     }
 }
