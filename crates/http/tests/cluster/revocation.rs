@@ -12,6 +12,8 @@ use freshet_http::{
     WebhookTargets,
 };
 use freshet_node::Node;
+use freshet_request::error::ApiError;
+use freshet_request::tenancy::{SettingsChange, change_settings};
 use freshet_rig::clocked_store::ClockedStore;
 use freshet_rig::clocks::{Skewed, rig_with_database_clock};
 use freshet_rig::ttl::exists;
@@ -327,4 +329,19 @@ async fn is_renewed_by_refused(method: &str, path: &str, body: &str) -> bool {
     rig.host.sleep(Duration::from_secs(40)).await;
     tokio::time::resume();
     exists(&node, &name(0)).await
+}
+
+/// After a 503 the command line says that nothing has changed.
+#[tokio::test(start_paused = true)]
+async fn a_change_of_settings_that_is_or_may_be_stored_is_not_called_unavailable() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    // Nothing follows the log, so no change comes into force.
+    let tenants = Tenants::new(true);
+    for is_store_silent in [false, true] {
+        let _silence = is_store_silent.then(|| faults.hold("put log/"));
+        let change = SettingsChange { subject: "ann".into(), ..<_>::default() };
+        let error = change_settings(&tenants, &node, change, None).await.unwrap_err();
+        assert!(matches!(error, ApiError::Status(status, _) if status == 504), "{error:?}");
+    }
 }

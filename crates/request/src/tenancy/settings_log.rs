@@ -6,6 +6,7 @@ use std::sync::Arc;
 use freshet_core::stream::{Answer, Append, Op, Refusal, Start, Terms};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
+use http::StatusCode;
 use tokio::time::{sleep, timeout};
 
 use super::registry::Tenants;
@@ -80,9 +81,14 @@ pub async fn change_settings(
         return Err(ApiError::conflict(advice));
     }
     let record = Append { if_next: position, ..SETTINGS_LOG.append_of(&[change]) };
-    let end = append(node, record, Terms::default()).await?;
+    // Not a 503, which tells the command line that nothing has changed.
+    let in_doubt = |why| ApiError::new(StatusCode::GATEWAY_TIMEOUT, why);
+    let end = match append(node, record, Terms::default()).await {
+        Err(Refusal::Unknown) => return Err(in_doubt("the change may yet be stored")),
+        end => end?,
+    };
     let is_applied = timeout(APPLY_SETTINGS_TIMEOUT, tenants.has_applied(end)).await;
-    is_applied.map_err(|_| ApiError::unavailable("the change is stored, but not yet in force"))?;
+    is_applied.map_err(|_| in_doubt("the change is stored, but not yet in force"))?;
     if let Err(refusal) = compact_if_due(tenants, node).await {
         tracing::debug!(%refusal, "the tenants' settings are left to be compacted later");
     }
