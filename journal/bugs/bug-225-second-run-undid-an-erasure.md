@@ -50,4 +50,4 @@ So an erasure is logged once more at its end, and records from the backup's own 
 It found bugs [270](bug-270-killed-restore-and-an-erasure.md) and [271](bug-271-late-erasure-hides-newer-streams.md). A feed of all streams shows the log, which listings hide.
 
 It also found that a restore revived streams without a warning if the log was trimmed past the backup. A restore now fails if the cluster's log, or the latest backup's, begins after the end of its own backup's. That takes no further call.
-The log [cannot be deleted](bug-274-deleted-erasure-log.md). A trim in another cluster's log that stays below that number still goes unnoticed.
+The log [cannot be deleted](bug-274-deleted-erasure-log.md). A trim in another cluster's log that stays below that number is [bug 819](bug-819-trim-of-another-erasure-log.md).

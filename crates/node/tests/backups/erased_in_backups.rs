@@ -733,3 +733,44 @@ async fn a_restore_does_not_pass_over_the_erasures_in_a_later_backup_with_joined
     let found = LeftOut::find(&vault.backups, &earlier, None, ErasedStreams::LeaveOut).await;
     assert!(matches!(found, Err(BackupError::UnknownErasures(_))), "{found:?}");
 }
+
+/// No stream is left that would refuse the prefix.
+#[tokio::test(start_paused = true)]
+async fn an_erasure_of_a_prefix_that_ends_in_another_separator_holds_in_a_restore() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let names = ["chat:42:a", "chat:42:b/c", "chat:420:a", "key=", "key=="];
+    write(node, &names).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    for name in names {
+        node.call(named(name), Op::DeleteUnlessForked).await.unwrap();
+    }
+    erase(node, "chat:42:").await;
+    // That of a name still covers no other.
+    node.streams(Tenant::DEFAULT).erase(named("key="), &|_| true).await.unwrap();
+    assert_eq!(restore_all(node, (&vault, &backup)).await, ["chat:42:a", "chat:42:b/c", "key="]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_refuses_another_history_of_erasures_whose_beginning_is_trimmed() {
+    let (rig, other) = (Rig::new(), Rig::new());
+    let (node, target) = (&rig.start(1).await[0], &other.start(1).await[0]);
+    write(node, &["users/4/chat"]).await;
+    for prefix in ["users/5/", "users/6/"] {
+        erase(node, prefix).await;
+    }
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    erase(target, "users/4/").await;
+    let Ok(Answer::Found(log)) = target.call(erasure_log::name(), Op::Inspect).await else {
+        panic!()
+    };
+    erase(target, "users/7/").await;
+    target.call(erasure_log::name(), Op::Trim { before: log.next }).await.unwrap();
+
+    let send = async |items| Ok(send(target, items).await);
+    let refused = restore_through(send, target, (&vault, &backup), <_>::default()).await;
+    assert!(matches!(refused, Err(BackupError::TrimmedErasures)), "{refused:?}");
+    assert_eq!(live(target).await, [""; 0]);
+}

@@ -47,13 +47,16 @@ pub struct KnownErasures<'a> {
     last: Option<LoggedErasure>,
     /// By the seeds of the clusters that have logged them.
     marks: Mutex<BTreeMap<u64, LoggedMarks>>,
+    /// Where the copy of the log that is being added begins.
+    later_first: Mutex<Seq>,
 }
 
 impl<'a> KnownErasures<'a> {
     /// Reads what the backup itself tells.
     pub async fn read(reader: &'a BackupReader) -> Result<Self, BackupError> {
         let own_log = SavedLog::open(reader).await?;
-        let mut this = Self { own_log, last: None, marks: Mutex::default() };
+        let mut this =
+            Self { own_log, last: None, marks: Mutex::default(), later_first: Mutex::default() };
         this.add_those_during_the_backup().await?;
         Ok(this)
     }
@@ -90,9 +93,12 @@ impl<'a> KnownErasures<'a> {
     /// Adds what a later state of the backup's cluster tells.
     pub(super) async fn add_later(&self, reader: &BackupReader) -> Result<(), BackupError> {
         reader.manifest_with(&erasure_log::name()).await?;
-        let log = SavedLog::open(reader).await?;
-        self.check_trim(log.stream.head.first)?;
-        self.add_log(reader.seed, |from| log.read(from)).await.map(drop)
+        let log = &SavedLog::open(reader).await?;
+        let read = |from| async move {
+            self.check_trim(log.stream.head.first)?;
+            log.read(from).await
+        };
+        self.add_log(reader.seed, read).await.map(drop)
     }
 
     /// Fails if a later copy of the log, which is trimmed before `first`, has lost records that the backup lacks.
@@ -100,11 +106,12 @@ impl<'a> KnownErasures<'a> {
         if first > self.own_log.stream.head.next {
             return Err(BackupError::TrimmedErasures);
         }
+        *self.later_first.lock() = first;
         Ok(())
     }
 
     /// Adds the records that a cluster's log has, and the backup lacks. `read` gives the first of them from a
-    /// number on, and none only at the log's end. Returns that end.
+    /// number on, and none only at the log's end, and [checks](Self::check_trim) any trim. Returns that end.
     pub async fn add_log<
         Error: From<BackupError>,
         Read: Future<Output = Result<Vec<Span>, Error>>,
@@ -113,6 +120,7 @@ impl<'a> KnownErasures<'a> {
         seed: HashSeed,
         read: impl Fn(Seq) -> Read,
     ) -> Result<Seq, Error> {
+        *self.later_first.lock() = Seq(0);
         if let Some(last) = &self.last
             && records(&read(last.seq).await?).first() == Some(last)
         {
@@ -121,12 +129,23 @@ impl<'a> KnownErasures<'a> {
         // The two logs have parted somewhere, as that of a restored cluster does.
         let mut own = BTreeSet::new();
         visit_from(Seq(0), |from| self.own_log.read(from), |record| _ = own.insert(record)).await?;
+        let mut begins_as_own = None;
         let add = |record| {
-            if !own.contains(&record) {
+            let is_own = own.contains(&record);
+            begins_as_own.get_or_insert(is_own);
+            if !is_own {
                 self.add(seed, &record, AFTER_THE_BACKUP);
             }
         };
-        visit_from(Seq(0), read, add).await
+        let end = visit_from(Seq(0), read, add).await?;
+        // What it has trimmed is the backup's own only if the two logs part after that.
+        let first = *self.later_first.lock();
+        let follows_own =
+            seed == self.own_log.reader.seed && first == self.own_log.stream.head.next;
+        if first > Seq(0) && begins_as_own != Some(true) && !follows_own {
+            return Err(BackupError::TrimmedErasures.into());
+        }
+        Ok(end)
     }
 
     /// Goes on from the end that [`Self::add_log`] or an earlier call has returned.
