@@ -79,10 +79,14 @@ impl PrefixFences {
         Self { of_all_names: ShardTimes(vec![(NameHash(0), time)]), ..Self::default() }
     }
 
-    /// The time of the fence that stands in for those that a rebuild has lost, until a group is merged
-    /// into it. No erasure's own fence is at the very beginning of an epoch, since the erasure has been logged before.
+    /// The time of the fence that stands in for those that a rebuild has lost. No erasure's own fence is at the very
+    /// beginning of an epoch, since the erasure has been logged before.
+    ///
+    /// Once a group has been merged into that fence, its time stays as a first entry that holds for no hash.
     pub fn time_of_rebuild(&self) -> Option<LogicalTime> {
-        let [(_, time)] = self.of_all_names.0[..] else { return None };
+        let ([(_, time)] | [(_, time), (NameHash(0), _), ..]) = self.of_all_names.0[..] else {
+            return None;
+        };
         (time.batch == BatchNo(0)).then_some(time)
     }
 
@@ -98,7 +102,11 @@ impl PrefixFences {
 
     fn add_to_group(&mut self, fence: &PrefixFence) {
         if self.open_group.marks.len() >= MARKS_PER_GROUP {
+            let rebuilt = self.time_of_rebuild();
             self.of_all_names = self.of_all_names.later_of(&self.full_group.times);
+            if let Some(time) = rebuilt.filter(|_| self.time_of_rebuild() != rebuilt) {
+                self.of_all_names.0.insert(0, (NameHash(0), time));
+            }
             self.full_group = std::mem::take(&mut self.open_group);
         }
         let group = Arc::make_mut(&mut self.open_group);

@@ -18,7 +18,9 @@ use freshet_rig::backups::Vault;
 use freshet_rig::clocks::{DAY_MS, rig_with_one_clock};
 use freshet_rig::erasure::{has_completed, purge};
 use freshet_rig::feed::{catch_up, last_position, open};
+use freshet_rig::rebuild::lose_and_rebuild;
 use freshet_rig::restored_streams::{restore, select};
+use freshet_rig::ttl_in_outages::join_as_earlier_release;
 use freshet_rig::undo::{delete_and_keep, list_deleted, undelete};
 use freshet_rig::{Rig, append, create, name, read_all, soon, stamped};
 use futures::future::join_all;
@@ -472,4 +474,41 @@ async fn each_time_reaches_the_same_stream_however_often_that_is_brought_back_an
             node = rig.start(1).await.remove(0);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undo_before_the_upgrade_is_finalised_leaves_nothing_for_verify_to_report() {
+    let mut rig = Rig::new();
+    rig.config.tuning.compaction_fan_in = 20;
+    rig.seal(join_as_earlier_release(&rig).await).await;
+    let node = &rig.start(1).await[0];
+    create_with_record(node, &name(0), "a").await;
+    delete_and_keep(node, &name(0)).await;
+    bring_back_only(node).await;
+    for _ in 0..3 {
+        rig.until_trimmed().await;
+        node.call(name(0), Op::Claim { if_epoch: None }).await.unwrap();
+    }
+    rig.until_trimmed().await;
+    assert_eq!(rig.verify().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_stream_that_was_kept_before_a_rebuild_returns_after_thousands_of_erasures() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    create_with_record(&node, &name(0), "a").await;
+    delete_and_keep(&node, &name(0)).await;
+    drop(node);
+    lose_and_rebuild(&rig).await;
+    let node = &rig.start(1).await[0];
+    assert_eq!(list_deleted(node).await, []);
+    for round in 0..90 {
+        let erase = async |number| {
+            let prefix = format!("users/{round}-{number}");
+            node.streams(Tenant::DEFAULT).erase_prefix(&prefix, None, &|_| true).await.unwrap();
+        };
+        join_all((0..100).map(erase)).await;
+    }
+    assert_eq!(list_deleted(node).await, []);
 }

@@ -70,3 +70,47 @@ async fn a_salvage_releases_a_kept_stream_whose_erasure_may_be_lost() {
     assert!(list_deleted(&scene.node).await.iter().all(|it| it.id != deleted.id));
     assert!(!scene.is_stored("old-0").await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_stream_whose_every_record_is_lost_comes_back_and_says_so() {
+    let scene = Scene::new(|config| {
+        (config.reclaim_within, config.tuning.compaction_fan_in) = (Duration::from_secs(3600), 20);
+    })
+    .await;
+    create(&scene.node, &scene.names[0]).await;
+    let only = scene.add_run(&[0], "only").await;
+    delete_and_keep(&scene.node, &scene.names[0]).await;
+    scene.newest_table().await;
+    let scene = scene.damage(&only, Block::Index).await;
+    scene.accept_loss().await;
+    assert_eq!(undelete(&scene.node, &list_deleted(&scene.node).await[0]).await.undeleted, 1);
+    scene.append(0, "later").await;
+    let history = scene.history(0).await;
+    assert!(
+        matches!(&history[..], [lost, later] if lost.contains("lost") && later == "later"),
+        "{history:?}"
+    );
+    scene.until_sound().await;
+}
+
+/// Only the whole head in a later row still lists the kept stream.
+#[tokio::test(start_paused = true)]
+async fn a_salvage_spares_the_records_of_a_kept_stream_whose_deletion_is_lost() {
+    let scene = Scene::new(|config| {
+        (config.reclaim_within, config.tuning.compaction_fan_in) = (Duration::from_secs(3600), 20);
+    })
+    .await;
+    let name = scene.names[0].clone();
+    create(&scene.node, &name).await;
+    scene.add_run(&[0], "old").await;
+    tokio::join!(biased; delete_and_keep(&scene.node, &name), create(&scene.node, &name));
+    let deletion = scene.newest_table().await;
+    for body in ["later", "last"] {
+        scene.add_run(&[0], body).await;
+    }
+    let scene = scene.damage(&deletion, Block::Index).await;
+    scene.accept_loss().await;
+    delete_and_keep(&scene.node, &name).await;
+    assert_eq!(undelete(&scene.node, &list_deleted(&scene.node).await[0]).await.undeleted, 1);
+    assert_eq!(scene.history(0).await, ["old-0"]);
+}

@@ -106,8 +106,12 @@ impl Compaction {
             let holes =
                 self.add_readable(output, &mut scan, &mut stream, unreadable).await?.into_iter();
             while let Some(kept) = scan.next_kept(&stream.scanned)? {
-                self.add_readable(output, &mut scan, &mut OpenStream::kept(kept), unreadable)
-                    .await?;
+                let (id, mut kept) = (kept.head.id, OpenStream::kept(kept));
+                let holes = self.add_readable(output, &mut scan, &mut kept, unreadable).await?;
+                let describe = |it: Range<Seq>| {
+                    format!("lost records {}..{} of its deleted stream {id}", it.start, it.end)
+                };
+                losses.extend(holes.into_iter().map(describe));
             }
             output.add_producers(&mut scan, &stream.scanned).await?;
             losses.extend(holes.map(|it| format!("lost records {}..{}", it.start, it.end)));

@@ -312,7 +312,8 @@ impl<'a> Scan<'a> {
             self.add_sources(UntakenExtents { page, later_in }, self.taken.len() - turn);
             self.extents.extend(kept_pages);
         }
-        if let Some(sum) = sum.as_deref().filter(|_| has_undo) {
+        // In a salvage, a whole head may be all that is left of the name's kept streams.
+        if let Some(sum) = sum.as_deref().filter(|sum| has_undo || sum.undo.is_some()) {
             self.sort_by_stream(sum);
         }
         self.note_lost_rows(unchecked..self.cursors.len(), &name);

@@ -39,8 +39,13 @@ impl<Bytes: AsRef<[u8]>> WholeHead<Bytes> {
 
     /// Whether it is the `sum` of its stream's rows. Two fields may differ and mean the same. Cohorts that are
     /// overdue get merged at other moments, and each owner may give lost readers a grace of its own.
+    /// Before the cluster's version 4, a row also has the time of an undeletion as that of its last change.
     pub fn is_sum(&self, sum: &StreamHead) -> bool {
         let (cohorts, tailed) = (sum.cohorts.clone(), sum.tailed);
-        self.decode(sum.id).is_ok_and(|whole| StreamHead { cohorts, tailed, ..whole } == *sum)
+        self.decode(sum.id).is_ok_and(|whole| {
+            let changed =
+                if whole.last_event() == sum.changed { sum.changed } else { whole.changed };
+            StreamHead { cohorts, tailed, changed, ..whole } == *sum
+        })
     }
 }
