@@ -697,6 +697,12 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 811](bug-811-restore-copied-erased-records-in.md): a whole restore copied erased records in after a purge.
 - [Bug 812](bug-812-mounted-file-kept-a-retired-key.md): a container that mounted the file of keys went on trusting a retired key.
 - [Bug 813](bug-813-upload-never-ended-after-conflicts.md): an upload never ended if each new key met a conflict.
+- [Bug 814](bug-814-salvage-dropped-a-kept-streams-records.md): a salvage dropped a kept stream's sound records.
+- [Bug 815](bug-815-restore-undid-an-erasure-with-a-colon.md): a restore undid the erasure of `chat:42:`.
+- [Bug 816](bug-816-verify-reported-an-undo-as-damage.md): `verify` reported damage after an undo during the upgrade.
+- [Bug 817](bug-817-kept-streams-returned-after-a-rebuild.md): streams that were kept before a rebuild returned after thousands of erasures.
+- [Bug 818](bug-818-stored-change-of-a-tenant-was-called-not-made.md): a stored change of a tenant was called not made.
+- [Bug 819](bug-819-trim-of-another-erasure-log.md): a restore missed the erasures that another cluster had trimmed from its log.
 - [Bug 820](bug-820-wide-step-failed-after-a-failover.md): a wide LangGraph step failed after a failover.
 - [Bug 821](bug-821-wide-step-stalled-its-client.md): a wide LangGraph step stalled its client after a failover.
 - [Bug 822](bug-822-repeated-put-asked-twice.md): a repeated PUT stored its question twice.

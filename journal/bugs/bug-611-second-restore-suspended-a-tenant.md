@@ -20,6 +20,8 @@ The trim now needs an original that one restore alone has made, by its notes.
 After two restores in a row, a lifted suspension still came back. Each restore now [notes the last record](../../crates/storage/src/backup/inherited.rs) that it has carried from the backups, by its number and a digest, and passes its original's notes on.
 A note is marked once a cluster's log has been trimmed past it. A later restore trims up to the last marked record that it finds in the backups. The rule by numbers stays for clusters that 0.4.0 has restored.
 
+That also mends a cluster with any restore in its past, for which the rule by numbers was off, as a tester of the tools found.
+
 A lead of the trials was true too. A log that had been compacted to no record at all was passed over, so even a first restore brought the backup's suspensions back.
 
 The two logs are joined as records, and not as tables. If both clusters change one subject, the restored cluster's word comes last, and its compaction counts as a word on every subject that has settings there.

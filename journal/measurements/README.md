@@ -21,6 +21,7 @@ Each entry has its method, its runs, and what disturbed them. [The benchmarks](.
 - [The promise check again](the-promise-check-again.md): P1 to P5 hold on a quiet machine, and eight other rules do not.
 - [Seeds at peak load](peak-seeds.md): why they failed by chance, and what gives them room.
 - [Trials after 0.4.0](trials-after-0-4-0.md)
+- [The undo's last checks, and the tools' older cases](the-undos-last-checks.md)
 
 ## Speed, cost and scale
 

@@ -47,17 +47,13 @@ Nobody has tried to break the fixes of bugs 747, 760, 766, 767, 769, 770, 776 to
 | `eb1af269` | **Not as strict:** it changed a workload to avoid [bug 787](../bugs/bug-787-overtaken-append-is-refused.md), though the manual allows that refusal. The case of one stream was put back as that reader proposed, and accepts only that refusal. |
 | The search over following pages | The test was wrong. Its first mend was looser than the promise, and the present rule is the one that the reader proposed. |
 
-Two of the review's checkers need mending. That of the consumers takes a view's return to an older stream of a name for a step back, and expects no deletion of a stream with only metadata. That of the tools expects every loss to end every undo, and no overwrite to be kept.
+Two of the review's checkers needed [mending](the-undos-last-checks.md#the-two-checkers).
 
 ## Leads that nobody has tried
 
 - A SIGTERM gave `unknown` to 2 of 600 batches. One of 5,700 fresh changes through a kill, a fork, was refused.
-- After about 8,000 erased names, streams that were kept before a rebuild may return.
 - With `records: false`, a feed's filter may leave an earlier stream with the last word.
-- A whole restore may bring back old suspensions if the tenants' log was compacted to nothing.
-- "The change is stored, but not yet in force" is a 503, so a stored change of a tenant could exit with 6.
 - Tokens of a provider whose clock is ahead may escape a revocation.
 - After a gentle stop of all nodes beside a cut-off one, a recovery by a tool may end the wait for that node's clients.
 - A parked retry's offsets after a restore. Tails that stay open across an accepted loss.
 - A new provider's key took 8.8 s to work while the discovery document hung, where 0.4.0 took 0.9 s.
-- An undo stalls its prefix's feed for 5 to 6 s, which the manual does not say.
