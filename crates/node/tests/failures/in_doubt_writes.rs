@@ -3,9 +3,11 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::cluster::Plan;
 use freshet_core::stream::{
-    Answer, Append, Create, Expiry, Op, Outcome, Refusal, Retention, Settings, Start,
+    Annotate, Answer, Append, Create, Expiry, Op, Outcome, ProducerId, Refusal, Retention,
+    Settings, Stamp, Start, Terms,
 };
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
@@ -70,12 +72,84 @@ async fn append_in_flight_at_a_crash(retention: Option<Retention>) -> Outcome {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 694")]
 async fn appends_in_flight_at_a_crash_succeed_though_their_stream_has_a_retention() {
     assert_eq!(number(append_in_flight_at_a_crash(None).await), Seq(2));
     let outcome = append_in_flight_at_a_crash(Some(NonZeroU32::MIN.into())).await;
-    assert_ne!(outcome, Err(Refusal::Unavailable), "bug 694");
     assert_eq!(number(outcome), Seq(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_in_flight_at_a_crash_succeeds_though_another_client_has_just_trimmed() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    relay.call(name.clone(), create_with("old")).await.unwrap();
+
+    let unheard = faults.hold_answers("put log/");
+    let _trim = owner.call(name.clone(), Op::Trim { before: Seq(1) });
+    unheard.caught(1).await;
+    let unsent = faults.hold("put log/");
+    let lost = relay.call(name.clone(), plain("lost"));
+    unsent.caught(1).await;
+    drop(owner);
+    assert_eq!(number(lost.await), Seq(1));
+    assert_eq!(read_all(&relay, &name).await.unwrap(), ["lost"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_claim() {
+    let not_next = Append { if_next: Some(Seq(7)), ..Append::default() };
+    let not_next = Op::Append(Append { bodies: Bodies::one(b"b").unwrap(), ..not_next });
+    let ops = [create_with("a"), not_next, Op::Claim { if_epoch: None }];
+    let (outcomes, _) = through_a_crash(ops).await;
+    assert_eq!(outcomes[1], Err(Refusal::Unavailable));
+}
+
+/// The producer's successor has appended in the old owner's last stored batch, so the new owner refuses any repeat.
+#[tokio::test(start_paused = true)]
+async fn a_producer_that_is_fenced_at_a_crash_learns_whether_its_appends_were_stored() {
+    let append = |epoch, counter, body: &str| {
+        let stamp = Some(Stamp { producer: ProducerId::new("p").unwrap(), epoch, counter });
+        let bodies = Bodies::one(body.as_bytes()).unwrap();
+        Op::Append(Append { bodies, stamp, ..Append::default() })
+    };
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    create(&relay, &name).await;
+
+    let (_unconfirmed, unheard) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
+    let appends = [append(0, 0, "in time"), append(1, 0, "successor"), append(0, 1, "too late")];
+    let [in_time, successor, too_late] = appends.map(|it| relay.call(name.clone(), it));
+    unheard.caught(1).await;
+    drop(owner);
+    assert_eq!(number(in_time.await), Seq(0));
+    successor.await.unwrap();
+    assert_eq!(too_late.await, Err(Refusal::StaleProducer { epoch: 1 }));
+    assert_eq!(read_all(&relay, &name).await.unwrap(), ["in time", "successor"]);
+}
+
+/// The new owner takes the repeat for a second close, since the stream's metadata lacks its patch by then.
+#[tokio::test(start_paused = true)]
+async fn a_close_that_was_stored_at_a_crash_succeeds_though_its_metadata_has_been_replaced() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    create(&relay, &name).await;
+    let with_meta = |node: &Node, op, patch: &str| {
+        let annotate = Annotate { meta: Some(patch.parse().unwrap()), ..Annotate::default() };
+        let terms = Terms { annotate: Some(annotate.into()), ..Terms::default() };
+        node.streams(Tenant::DEFAULT).call_conditional(name.clone(), op, terms)
+    };
+
+    let (_unconfirmed, unheard) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
+    let close = Op::Append(Append { close: true, ..Append::default() });
+    let closed = with_meta(&relay, close, r#"{"state": "done"}"#);
+    let _replaced = with_meta(&relay, Op::Annotate { stream: None }, r#"{"state": "read"}"#);
+    unheard.caught(1).await;
+    drop(owner);
+    let closed = closed.await;
+    assert!(matches!(&closed, Ok(Answer::Appended(ack)) if ack.closed_at.is_some()), "{closed:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -63,7 +63,7 @@ impl DeferredCalls {
     }
 
     /// Sends a call that the pacer has released. An ordered one that the owner refused while later ones
-    /// were in flight first waits for their answers. If any of them was applied, sending this one
+    /// were in flight first waits for their answers. If one of its own connection was applied, sending this one
     /// would break their order, so the client gets the refusal.
     fn send(&self, routes: &RouteTable, queue: &mut CallQueue, index: usize) {
         let calls = &self.calls;
@@ -74,8 +74,7 @@ impl DeferredCalls {
         let Some(Deferral { shortage, refused_on }) = &pending.deferral else { return };
         let shortage = *shortage;
         let refused_on = refused_on.clone().filter(|_| pending.must_not_be_overtaken());
-        let is_overtaken =
-            refused_on.is_some() && queue.last_applied_serial > pending.call.id.serial;
+        let is_overtaken = refused_on.is_some() && queue.applied.has_successor_of(&pending.call);
         let is_out_of_time = host.now() + MIN_CALL_TIME > pending.deadline;
         if is_overtaken || is_out_of_time || pending.is_cancelled() {
             return queue

@@ -7,12 +7,14 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::{Ack, Answer, Outcome, Refusal, Shortage};
+use freshet_core::stream::{Ack, Answer, Op, Outcome, Refusal, Shortage};
 use freshet_host::{Event, Instant};
+use freshet_peer::wire::CallKind;
 
 use super::hold_signal::HoldReason;
 use super::in_doubt::{InDoubtWrites, WriteResolution};
-use super::pending::{RelayedCall, Successors};
+use super::overtakers::Overtakers;
+use super::pending::{BlindRepeat, RelayedCall, Successors};
 use super::queue::CallQueue;
 use super::route::CallRoute;
 use super::route_table::RouteTable;
@@ -79,6 +81,7 @@ impl HeldCalls {
     ) -> HoldReason {
         let route = routes.find(&self.calls.pool, queue.hash);
         let mut is_behind_waiting_call = false;
+        queue.note_anonymous_changes();
         for _ in 0..queue.calls().len() {
             let mut pending = queue.calls_mut().pop_front().expect("each is put back at most once");
             let is_ordered = pending.is_ordered();
@@ -90,7 +93,8 @@ impl HeldCalls {
                 }
                 _ => Err(Refusal::Unavailable),
             });
-            let outcome = self.recover_from_lost_link(&mut pending, &route).or(overdue);
+            let outcome =
+                self.recover_from_lost_link(&mut pending, &route, &queue.anonymous).or(overdue);
             if outcome.is_some() || pending.sent.is_none() {
                 queue.end_attempt(&pending);
             }
@@ -149,13 +153,17 @@ impl HeldCalls {
         &mut self,
         pending: &mut RelayedCall,
         route: &CallRoute,
+        anonymous: &Overtakers,
     ) -> Option<Outcome> {
         let (link, sent) = pending.sent.as_ref().filter(|(link, _)| link.is_closed())?;
-        let owner = link.peer;
-        let sent = *sent;
+        let (link, owner, sent) = (link.clone(), link.peer, *sent);
         pending.leased_until = pending.lease_end();
         let context = &self.calls.context;
-        let is_repeatable = pending.call.kind.is_repeatable();
+        let refused = match pending.repeat.as_deref() {
+            Some(BlindRepeat::Refused(refusal)) => Some(refusal.clone()),
+            Some(BlindRepeat::Unanswered(..)) | None => None,
+        };
+        let is_repeatable = pending.call.kind.is_repeatable() && refused.is_none();
         let may_repeat_blindly = is_repeatable && pending.successors == Successors::None;
         // An owner would answer the relay's own repeat of a key like another client's.
         if !may_repeat_blindly || pending.has_key() {
@@ -175,10 +183,15 @@ impl HeldCalls {
                     return Some(Err(Refusal::Unavailable));
                 }
                 WriteResolution::Unknown => return Some(Err(Refusal::Unknown)),
-                WriteResolution::Absent { overtaken } => {
+                WriteResolution::Absent { overtaken, has_anonymous_change } => {
                     context.host.note(Event::ChangeAbsentFromLog);
                     pending.sent = None;
-                    let is_too_late = overtaken || pending.successors == Successors::Answered;
+                    if let Some(refusal) = refused {
+                        return Some(Err(refusal));
+                    }
+                    let is_too_late = overtaken
+                        || has_anonymous_change && anonymous.has_successor_of(&pending.call)
+                        || pending.successors == Successors::Answered;
                     return (is_too_late && !may_repeat_blindly)
                         .then_some(Err(Refusal::Unavailable));
                 }
@@ -192,6 +205,9 @@ impl HeldCalls {
             }
         }
         if pending.is_change() {
+            let is_only_attempt = pending.call.first_sent.is_none()
+                && matches!(pending.call.kind, CallKind::Do(Op::Append(_)));
+            pending.repeat = is_only_attempt.then(|| BlindRepeat::Unanswered(link, sent).into());
             pending.call.first_sent.get_or_insert(sent);
             context.host.note(Event::CallSentAgain);
         }

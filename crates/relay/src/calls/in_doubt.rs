@@ -24,6 +24,7 @@ use freshet_peer::wire::{Call, CallKind};
 use freshet_storage::wal::{KnownLog, ReadPurpose, WalReader};
 
 use super::hold_signal::HoldSignal;
+use super::pending::logs_anonymously;
 use super::table::CallTable;
 
 /// The most batches that are read from the end of one WAL. A call is older than that only if its
@@ -35,8 +36,11 @@ pub(super) enum WriteResolution {
     Stored(Ack),
     /// It has had no effect, and never will.
     Absent {
-        /// A later change to its stream may have been applied, so a repeat would be out of order.
+        /// A later write of this relay's has been applied, or the stream has been deleted. A repeat would be out of order.
         overtaken: bool,
+        /// The stream has had a change without a call's ID since. Only the relay knows whether that can be a later call's,
+        /// and not the owner's own trim, a part of an append or another client's.
+        has_anonymous_change: bool,
     },
     Unknown,
 }
@@ -72,6 +76,8 @@ struct WalSuffix {
     /// The batch of each stream's latest trim, skip, claim, configuration or deletion. Those entries carry no call ID, so they
     /// may be from any call.
     removals: BTreeMap<StreamName, BatchNo>,
+    /// The same for deletions alone.
+    deletions: BTreeMap<StreamName, BatchNo>,
 }
 
 struct LoggedWrite {
@@ -183,7 +189,12 @@ impl WalSuffixRead {
 
 impl WalSuffix {
     fn starting_at(first_batch: BatchNo) -> Self {
-        Self { first_batch, writes: BTreeMap::new(), removals: BTreeMap::new() }
+        Self {
+            first_batch,
+            writes: BTreeMap::new(),
+            removals: BTreeMap::new(),
+            deletions: BTreeMap::new(),
+        }
     }
 
     fn add(&mut self, batch: BatchNo, entries: Vec<Entry>) {
@@ -200,9 +211,11 @@ impl WalSuffix {
                 | Change::Skip { .. }
                 | Change::Claim { .. }
                 | Change::Configure(_)
-                | Change::Annotate { .. }
-                | Change::Delete { .. }
-                | Change::SoftDelete { .. } => {
+                | Change::Annotate { .. } => {
+                    self.removals.insert(name, batch);
+                }
+                Change::Delete { .. } | Change::SoftDelete { .. } => {
+                    self.deletions.insert(name.clone(), batch);
                     self.removals.insert(name, batch);
                 }
                 _ => {}
@@ -215,8 +228,8 @@ impl WalSuffix {
         // calls too, which at worst refuses a call that could have been sent again.
         let last_call = StreamId { node: own_epoch.max(call.id.node), serial: u64::MAX };
         let key = |id| (call.name.clone(), id);
-        let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
-        let is_removal = matches!(&call.kind, CallKind::Do(op) if op.logs_anonymously());
+        let [was_removed, was_deleted] = [&self.removals, &self.deletions]
+            .map(|batches| batches.get(&call.name).is_some_and(|&batch| batch >= sent.batch));
         match self.writes.range(key(call.id)..=key(last_call)).next() {
             Some(((_, id), LoggedWrite { stream, records, closed, salts })) if *id == call.id => {
                 WriteResolution::Stored(Ack {
@@ -229,10 +242,13 @@ impl WalSuffix {
                     salts: salts.clone(),
                 })
             }
-            _ if self.first_batch > sent.batch || was_removed && is_removal => {
+            _ if self.first_batch > sent.batch || was_removed && logs_anonymously(call) => {
                 WriteResolution::Unknown
             }
-            later => WriteResolution::Absent { overtaken: later.is_some() || was_removed },
+            later => WriteResolution::Absent {
+                overtaken: later.is_some() || was_deleted,
+                has_anonymous_change: was_removed,
+            },
         }
     }
 }

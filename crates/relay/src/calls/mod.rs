@@ -4,7 +4,8 @@
 //! [flight](flights) with the others that its client has for the same owner. Otherwise it waits in its stream's
 //! [`queue`]. If its owner cannot be reached, or its link is lost, it is [`held`]. If its owner is overloaded,
 //! it is [`deferred`], as are the changes of a shard that must [`catch_up`] after an outage. In every case,
-//! changes to one stream are sent in the order of their submission.
+//! changes to one stream are sent in the order of their submission. Only one that the owner has refused can end up
+//! behind a later one, and only [if that is another connection's](overtakers).
 
 mod catch_up;
 mod deferred;
@@ -17,6 +18,7 @@ mod in_doubt;
 mod inbox;
 mod ordered;
 mod outcomes;
+mod overtakers;
 mod pacer;
 mod pending;
 mod queue;

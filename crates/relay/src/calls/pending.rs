@@ -25,6 +25,11 @@ pub(super) fn deadline_at_owner(call: &Call, now: Instant, deadline: Instant) ->
     if call.is_large() { deadline } else { deadline.min(now + CHANGE_LEASE) }
 }
 
+/// Whether the call's entry in a WAL would lack its ID.
+pub(super) fn logs_anonymously(call: &Call) -> bool {
+    matches!(&call.kind, CallKind::Do(op) if op.logs_anonymously())
+}
+
 /// What the calls that are submitted together know of their client.
 #[derive(Clone)]
 pub(super) struct CallOrigin {
@@ -43,6 +48,8 @@ pub struct RelayedCall {
     hash: NameHash,
     /// While the call is in flight: its link, and a logical time no later than its sending.
     pub(super) sent: Option<(Arc<PeerLink>, LogicalTime)>,
+    /// What is known of its earlier attempts, if it has been sent again blindly.
+    pub(super) repeat: Option<Box<BlindRepeat>>,
     pub(super) group: Option<OrderGroup>,
     pub(super) successors: Successors,
     pub(super) patience: Patience,
@@ -76,6 +83,15 @@ pub(super) enum Successors {
     Answered,
 }
 
+/// An append that has been sent again after one lost attempt, without a look at the old owner's WAL.
+pub(super) enum BlindRepeat {
+    /// The link and the time of the lost attempt.
+    Unanswered(Arc<PeerLink>, LogicalTime),
+    /// The new owner's refusal, which [does not show](RelayedCall::may_hide_own_attempt) what became of the lost attempt.
+    /// So the call is back with its link until the WAL does.
+    Refused(Refusal),
+}
+
 /// Why a call is deferred.
 pub(super) struct Deferral {
     pub shortage: Shortage,
@@ -95,6 +111,7 @@ impl RelayedCall {
         Self {
             _memory: memory.charge(call.class.tenant, call.kind.bytes()),
             sent: None,
+            repeat: None,
             group: origin.group.clone().filter(|_| call.class.is_ordered),
             successors: Successors::None,
             patience: origin.patience,
@@ -140,6 +157,31 @@ impl RelayedCall {
         end.max(self.leased_until).min(self.deadline)
     }
 
+    /// Whether an append can get this `refusal` though an earlier attempt has stored it. A successor may have fenced its
+    /// producer since, or another client may have replaced the metadata by which the owner knows a repeated close.
+    fn may_hide_own_attempt(&self, refusal: &Refusal) -> bool {
+        match refusal {
+            Refusal::StaleProducer { .. } => true,
+            Refusal::Closed { .. } => {
+                self.call.terms.annotate.is_some() && self.call.kind.stamp().is_none()
+            }
+            _ => false,
+        }
+    }
+
+    /// Takes the call back to its only lost attempt, if its repeat's `refusal` leaves that in doubt. Returns whether it has.
+    pub(super) fn return_to_lost_attempt(&mut self, refusal: &Refusal) -> bool {
+        if !self.may_hide_own_attempt(refusal) {
+            return false;
+        }
+        let Some(BlindRepeat::Unanswered(link, sent)) = self.repeat.take().map(|it| *it) else {
+            return false;
+        };
+        (self.sent, self.call.first_sent) = (Some((link, sent)), None);
+        self.repeat = Some(BlindRepeat::Refused(refusal.clone()).into());
+        true
+    }
+
     /// Adds the waits in the owner's answer. Only a read of a fork's ancestors goes on after that.
     pub(super) fn note_answer(&mut self, at_owner: &CallWaits, now: Instant) {
         let held = std::mem::replace(&mut self.waits, CallWaits::starting(now));
@@ -150,7 +192,7 @@ impl RelayedCall {
 
     /// Gives the client its outcome.
     pub fn complete(mut self, context: &NodeContext, outcome: Outcome) {
-        use Refusal::{Damaged, Overloaded, StaleProducer, StoreFull, Unavailable, Unknown};
+        use Refusal::{Damaged, Overloaded, StoreFull, Unavailable, Unknown};
         let host = &context.host;
         // An owner refuses a call for its WAL only once it has noted the use.
         let may_be_unseen = matches!(outcome, Err(Overloaded(_) | Unavailable | Unknown))
@@ -160,10 +202,10 @@ impl RelayedCall {
             context.refusals.note(self.call.class.tenant, stream, REFUSED_CALL_RETRIED_AFTER);
         }
         // These refusals, unlike the others, do not show that no earlier attempt took effect.
-        let is_inconclusive = matches!(
-            outcome,
-            Err(Overloaded(_) | Unavailable | StoreFull | Damaged(_) | StaleProducer { .. })
-        );
+        let is_inconclusive = outcome.as_ref().is_err_and(|refusal| {
+            matches!(refusal, Overloaded(_) | Unavailable | StoreFull | Damaged(_))
+                || self.may_hide_own_attempt(refusal)
+        });
         // The append that has used the key may be this call's own first attempt.
         let may_repeat_itself = self.has_key()
             && self.call.first_sent.is_some()

@@ -12,7 +12,8 @@ use freshet_core::{NameHash, StreamEpoch};
 use freshet_peer::wire::CallKey;
 
 use super::group::OrderGroupId;
-use super::pending::{RelayedCall, Successors};
+use super::overtakers::Overtakers;
+use super::pending::{RelayedCall, Successors, logs_anonymously};
 use crate::peers::PeerLink;
 
 /// How many of the nearest calls a search looks at before it turns to the index. So a queue whose calls
@@ -26,8 +27,10 @@ pub(super) struct CallQueue {
     calls: VecDeque<Box<RelayedCall>>,
     /// The serial of each call, under each of its classes. The first search that needs it builds it.
     by_class: Option<BTreeSet<(CallClass, u64)>>,
-    /// The highest serial of a change that is no longer in flight, and may have been applied.
-    pub last_applied_serial: u64,
+    /// The changes that are no longer in flight, and may have been applied.
+    pub applied: Overtakers,
+    /// The changes that may have been applied, and that a WAL would show without their IDs.
+    pub anonymous: Overtakers,
 }
 
 /// A property by which calls are searched for.
@@ -61,9 +64,21 @@ fn index_keys(call: &RelayedCall) -> impl Iterator<Item = (CallClass, u64)> {
     classes_of(call).into_iter().flatten().map(|class| (class, call.call.id.serial))
 }
 
+fn note_if_anonymous(anonymous: &mut Overtakers, pending: &RelayedCall) {
+    if pending.may_have_applied() && logs_anonymously(&pending.call) {
+        anonymous.note(&pending.call, pending.call.id.serial);
+    }
+}
+
 impl CallQueue {
     pub fn new(hash: NameHash) -> Self {
-        Self { hash, calls: VecDeque::with_capacity(1), by_class: None, last_applied_serial: 0 }
+        Self {
+            hash,
+            calls: VecDeque::with_capacity(1),
+            by_class: None,
+            applied: Overtakers::default(),
+            anonymous: Overtakers::default(),
+        }
     }
 
     pub fn calls(&self) -> &VecDeque<Box<RelayedCall>> {
@@ -81,11 +96,11 @@ impl CallQueue {
     }
 
     /// Changes the call at `index`.
-    pub fn update(&mut self, index: usize, change: impl FnOnce(&mut RelayedCall)) {
+    pub fn update<T>(&mut self, index: usize, change: impl FnOnce(&mut RelayedCall) -> T) -> T {
         let call = &mut self.calls[index];
         let Some(by_class) = &mut self.by_class else { return change(call) };
         let before = classes_of(call);
-        change(call);
+        let result = change(call);
         let serial = call.call.id.serial;
         for (old, new) in before.into_iter().zip(classes_of(call)).filter(|(old, new)| old != new) {
             if let Some(old) = old {
@@ -93,6 +108,7 @@ impl CallQueue {
             }
             by_class.extend(new.map(|new| (new, serial)));
         }
+        result
     }
 
     /// Adds a call, notes which calls of its group now have successors, and returns its index.
@@ -102,7 +118,7 @@ impl CallQueue {
         let recalled_from = pending.group.as_ref().filter(|_| pending.sent.is_some());
         if let Some(overtaker) = recalled_from.and_then(|it| it.answered().overtaker_of(key)) {
             pending.successors = Successors::Answered;
-            self.last_applied_serial = self.last_applied_serial.max(overtaker);
+            self.applied.note(&pending.call, overtaker);
         }
         let index = self.calls.partition_point(|it| it.call.id.serial < serial);
         let is_followed = index < self.calls.len()
@@ -116,6 +132,8 @@ impl CallQueue {
             by_class.extend(index_keys(&pending));
         }
         self.calls.insert(index, Box::new(pending));
+        self.applied.forget_before(self.calls[0].call.id.serial);
+        self.anonymous.forget_before(self.calls[0].call.id.serial);
         let mut earlier = self.predecessor(index, CallClass::Member).filter(|&previous| {
             is_followed || !self.calls[index].is_next_append_after(&self.calls[previous])
         });
@@ -158,8 +176,14 @@ impl CallQueue {
     /// Records that nothing more will be heard of a call's last attempt.
     pub fn end_attempt(&mut self, pending: &RelayedCall) {
         if pending.may_have_applied() {
-            self.last_applied_serial = self.last_applied_serial.max(pending.call.id.serial);
+            self.applied.note(&pending.call, pending.call.id.serial);
         }
+        note_if_anonymous(&mut self.anonymous, pending);
+    }
+
+    /// Brings [`Self::anonymous`] up to date with the calls that are still here.
+    pub fn note_anonymous_changes(&mut self) {
+        self.calls.iter().for_each(|pending| note_if_anonymous(&mut self.anonymous, pending));
     }
 
     /// If the call at `index` is a read that has overtaken an earlier call of its group, which the

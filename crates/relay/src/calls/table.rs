@@ -454,6 +454,11 @@ impl CallTable {
             {
                 return queue.update(index, |it| self.pacer.defer(it, key.hash, link, shortage));
             }
+            if let Err(refusal) = &outcome
+                && queue.update(index, |it| it.return_to_lost_attempt(refusal))
+            {
+                return self.hold_signal.request_scan();
+            }
             let mut pending = queue.remove_answered(index);
             pending.tag = tag;
             pending.note_answer(&waits, now);
