@@ -13,7 +13,7 @@ use freshet_rig::{Rig, append, create, name};
 use futures::future::join;
 use serde_json::{Value, json};
 
-use crate::http::{ask, get, json_of};
+use crate::http::{ask, batch, get, json_of};
 
 #[tokio::test(start_paused = true)]
 async fn a_fork_of_a_busy_stream_has_the_metadata_and_snapshot_of_its_last_record() {
@@ -98,4 +98,31 @@ async fn a_fork_that_is_cut_short_is_no_deletion() {
     let repeated = node.fork(name(1), fork).await;
     assert!(matches!(repeated, Ok(Answer::Created(_))), "{repeated:?}");
     assert!(changes.iter().all(|it| !it.deleted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_has_no_ttl_that_was_removed_before_its_last_record() {
+    let rig = Rig::new();
+    let (owner, faults) = rig.start_faulty().await;
+    assert_eq!(ask(&owner, "PUT", "source", &[("stream-ttl", "600")], "").await.status(), 201);
+    let after = |millis| rig.host.sleep(Duration::from_millis(millis));
+    // The fork's inspection is decided at once, and answered only when the store or the database is back.
+    let held = [faults.hold("put log/"), faults.hold("sql catch up")];
+    let earlier = ask(&owner, "POST", "source", &[], "1");
+    let forking = async {
+        after(200).await;
+        ask(&owner, "PUT", "fork", &[("stream-forked-from", "/v1/stream/source")], "").await
+    };
+    let changing = async {
+        after(400).await;
+        let removal = json!({"configure": {"stream": "source", "ttl": null}});
+        batch(&owner, json!([removal, {"append": {"stream": "source", "records": [2]}}])).await
+    };
+    let releasing = async {
+        after(600).await;
+        drop(held);
+    };
+    assert_eq!(tokio::join!(earlier, forking, changing, releasing).1.status(), 201);
+    assert_eq!(json_of(get(&owner, "/v1/stream/fork").await).await, json!([1, 2]));
+    assert!(!ask(&owner, "HEAD", "fork", &[], "").await.headers().contains_key("stream-ttl"));
 }

@@ -147,6 +147,7 @@ impl ForkCreator {
         let seen = self.calls.context.map().position;
         let add_ref = ForkStep::AddRef { source: source.id, id, fork: name.clone(), since, point };
         let added = fork_step(&self.calls, requester, &fork.source, add_ref).await;
+        let inspected = annotations.clone();
         let (fork_ref, depth, distant, originals, at) = match added {
             Ok(ForkReply::RefAdded {
                 fork_ref,
@@ -167,6 +168,11 @@ impl ForkCreator {
                 return Err(refusal);
             }
         };
+
+        let has_newer_parts = fork_ref.records.end > source.next || annotations != inspected;
+        if has_newer_parts && !self.has_same_settings(requester, &fork.source, &source).await? {
+            return Ok(None);
+        }
 
         // The new fork must not depend on a reference that a repair has yet to come to.
         if depth > 1 && self.calls.context.map().ref_repair().is_some() {
@@ -197,6 +203,23 @@ impl ForkCreator {
                 Ok(Some(created))
             }
             Err(Refusal::Exists | Refusal::Unavailable) => Ok(None),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// Whether the source still has the settings that were `inspected`. If not, the fork could get records with a TTL or
+    /// a retention that had been removed before they were written.
+    async fn has_same_settings(
+        &self,
+        requester: Requester,
+        name: &StreamName,
+        inspected: &Info,
+    ) -> Result<bool, Refusal> {
+        match self.calls.submit(requester, name.clone(), CallKind::Do(Op::Inspect)).await {
+            Ok(Answer::Found(now)) => {
+                Ok(now.id == inspected.id && now.settings == inspected.settings)
+            }
+            Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(false),
             Err(refusal) => Err(refusal),
         }
     }
