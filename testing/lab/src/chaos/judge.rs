@@ -13,7 +13,7 @@ use super::waits::wait;
 
 /// A stream counts as touched for this long after its new owner has first answered.
 const AFTERMATH: Micros = 2 * SECOND;
-/// A change that is decided sooner is never late.
+/// A change that is decided sooner is refused only for what has happened since its arrival.
 const LATE_AFTER: Micros = SECOND / 4;
 /// A late change may be refused for what has happened so long before its arrival.
 const ARRIVAL_IN_DOUBT_FOR: Micros = SECOND;
@@ -117,8 +117,8 @@ fn other_failures(observations: &Observations, story: &Story, run: &Interval) ->
     failures
 }
 
-/// Whether the promise on late changes demands this refusal, or allows it: the change has waited, and another request
-/// has deleted or created its stream since it arrived, or just before.
+/// Whether the promise on late changes demands this refusal, or allows it: another request has deleted or created its
+/// stream since the change arrived, or just before if the change has waited.
 fn is_refused_as_late(op: &Operation, attempts: &[Attempt]) -> bool {
     // A creation stands only in the way of a change that can destroy or replace something.
     let only_adds = match &op.request {
@@ -129,7 +129,8 @@ fn is_refused_as_late(op: &Operation, attempts: &[Attempt]) -> bool {
         }
         _ => return false,
     };
-    let since_arrival = op.start.saturating_sub(ARRIVAL_IN_DOUBT_FOR)..op.end;
+    let doubt = if op.end - op.start >= LATE_AFTER { ARRIVAL_IN_DOUBT_FOR } else { 0 };
+    let since_arrival = op.start.saturating_sub(doubt)..op.end;
     let is_rival = |other: &Operation| {
         let has_taken_effect = match other.reply {
             Reply::Deleted => true,
@@ -140,9 +141,7 @@ fn is_refused_as_late(op: &Operation, attempts: &[Attempt]) -> bool {
             && other.stream == op.stream
             && overlap(&since_arrival, &(other.start..other.end))
     };
-    op.reply == Reply::Unavailable
-        && op.end - op.start >= LATE_AFTER
-        && attempts.iter().any(|it| is_rival(&it.op))
+    op.reply == Reply::Unavailable && attempts.iter().any(|it| is_rival(&it.op))
 }
 
 fn is_through_hurt(Attempt { op, via }: &Attempt, story: &Story) -> bool {
