@@ -631,6 +631,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 691](bug-691-cut-off-standby-inherits.md): a cut-off standby inherited every shard.
 - [Bug 692](bug-692-nearer-standby-wins.md): a nearer standby of the database won every race.
 - [Bug 693](bug-693-first-met-a-standby.md): a node that first met a read-only server never started.
+- [Bug 694](bug-694-failover-refused-plain-appends.md): a failover refused plain appends to streams with a retention, trims or metadata.
 - [Bug 695](bug-695-withheld-index.md): an upgrade beside an open transaction made heartbeats scan their table.
 - [Bug 700](bug-700-late-change-over-a-stalled-link.md): abandoned changes crossed a stalled link into later streams.
 - [Bug 701](bug-701-late-append-from-the-reorder-buffer.md): an append that waited for its predecessor entered a later stream.
@@ -688,11 +689,16 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 778](bug-778-refetching-watcher-posted.md): a watching tab that showed a new load posted the next step.
 - [Bug 780](bug-780-view-kept-an-older-undone-stream.md): a live view stayed wrong after an older stream of a name came back.
 - [Bug 781](bug-781-head-in-pieces-was-dated-by-its-end.md): a request whose head came in pieces was dated by the last.
-- [Bugs 782 to 784](bug-782-what-the-check-of-late-changes-leaves.md): what the check of late changes leaves.
+- [Bugs 782 to 784](bug-782-what-the-check-of-late-changes-leaves.md): what the check of late changes left.
 - [Bug 785](bug-785-erasure-passed-over-kept-streams.md): an erasure succeeded, and left the kept streams that began with its prefix.
 - [Bug 786](bug-786-an-old-owner-keeps-no-overwritten-stream.md): an owner of 0.4.0 kept no stream that a restore overwrote.
 - [Bug 787](bug-787-overtaken-append-is-refused.md): a patient append that another has overtaken is refused at once.
 - [Bug 788](bug-788-recovered-wal-waits-for-the-next-sweep.md): a recovered node's WAL could wait for the next daily sweep.
+- [Bug 800](bug-800-fenced-producer-got-unknown.md): a producer that was fenced at a failover got `unknown`.
+- [Bug 801](bug-801-pipelined-change-reached-a-later-stream.md): a pipelined change reached a later stream.
+- [Bug 802](bug-802-late-append-crossed-an-expiry.md): a late append crossed an expiry into the name's next stream.
+- [Bug 803](bug-803-fork-had-a-removed-ttl.md): a fork had its source's newest records and an older TTL.
+- [Bug 804](bug-804-stored-close-got-409.md): a close that had been stored got 409 after a failover.
 - [Bug 810](bug-810-deletions-ended-undos-without-a-word.md): a fifth deletion, and the overwrite of a fork, ended an undo without a word.
 - [Bug 811](bug-811-restore-copied-erased-records-in.md): a whole restore copied erased records in after a purge.
 - [Bug 812](bug-812-mounted-file-kept-a-retired-key.md): a container that mounted the file of keys went on trusting a retired key.

@@ -49,7 +49,7 @@ The verdicts are those of `68a9f1c4`. [The known issues](../../docs/known-issues
 | w-15 | journal/bug-247, journal/bug-248, docs/protocol | Chosen | The stored bytes are exact. A double is the language's number, the protocol demands that unknown parameters are ignored, HTTP lets a server ignore those headers, and no event of text can carry a CR. |
 | w-16 | journal/bug-253, journal/last-seeds | Open | Read, not tried. A notice that comes as plain bytes with a tag, for some keys only, gives the same answers as damage. The report ends with the notice |
 | w-17 | journal/bug-224, docs/feed | Open | By reading, a warehouse keeps a deleted stream's records after an export of 0.1.0 and a forgotten deletion. Not reproduced. |
-| w-18 | journal/bug-292, journal/promise-check | Open | It harms no data, but a fenced holder's `unknown` misses P26, and is untraced. |
+| w-18 | journal/bug-292, journal/promise-check | Fixed | It is [bug 800](bug-800-fenced-producer-got-unknown.md). |
 | w-19 | journal/feeding-a-warehouse, docs/tenants | Chosen | The manual promises the gauge only for groups that a node has served, and `POST /v1/feed/status` answers for any. Usage errs only in the tenant's favour. Read, and not tried. |
 | s-1 | docs/backups, journal/bug-225, journal/bug-271 | Open | Bug 361 is fixed. Where no record is at hand, the operator must give `--without-original`. Bugs 497 and 512 are what is left. |
 | s-2 | journal/rerunning-the-reproducers, docs/erasure | Open | 362 and 365 are fixed. The late upload is bug 314, after which its node now repeats the purge. |

@@ -154,6 +154,8 @@ Each entry has its status, the problem, the options with their numbers, and what
 - [A fork is aborted in its owner's memory](aborting-a-fork.md)
 - [What a node cannot decide for a client](what-a-node-cannot-decide-for-a-client.md): five issues of clients, with the trials that failed and the proofs.
 - [Five older stops that stay](older-stops-that-stay.md)
+- [Checking fresh changes too](checking-fresh-changes.md)
+- [Limits of expiry, snapshots and connections that stay](limits-of-expiry-and-snapshots.md)
 
 ## CPU, memory and scale
 

@@ -1,6 +1,6 @@
 # The owner judges a late change
 
-**Status:** in use. It replaces the refusals for age, and [the ties](tying-late-changes.md).
+**Status:** in use. It replaces the refusals for age, and [the ties](tying-late-changes.md). Its excuses of 250 ms and 2 s [have since been ended](checking-fresh-changes.md).
 
 **Decision.** A change takes effect only in the stream that its name had when the change arrived.
 
@@ -48,11 +48,10 @@ A tester then found [more wrong guesses](../bugs/bug-712-gaps-in-the-check-of-la
 
 ## What is left
 
-Some of these are [open bugs](../bugs/bug-782-what-the-check-of-late-changes-leaves.md).
+One of these is [an open bug](../bugs/bug-782-what-the-check-of-late-changes-leaves.md).
 
-- A proxy's or the network's hold looks like a new request, and so does a pause of under 250 ms.
+- A proxy's or the network's hold looks like a new request.
 - A late create is refused for its own batch's deletion if the shard has moved in between, or the owner has forgotten that deletion. A tombstone does not say whose it is.
-- An erasure of a prefix that begins on time, and is then held for under 2 s, deletes the streams that have been created meanwhile.
 - Requests that wait for a node to start are dropped if their clients have hung up. The others are checked only from the start on, since the node knows nothing of earlier times.
 - The owner's uptime is carried forward from its last packet at the full rate. So a clock that is off by a tenth misdates a change on an idle link by a tenth of the time between pings: 20 ms, or 500 ms in a large cluster.
 - A shard that has dropped a tombstone since a change's arrival refuses late creates of all unused names, since any of them may have had it.

@@ -11,11 +11,14 @@ pub struct RequestArrival {
     /// The earliest time at which the request's head can have come. It precedes any wait in a socket that was left
     /// unread, in the kernel's queue of connections, or in a pause of the process.
     pub earliest: Instant,
+    /// A time by which the request's head had reached the machine. It is the kernel's, so it precedes even a pause that is
+    /// too short to show in `earliest`.
+    pub received: Instant,
     pub order: RequestOrder,
 }
 
 impl RequestArrival {
-    /// Whether the request's client has had the time to give up, and to go on to another stream of the same name.
+    /// Whether the request has waited for so long that any doubt about its arrival counts against it.
     pub fn is_late(self, now: Instant) -> bool {
         now - self.earliest >= LATE_AFTER
     }

@@ -210,6 +210,8 @@ pub const MAX_TTL_SLACK: Duration = Duration::from_secs(600);
 pub const CLOCK_STEP_SPREAD: Duration = Duration::from_secs(10);
 /// The longest that a fixed expiry waits for the correction of clocks that have all jumped over it.
 pub const LONGEST_CLOCK_DOUBT: Duration = Duration::from_secs(86_400);
+/// An outage of this length may be a short stop in which all clocks have jumped. Nobody could correct a smaller jump in time.
+pub const SHORTEST_DOUBTED_STOP: Duration = Duration::from_secs(600);
 
 // Stronger evidence of death needs less silence, and a node is probed before its silence seals it.
 const _: () = assert!(sole_refuser_dead_after(1).as_millis() > heartbeat_interval(1).as_millis());

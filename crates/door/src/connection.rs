@@ -12,6 +12,7 @@ use crate::mailbox::{ConnectionActivity, ConnectionStatus, NEW_CONNECTION_BYTES}
 use crate::socket::{BoundedWriter, Socket};
 use crate::storm::{ClientConduct, Storms};
 use crate::timing::HELD_BACK_BYTES_COME_WITHIN;
+use crate::waiting_input::WaitingInput;
 use crate::{Arrival, RequestId};
 
 /// What a connection that has shown a valid token is charged besides what it holds. It covers the kernel's socket.
@@ -56,6 +57,9 @@ pub(crate) struct DoorConnection {
     pub backed_up: Option<(Instant, Instant)>,
     /// The earliest arrival of the head of which only a part has been decoded.
     pub head_since: Option<Instant>,
+    pub waiting_input: WaitingInput,
+    /// A time by which all bytes that have been read had reached the machine.
+    pub received: Instant,
     /// Whether its further requests are [refused unread](crate::storm).
     pub is_refused: bool,
     pub conduct: ClientConduct,
@@ -139,7 +143,7 @@ impl DoorConnection {
         let earliest = self.head_since.take().map_or(decoded_since, |it| it.min(decoded_since));
         Arrival {
             received_at,
-            request: RequestArrival { earliest, order },
+            request: RequestArrival { earliest, received: self.received, order },
             is_multiplexed: head.version() == Version::HTTP_2,
             is_alone: self.requests.len() == 1,
             has_accept_backlog: now < self.backlog_until,
@@ -149,10 +153,17 @@ impl DoorConnection {
 
     /// When the bytes that are being decoded were received, and their earliest arrival.
     fn times_of_decoded_input(&self, now: Instant) -> (Instant, Instant) {
-        match &self.backlog {
+        let (received_at, since) = match &self.backlog {
             Some(share) => (share.received_at, share.behind_since),
             None => (self.queued_at.unwrap_or(now), self.earliest_arrival(now)),
-        }
+        };
+        (received_at, self.waiting_input.earliest_arrival().map_or(since, |it| it.min(since)))
+    }
+
+    /// Keeps the date of the input that has been read and not decoded. Call it before [`Self::behind_since`] is cleared.
+    pub fn note_waiting_input(&mut self, now: Instant) {
+        let since = self.backlog.as_ref().map_or(self.earliest_arrival(now), |it| it.behind_since);
+        self.waiting_input.update(self.framing.waiting_bytes(), since);
     }
 
     /// Notes that the input has run out. If it ends inside a head, that request has arrived with it.

@@ -37,6 +37,7 @@ mod timers;
 mod timing;
 mod turn;
 mod values;
+mod waiting_input;
 
 pub use application::Application;
 pub use door::{Door, PREPAID_BYTES};

@@ -37,7 +37,7 @@ pub(crate) type BodySender = oneshot::Sender<Result<Body<'static>, BodyError>>;
 pub(crate) enum Order {
     Open(Box<Newcomer>),
     /// A socket in memory may have become readable or writable.
-    Ready(ConnectionId),
+    Ready(ConnectionId, Instant),
     Evict(ConnectionId),
     KeepUntilClosed(ConnectionId, Box<Task<()>>),
     /// The request's handler, or its wait for memory, has been woken.

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::backlog::{BacklogFronts, Backlogs};
 use crate::mailbox::{ConnectionStatus, Mailbox, NEW_CONNECTION_BYTES, Newcomer, Order};
-use crate::socket::{MemorySocket, Socket, watch_with_runtime};
+use crate::socket::{MemorySocket, Socket, note_times_of_receipt, watch_with_runtime};
 use crate::timing::{
     ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, NOTE_KEPT_AWAY_EVERY, SHED_CONNECTION_AFTER,
     SHUTDOWN_TIMEOUT, STALL_TIMEOUT, TCP_KEEP_ALIVE_INTERVAL, next_look_after,
@@ -199,8 +199,12 @@ impl Doors {
         duplex: D,
     ) -> impl Future<Output = ()> + use<D> {
         let ((_on_close, closed), since) = (oneshot::channel(), self.admission.host.now());
-        let socket =
-            MemorySocket { duplex: Box::new(duplex), waker: Waker::noop().clone(), _on_close };
+        let socket = MemorySocket {
+            duplex: Box::new(duplex),
+            waker: Waker::noop().clone(),
+            woken_at: None,
+            _on_close,
+        };
         if let Some(memory) = self.take_memory().await {
             self.give(Socket::Memory(socket.into()), memory, false, since);
         }
@@ -263,6 +267,8 @@ impl Drop for Doors {
 
 /// Makes the listener one whose sockets the runtime does not watch, since their doors do.
 fn adopt(listener: TcpListener) -> Listener {
+    // So the kernel also notes the bytes that come before their connection is accepted.
+    note_times_of_receipt(&listener);
     let adopt = || -> io::Result<_> {
         let listener = mio::net::TcpListener::from_std(listener.into_std()?);
         watch_with_runtime(listener)
@@ -277,6 +283,7 @@ fn tuned(stream: TcpStream) -> Socket {
     // These fail only if the client is gone already, which the first read will find.
     let _ = stream.set_nodelay(true);
     let _ = SockRef::from(&stream).set_tcp_keepalive(&keep_alive);
+    note_times_of_receipt(&stream);
     Socket::Tcp(stream)
 }
 

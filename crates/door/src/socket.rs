@@ -1,15 +1,18 @@
 //! Sockets that never block, and the poller that tells which are ready.
 
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Write};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use freshet_host::Duplex;
+use freshet_admission::LATE_AFTER;
+use freshet_host::{Duplex, Host, Instant};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Token};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::TimeValLike;
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::oneshot;
@@ -24,6 +27,8 @@ pub(crate) struct MemorySocket {
     pub duplex: Box<dyn Duplex>,
     /// Stands in for the poller.
     pub waker: Waker,
+    /// When the waker was called, if no read has followed. It stands in for the kernel's time of receipt.
+    pub woken_at: Option<Instant>,
     pub _on_close: oneshot::Sender<()>,
 }
 
@@ -53,15 +58,19 @@ impl Socket {
         };
     }
 
-    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self {
-            Self::Tcp(stream) => stream.read(buffer),
+    /// Returns how many bytes it has read, and a time by which they had reached this machine.
+    pub fn read(&mut self, buffer: &mut [u8], host: &Host) -> io::Result<(usize, Instant)> {
+        let (count, age) = match self {
+            Self::Tcp(stream) => read_with_age(stream, buffer)?,
             Self::Memory(socket) => {
-                let mut buffer = ReadBuf::new(buffer);
+                let (mut buffer, woken_at) = (ReadBuf::new(buffer), socket.woken_at.take());
                 socket.attempt(|duplex, context| duplex.poll_read(context, &mut buffer))?;
-                Ok(buffer.filled().len())
+                (buffer.filled().len(), woken_at.map(|at| host.now() - at))
             }
-        }
+        };
+        // The door sees a longer wait for itself, and the kernel's may be a step of the time of day.
+        let age = age.filter(|&age| age < LATE_AFTER).unwrap_or_default();
+        Ok((count, Instant(host.now().0.saturating_sub(age))))
     }
 
     pub fn write(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
@@ -74,6 +83,27 @@ impl Socket {
             }
         }
     }
+}
+
+/// Has the kernel note when bytes reach this socket. Without that, they count as just come.
+pub(crate) fn note_times_of_receipt(socket: &impl AsFd) {
+    let _ = setsockopt(socket, sockopt::ReceiveTimestamp, &true);
+}
+
+/// Returns how many bytes it has read, and how long ago the kernel received the last of them.
+fn read_with_age(stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Option<Duration>)> {
+    #[repr(align(8))]
+    struct ControlBuffer([u8; 64]);
+
+    let (mut control, mut pieces) = (ControlBuffer([0; _]), [IoSliceMut::new(buffer)]);
+    let message =
+        recvmsg::<()>(stream.as_raw_fd(), &mut pieces, Some(&mut control.0), MsgFlags::empty())?;
+    let age = message.cmsgs().into_iter().flatten().find_map(|control| {
+        let ControlMessageOwned::ScmTimestamp(time) = control else { return None };
+        let since_epoch = Duration::from_micros(time.num_microseconds().try_into().ok()?);
+        (SystemTime::UNIX_EPOCH + since_epoch).elapsed().ok()
+    });
+    Ok((message.bytes, age))
 }
 
 /// Writes to a socket until that is full, or a budget is spent.

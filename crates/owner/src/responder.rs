@@ -118,6 +118,7 @@ fn fork_reply_bytes(reply: &ForkReply) -> usize {
             let distant = sources.iter().skip(1);
             distant.map(|(name, _)| size_of::<SourceRange>() + name.as_str().len()).sum()
         }
+        ForkReply::Later(ids) => size_of_val(&ids[..]),
         ForkReply::Originals(ends) => size_of_val(&ends[..]),
         ForkReply::NeedsOnly(ranges) => size_of_val(ranges.get(1..).unwrap_or_default()),
         ForkReply::Vacant(_)

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use freshet_host::{Host, Instant};
+use freshet_membership::timing::relay::QUICKEST_STAMP_PERIOD;
 use serde::{Deserialize, Serialize};
 
 /// The owner's clock may be slower than the relay's by one part in this many. Chrony slews a clock by at
@@ -36,23 +37,50 @@ impl OwnerTime {
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
     }
+
+    /// How many milliseconds this is after `other`. [`Self::shifted`] undoes it.
+    pub fn shift_from(self, other: Self) -> i32 {
+        (i128::from(self.0) - i128::from(other.0)).clamp(i32::MIN.into(), i32::MAX.into()) as i32
+    }
+
+    pub fn shifted(self, millis: i32) -> Self {
+        Self(self.0.saturating_add_signed(millis.into()))
+    }
 }
 
-/// What a relay knows of an owner's clock: a stamp, and when it was heard.
+/// What a relay knows of an owner's clock.
 #[derive(Clone, Copy, Default)]
-pub struct OwnerClock(Option<(OwnerTime, Instant)>);
+pub struct OwnerClock {
+    /// The stamp that deadlines go by, and when it was heard.
+    last: Option<(OwnerTime, Instant)>,
+    /// How many milliseconds the owner's clock is ahead, by the quickest stamp of this period and of the one before.
+    leads: [Option<i64>; 2],
+    period_end: Instant,
+}
 
 impl OwnerClock {
-    /// Notes a packet's stamp, unless it has queued for so long that an earlier one says more.
+    /// Notes a packet's stamp. One that has queued for so long that an earlier one says more changes nothing.
     pub fn note(&mut self, stamp: OwnerTime, now: Instant) {
         if stamp >= self.translate(now) {
-            self.0 = Some((stamp, now));
+            self.last = Some((stamp, now));
         }
+        if now >= self.period_end {
+            (self.leads, self.period_end) = ([None, self.leads[0]], now + QUICKEST_STAMP_PERIOD);
+        }
+        let lead = (stamp.0 as i64).saturating_sub(now.0.as_millis() as i64);
+        self.leads[0] = self.leads[0].max(Some(lead));
+    }
+
+    /// What the owner's clock showed when the relay's showed `at`, less the time that the link's quickest packet takes.
+    /// Unlike [`Self::reached_by`], this is no earlier for a link that is slow just now.
+    pub fn estimate(&self, at: Instant) -> OwnerTime {
+        let lead = self.leads[0].max(self.leads[1]).unwrap_or(i64::MIN);
+        OwnerTime((at.0.as_millis() as u64).saturating_add_signed(lead))
     }
 
     /// A time that the owner's clock will have reached when the relay's shows `deadline`.
     pub fn translate(&self, deadline: Instant) -> OwnerTime {
-        let Some((stamp, heard)) = self.0 else { return OwnerTime::default() };
+        let Some((stamp, heard)) = self.last else { return OwnerTime::default() };
         let left = deadline - heard;
         stamp.plus(left - left / CLOCK_DRIFT_PARTS)
     }
@@ -62,7 +90,7 @@ impl OwnerClock {
     /// The time from the stamp to a later `at` counts in full. It is at most that between two pings, and a tenth of that
     /// would make every request over an idle link look late.
     pub fn reached_by(&self, at: Instant) -> OwnerTime {
-        let Some((stamp, heard)) = self.0 else { return OwnerTime::default() };
+        let Some((stamp, heard)) = self.last else { return OwnerTime::default() };
         let age = heard - at;
         let age = (age + age / CLOCK_DRIFT_PARTS).as_millis() as u64;
         OwnerTime(stamp.plus(at - heard).0.saturating_sub(age))
@@ -86,6 +114,17 @@ mod tests {
 
         clock.note(slow_clock(1001), second(1006));
         assert_eq!(clock.translate(second(1010)), slow_clock(1010));
+    }
+
+    #[test]
+    fn stamps_that_are_delayed_do_not_make_a_fresh_request_look_older() {
+        let owner_clock = |number: u64| OwnerTime((number - 900) * 1000);
+        let mut clock = OwnerClock::default();
+        clock.note(owner_clock(1000), second(1000));
+        for number in 1001..1006 {
+            clock.note(owner_clock(number).shifted(-90), second(number));
+            assert_eq!(clock.estimate(second(number)), owner_clock(number));
+        }
     }
 
     #[test]

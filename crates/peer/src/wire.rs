@@ -63,6 +63,8 @@ pub enum PeerRequest<C = Call> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SentArrival {
     pub earliest: OwnerTime,
+    /// How many milliseconds after that the request was [received](RequestArrival::received).
+    pub received_after: i32,
     pub order: RequestOrder,
     pub reached: LogicalTime,
     pub batch_from: Option<NonZeroU64>,
@@ -81,11 +83,12 @@ impl PeerRequest {
             Self::Dated(
                 mut call,
                 deadline,
-                SentArrival { earliest, order, reached, batch_from },
+                SentArrival { earliest, received_after, order, reached, batch_from },
             ) => {
-                let earliest = Instant(now.0.saturating_sub(uptime.since(earliest)));
+                let [earliest, received] = [earliest, earliest.shifted(received_after)]
+                    .map(|at| Instant(now.0.saturating_sub(uptime.since(at))));
                 call.arrival = Some(CallArrival {
-                    request: RequestArrival { earliest, order },
+                    request: RequestArrival { earliest, received, order },
                     reached,
                     batch_from,
                 });
@@ -176,7 +179,7 @@ pub struct Call {
     pub arrival: Option<CallArrival>,
 }
 
-/// The earliest moment at which a call's request can have arrived at its relay.
+/// When a call's request arrived at its relay.
 #[derive(Clone, Copy, Debug)]
 pub struct CallArrival {
     /// Its time is by the clock of the node that has this value.

@@ -194,7 +194,7 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let erasure = self.erasure(may_delete);
-        let late = LateErasureCheck::of_name(&self.relay.calls, self.for_steps().requester);
+        let late = LateErasureCheck::new(&self.relay.calls, self.for_steps().requester);
         // Restores would take a later stream for erased once the name has been logged.
         late.run(std::slice::from_ref(&name)).await?;
         erasure.within_deadline(erasure.erase_name(&name, &late)).await
@@ -209,10 +209,10 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, Refusal> {
         let this = self.for_steps();
-        let late = LateErasureCheck::of_prefix(&self.relay.calls, this.requester);
+        let late = LateErasureCheck::new(&self.relay.calls, this.requester);
         // Without roots, the call logs its whole scope and spares nothing. Restores would then leave out later streams.
         if let Some(PlannedErasure { scope, .. }) =
-            planned.filter(|_| roots.is_empty() && late.is_due())
+            planned.filter(|_| roots.is_empty() && late.has_begun_late)
         {
             let plan = match scope {
                 ErasureScope::Name(name) => this.plan_erasure_of_name(name.clone()).await?,
@@ -255,21 +255,21 @@ impl<'a> Streams<'a> {
         let may_delete = &|_: &StreamName| false;
         let erasure = self.erasure(may_delete);
         let names = NameRange { prefix: prefix.to_owned(), after };
-        self.plan_in_time(erasure.plan(&self.relay.lists, names)).await
+        self.in_time(erasure.plan(&self.relay.lists, names)).await
     }
 
     /// Like [`Self::plan_erasure`], for one name.
     pub async fn plan_erasure_of_name(self, name: StreamName) -> Result<ErasurePlan, Refusal> {
-        self.plan_in_time(self.erasure(&|_| false).plan_name(name)).await
+        self.in_time(self.erasure(&|_| false).plan_name(name)).await
     }
 
-    async fn plan_in_time(
+    async fn in_time<T>(
         self,
-        plan: impl Future<Output = Result<ErasurePlan, Refusal>>,
-    ) -> Result<ErasurePlan, Refusal> {
+        step: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
         let host = &self.relay.context.host;
         let now = host.now();
-        host.timeout(self.requester.deadline(now) - now, plan)
+        host.timeout(self.requester.deadline(now) - now, step)
             .await
             .unwrap_or(Err(Refusal::Unavailable))
     }
@@ -311,20 +311,26 @@ impl<'a> Streams<'a> {
         may_delete: &(dyn Fn(&StreamName) -> bool + Sync),
     ) -> Result<ErasedPage, PrefixError> {
         let this = self.for_steps();
-        let late = LateErasureCheck::of_prefix(&self.relay.calls, this.requester);
+        let late = LateErasureCheck::new(&self.relay.calls, this.requester);
         let mut plan = this.plan_erasure_of_segments(prefix, after.clone()).await?;
-        late.run(&names_in(&plan)).await?;
-        let is_begun = plan.planned.is_some();
-        if let Some(planned) = &plan.planned {
+        let mut later = late.find_later(&names_in(&plan)).await?;
+        let erasure = this.erasure(may_delete);
+        let first_record =
+            plan.planned.clone().map(|planned| (planned, erasure.new_request_mark()));
+        let is_begun = first_record.is_some();
+        if let Some((planned, request)) = &first_record {
             // The prefix is logged and fenced before the page is found. So a late first record or a restore's import
             // is either refused, or has created its stream in time for the page.
-            this.erase_found(Vec::new(), Some(planned), may_delete).await?;
+            let begin = erasure.begin(planned, *request);
+            erasure.within_deadline(async { begin.await.map(|()| ErasedPage::default()) }).await?;
         }
         let erase_page = async {
-            if is_begun {
+            if let Some((_, request)) = first_record {
                 plan = this.plan_erasure_of_segments(prefix, after).await?;
-                late.run(&names_in(&plan)).await?;
+                later.extend(late.find_later(&names_in(&plan)).await?);
+                this.in_time(erasure.spare(request, later.iter().copied())).await?;
             }
+            plan.streams.retain(|root| !later.contains(&root.id));
             let ErasurePlan { streams, planned, next_after } = plan;
             let planned = planned.filter(|_| !streams.is_empty());
             let erased = this.erase_found(streams, planned.as_ref(), may_delete).await?;

@@ -31,6 +31,8 @@ pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) ->
             answer_with(ForkReply::Originals(ends.unwrap_or_default()))
         }
         ForkStep::Undelete { id, deleted } => undelete(head, id, deleted, context),
+        // A head does not show them. An owner that remembers any answers for itself.
+        ForkStep::FindLater => answer_with(ForkReply::Later(Vec::new())),
         ForkStep::ReleaseKept => release_purged(head, context),
         ForkStep::FindRoot if !head.kept_streams().is_empty() => answer_with(ForkReply::Roots {
             stored: (!head.is_free()).then_some(head.id),

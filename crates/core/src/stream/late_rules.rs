@@ -73,7 +73,7 @@ impl LateRule {
             ForkStep::Create { .. } => Self::CREATES,
             // The source's ID comes from a look at its name, which may have been late.
             ForkStep::AddRef { .. } => Self::ADDS,
-            ForkStep::FindRoot => Self::Erasure,
+            ForkStep::FindRoot | ForkStep::FindLater => Self::Erasure,
             // These name their streams.
             ForkStep::Erase { .. }
             | ForkStep::Undelete { .. }
@@ -100,7 +100,7 @@ impl LateRule {
         matches!(self, Self::Change { may_undo: true, .. } | Self::Erasure)
     }
 
-    /// Whether a late call may be decided against this `head`.
+    /// Whether a call may be decided against this `head`.
     pub fn allows(self, head: &StreamHead, past: KnownPast, context: &Context) -> bool {
         // A resent call may have created the stream itself.
         let is_old_stream = head.began <= past.creations || head.id == context.call;

@@ -20,8 +20,10 @@ use std::time::Duration;
 
 use super::fork::{ForkReply, Relatives};
 use super::{
-    Change, Context, Decision, DeletionPlace, Expiry, KeptStream, NotKept, Refusal, StreamHead,
+    Change, Context, Decision, DeletionPlace, Expiry, KeptStream, NotKept, Refusal, ShardOutages,
+    StreamHead,
 };
+use crate::timing::SHORTEST_DOUBTED_STOP;
 use crate::{StreamId, StreamName, StreamTag, Timestamp};
 
 /// What the owner knows of a deletion, beyond the stream's head.
@@ -42,10 +44,21 @@ pub fn keep(head: &StreamHead, terms: &KeepTerms, context: &Context) -> Result<C
     keep_until(fixed_expiry(head).map_or(end, |it| it.min(end)), head, terms, context)
 }
 
-/// The change to log behind the stream's expiry, if a clock that no uptime vouches for has passed its fixed time during
-/// a stop. That clock may be wrong, so the stream is kept as if it had been deleted at the end of the stop.
-pub fn keep_expired(head: &StreamHead, terms: &KeepTerms, context: &Context) -> Option<Change> {
-    let restarted = context.steps.end_of_stop_over(fixed_expiry(head)?)?;
+/// The change to log behind the stream's expiry, if its fixed time has passed during a stop. The clocks that have shown
+/// that may be wrong, so the stream is kept as if it had been deleted at the end of the stop.
+///
+/// A cluster with one clock lists its stops. Any other takes its clocks' word, and has a stop among the shard's `outages`.
+pub fn keep_expired(
+    head: &StreamHead,
+    terms: &KeepTerms,
+    outages: &ShardOutages,
+    context: &Context,
+) -> Option<Change> {
+    let deadline = fixed_expiry(head)?;
+    let stop = outages.as_slice().iter().map(|it| it.ended_by(context.now)).find(|it| {
+        (it.start..=it.end).contains(&deadline) && it.end.since(it.start) >= SHORTEST_DOUBTED_STOP
+    });
+    let restarted = context.steps.end_of_stop_over(deadline).or(stop.map(|it| it.end))?;
     keep_until(restarted + terms.time, head, terms, context).ok()
 }
 

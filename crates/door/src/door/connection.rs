@@ -65,7 +65,8 @@ impl Door {
                 self.poller.as_ref().is_some_and(|poller| poller.watch(stream, index).is_ok())
             }
             Socket::Memory(socket) => {
-                socket.waker = self.mailbox.waker(move || Order::Ready(id));
+                let host = self.mailbox.admission.host.clone();
+                socket.waker = self.mailbox.waker(move || Order::Ready(id, host.now()));
                 socket.waker.wake_by_ref();
                 true
             }
@@ -96,6 +97,8 @@ impl Door {
             behind_since: has_waited.then_some(waiting_since),
             backed_up: None,
             head_since: None,
+            waiting_input: Default::default(),
+            received: now,
             is_refused: false,
             conduct: ClientConduct::new(now),
             backlog: None,
@@ -147,8 +150,9 @@ impl Door {
         }
     }
 
-    pub(super) fn note_ready_in_memory(&mut self, id: ConnectionId) {
-        if self.connection(id).is_some() {
+    pub(super) fn note_ready_in_memory(&mut self, id: ConnectionId, at: Instant) {
+        if let Some(Socket::Memory(socket)) = self.connection(id).map(|it| &mut it.socket) {
+            socket.woken_at = Some(at);
             self.note_ready(SocketReadiness {
                 index: id.index,
                 is_readable: true,
@@ -186,6 +190,7 @@ impl Door {
 
     fn queue_for_reading(&mut self, index: u32) {
         let connection = &mut self.connections[index as usize];
+        connection.note_waiting_input(self.now);
         // Nobody is left to answer, and its last bytes would be dear, or cannot be read yet.
         let may_read = connection.may_read_socket() && !connection.is_left_unread();
         if connection.has_hung_up
@@ -289,8 +294,9 @@ impl Door {
         if !connection.is_readable || !connection.may_read_socket() || must_wait {
             return None;
         }
-        match connection.socket.read(buffer) {
-            Ok(count @ 1..) => {
+        match connection.socket.read(buffer, &self.mailbox.admission.host) {
+            Ok((count @ 1.., received)) => {
+                connection.received = received;
                 let is_drained =
                     count < buffer.len() && connection.socket.reports_after_short_read();
                 connection.is_readable = !is_drained || connection.has_hung_up;
@@ -312,7 +318,7 @@ impl Door {
             Err(error) if error.kind() == ErrorKind::WouldBlock => connection.is_readable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             // A client that has closed its side has given up. It still gets what has been answered already.
-            Ok(0) | Err(_) => {
+            Ok((0, _)) | Err(_) => {
                 connection.write(LEAST_WRITE_BYTES, self.now);
                 connection.phase = ConnectionPhase::Broken;
             }

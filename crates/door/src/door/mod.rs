@@ -422,7 +422,7 @@ impl Door {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Open(newcomer) => self.open_connection(*newcomer),
-            Order::Ready(connection) => self.note_ready_in_memory(connection),
+            Order::Ready(connection, at) => self.note_ready_in_memory(connection, at),
             Order::Evict(connection) => self.evict_connection(connection),
             Order::KeepUntilClosed(connection, task) => self.keep_until_closed(connection, *task),
             Order::Poll(request) => {

@@ -203,6 +203,11 @@ impl Framer {
             }
     }
 
+    /// The input that it holds for want of a turn, such as pipelined requests, and not because the rest has yet to come.
+    pub fn waiting_bytes(&self) -> usize {
+        if self.is_starved { 0 } else { self.kept().len() }
+    }
+
     pub fn undecoded_bytes(&self) -> usize {
         self.kept().len() + self.aside.as_ref().map_or(0, |it| it.held_bytes())
     }

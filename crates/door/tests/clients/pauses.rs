@@ -57,3 +57,28 @@ async fn after_a_pause_a_request_is_dated_before_it_or_dropped_if_its_client_has
     assert!(dated[..2].iter().all(|&(_, date)| date <= sent_by), "{dated:?}");
     assert!(dated[2..].iter().all(|&(_, date)| date >= woken_at), "the doubt ends");
 }
+
+/// The door cannot tell such a pause from its own sleep. A crowded machine may make one long, which it then does see.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_request_is_dated_before_a_pause_that_is_too_short_to_show() {
+    let Rig { port, admission, seen } = Rig::with(PLENTY, None, 1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    tokio::spawn(port.serve(listener, CancellationToken::new()));
+    let pause = LATE_AFTER / 5;
+    // The kernel begins to note times a moment after it has been asked to, so there are several tries.
+    for _ in 0..100 {
+        let sent_from = admission.host.now();
+        upload(&mut client, 0);
+        let sent_by = admission.host.now();
+        std::thread::sleep(pause);
+        client = answered(client).await;
+        let received = seen.lock().receipts.pop().unwrap();
+        assert!(received + pause / 2 >= sent_from, "it is dated before it was sent");
+        if received <= sent_by + pause / 2 {
+            return;
+        }
+    }
+    panic!("each request was dated after its pause");
+}

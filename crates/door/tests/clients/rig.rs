@@ -48,6 +48,8 @@ pub struct Seen {
     pub numbers: Vec<usize>,
     /// The numbers, each with the earliest time at which its request can have come.
     pub dated_numbers: Vec<(usize, Instant)>,
+    /// For each body, the time by which its request had been received.
+    pub receipts: Vec<Instant>,
     /// For each body, the earliest time at which its request can have come.
     pub dates: Vec<Instant>,
     behind_for: Option<RequestId>,
@@ -120,6 +122,7 @@ impl Application for TestApplication {
         seen.numbers.extend(number);
         let arrival = door.arrival(request).request;
         seen.dates.push(arrival.earliest);
+        seen.receipts.push(arrival.received);
         seen.dated_numbers.extend(number.map(|number| (number, arrival.earliest)));
         door.respond(request, &ResponseHead::new(status_for(&body)), &[]);
     }

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{Answer, Op};
+use freshet_core::Timestamp;
+use freshet_core::cluster::Plan;
+use freshet_core::erasure_log::{self, ErasureMark, LoggedMarks};
+use freshet_core::stream::{Answer, Op, Start};
 use freshet_http::MemoryPort;
 use freshet_node::Node;
 use freshet_rig::pauses::Pausable;
 use freshet_rig::ttl_in_outages::join_as_earlier_release;
-use freshet_rig::{Rig, create, name, read_all};
+use freshet_rig::{Rig, create, name, name_at, owns, plan_shard, read_all};
 use futures::future::{join, join_all};
 use hyper::Request;
 use hyper::client::conn::http2::handshake;
@@ -16,7 +19,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
-use crate::http::{ask, batch, get, json_of, post};
+use crate::http::{ask, batch, get, json_of, post, send};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -309,6 +312,85 @@ async fn a_request_whose_head_comes_in_pieces_arrives_with_the_first() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_pipelined_change_arrives_when_it_is_sent_and_not_when_its_turn_comes() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let port = MemoryPort::open(node.clone(), 1, u32::MAX);
+    for stream in ["quiet", "chat", "other"] {
+        assert_eq!(ask(node, "PUT", stream, &[], "").await.status(), 201);
+    }
+    rig.host.sleep(SECOND).await;
+    let mut client = connect(&port).await;
+    let requests = [
+        "GET /v1/stream/quiet?offset=now&live=long-poll HTTP/1.1\r\nhost: node\r\n\r\n",
+        "DELETE /v1/stream/other HTTP/1.1\r\nhost: node\r\n\r\n",
+        "DELETE /v1/stream/chat HTTP/1.1\r\nhost: node\r\n\r\n",
+    ];
+    client.write_all(requests.concat().as_bytes()).await.unwrap();
+    rig.host.sleep(SECOND).await;
+    assert_eq!(ask(node, "DELETE", "chat", &[], "").await.status(), 204);
+    assert_eq!(ask(node, "PUT", "chat", &[], "[1, 2]").await.status(), 201);
+    // The time at which the connection last received anything does not date them either.
+    let last = "HEAD /v1/stream/chat HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\r\n";
+    client.write_all(last.as_bytes()).await.unwrap();
+    assert_eq!(ask(node, "POST", "quiet", &[], "1").await.status(), 204);
+    let mut responses = String::new();
+    client.read_to_string(&mut responses).await.unwrap();
+    let statuses = responses.split("HTTP/1.1 ").skip(1).map(|it| &it[..3]);
+    assert_eq!(Vec::from_iter(statuses), ["200", "204", "503", "200"]);
+    assert_eq!(json_of(get(node, "/v1/stream/chat").await).await, json!([1, 2]));
+}
+
+/// Among several nodes a stream outlives its TTL by some seconds.
+#[tokio::test(start_paused = true)]
+async fn an_append_that_arrives_in_a_streams_last_seconds_stays_out_of_the_next() {
+    let (rig, owner, _relay, _) = owner_and_relay().await;
+    let port = MemoryPort::open(owner.clone(), 1, u32::MAX);
+    assert_eq!(ask(&owner, "PUT", "brief", &[("stream-ttl", "1")], "").await.status(), 201);
+    rig.host.sleep(2 * SECOND).await;
+    let append = begin(&port, "POST /v1/stream/brief", "", "9").await;
+    rig.host.sleep(SECOND / 10).await;
+    let status = async || ask(&owner, "HEAD", "brief", &[], "").await.status();
+    assert_eq!(status().await, 200);
+    rig.until("the expiry", async || status().await == 404).await;
+    assert_eq!(ask(&owner, "PUT", "brief", &[], "[1]").await.status(), 201);
+    assert_eq!(append.await, "503");
+}
+
+/// The move would take a few milliseconds, and the new owner has not seen what has happened to the name.
+#[tokio::test(start_paused = true)]
+async fn a_quick_move_hides_no_later_stream_from_a_fresh_change() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let stream = name_at(&nodes[0]);
+    let port = MemoryPort::open(nodes[1].clone(), 1, u32::MAX);
+    assert_eq!(ask(&nodes[0], "PUT", stream.as_str(), &[], "").await.status(), 201);
+    rig.host.sleep(SECOND).await;
+    // The stream is replaced at each distance from the moment at which its shard closes.
+    for (round, lead_ms) in (0..250).step_by(10).enumerate() {
+        let (from, to) = (&nodes[round % 2], &nodes[1 - round % 2]);
+        let moving = async {
+            plan_shard(from, &stream, Plan::Move(to.epoch().unwrap())).await;
+            while !owns(to, &stream) {
+                rig.host.sleep(SECOND / 200).await;
+            }
+        };
+        let replacing = async {
+            rig.host.sleep(Duration::from_millis(lead_ms)).await;
+            let append = begin(&port, &format!("POST /v1/stream/{stream}"), "", "1").await;
+            rig.host.sleep(SECOND / 100).await;
+            for method in ["DELETE", "PUT"] {
+                assert!(ask(from, method, stream.as_str(), &[], "").await.status().is_success());
+            }
+            (append,)
+        };
+        let ((), (append,)) = join(moving, replacing).await;
+        assert_eq!(append.await, "503", "{lead_ms}");
+        rig.host.sleep(2 * SECOND).await;
+    }
+}
+
 /// Whether a later stream outlives a deletion that has lain in a paused node for so long, and whose client has given up.
 async fn outlives_a_deletion_held_for(pause: Duration) -> bool {
     let (rig, owner, relay, machine) = owner_and_relay().await;
@@ -329,10 +411,61 @@ async fn outlives_a_deletion_held_for(pause: Duration) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 782")]
 async fn a_deletion_that_is_held_for_a_moment_spares_a_later_stream() {
     assert!(outlives_a_deletion_held_for(SECOND).await);
-    assert!(outlives_a_deletion_held_for(SECOND / 20).await, "bug 782: the later stream is gone");
+    assert!(outlives_a_deletion_held_for(SECOND / 20).await, "the later stream is gone");
+}
+
+/// The body comes so soon that the change is decided within a quarter of a second.
+#[tokio::test(start_paused = true)]
+async fn no_kind_of_change_is_too_fresh_to_be_checked() {
+    let (rig, owner, relay, _) = owner_and_relay().await;
+    create(&relay, &name(0)).await;
+    let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
+    let (erase, delete, create) =
+        ("POST /v1/erase?prefix=chat", "DELETE /v1/stream/chat", "PUT /v1/stream/chat");
+    let cases: [(&[&str], &str, &[&str]); 5] = [
+        (&[create], "", &[delete, create]),
+        (&[], "freshet-trim: true\r\n", &[create]),
+        (&[create], "freshet-create: true\r\n", &[delete]),
+        (&[], "freshet-create: true\r\n", &["POST /v1/erase?stream=chat"]),
+        (&[], "freshet-create: true\r\n", &[erase]),
+    ];
+    let run = async |lines: &[&str]| {
+        for (method, target) in lines.iter().filter_map(|line| line.split_once(' ')) {
+            let request = Request::builder().method(method).uri(target);
+            let request = request.header("content-type", "application/json");
+            let response = send(&owner, request.body(String::new()).unwrap()).await;
+            assert!(response.status().is_success(), "{method} {target}");
+        }
+    };
+    for (before, fields, meanwhile) in cases {
+        ask(&owner, "DELETE", "chat", &[], "").await;
+        run(before).await;
+        rig.host.sleep(SECOND).await;
+        let (sent, append) =
+            (rig.host.now(), begin(&port, "POST /v1/stream/chat", fields, "1").await);
+        rig.host.sleep(SECOND / 100).await;
+        run(meanwhile).await;
+        assert!(rig.host.now() - sent < SECOND / 5, "{meanwhile:?} has taken too long");
+        assert_eq!(append.await, "503", "{fields} {meanwhile:?}");
+    }
+}
+
+/// The first creates the stream only after the second has arrived.
+#[tokio::test(start_paused = true)]
+async fn a_fresh_change_is_not_refused_for_a_request_that_arrived_before_it() {
+    let (rig, owner, relay, _) = owner_and_relay().await;
+    create(&relay, &name(0)).await;
+    let ports = [&owner, &relay].map(|node| MemoryPort::open(node.clone(), 1, u32::MAX));
+    let fields = "freshet-create: true\r\nfreshet-trim: true\r\n";
+    let first = begin(&ports[0], "POST /v1/stream/chat", fields, "1").await;
+    rig.host.sleep(SECOND / 100).await;
+    let second = begin(&ports[1], "POST /v1/stream/chat", fields, "2").await;
+    rig.host.sleep(SECOND / 100).await;
+    for status in [first.await, second.await] {
+        assert!(status.starts_with('2'), "{status}");
+    }
 }
 
 /// The stream is replaced before the append is submitted, and the append turns late only at the owner.
@@ -442,7 +575,7 @@ async fn an_erasure_that_turns_late_spares_a_later_stream_and_reports_no_success
         create(&owner, &name(1)).await;
     };
     let erasure = Request::post("/v1/erase?prefix=streams/").body(String::new()).unwrap();
-    let (response, ()) = join(crate::http::send(&relay, erasure), meanwhile).await;
+    let (response, ()) = join(send(&relay, erasure), meanwhile).await;
     assert_eq!(response.status(), 503);
     assert_eq!(response.headers()["freshet-outcome"], "unknown");
     assert!(read_all(&owner, &name(1)).await.is_ok());
@@ -461,15 +594,70 @@ async fn outlives_an_erasure_delayed_by(delay: Duration) -> bool {
         create(&owner, &name(1)).await;
     };
     let erasure = Request::post("/v1/erase?prefix=streams/").body(String::new()).unwrap();
-    join(crate::http::send(&relay, erasure), meanwhile).await;
+    join(send(&relay, erasure), meanwhile).await;
     read_all(&owner, &name(1)).await.is_ok()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bug 783")]
 async fn an_erasure_of_a_prefix_that_is_held_for_a_second_spares_a_later_stream() {
     assert!(outlives_an_erasure_delayed_by(SECOND * 3 / 2).await);
-    assert!(outlives_an_erasure_delayed_by(SECOND / 2).await, "bug 783: the later stream is gone");
+    assert!(outlives_an_erasure_delayed_by(SECOND / 2).await, "the later stream is gone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_of_a_prefix_succeeds_while_streams_keep_being_created_and_covers_none_of_those()
+{
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    rig.config.weight = 0;
+    let (relay, faults) = rig.start_faulty().await;
+    create(&relay, &name(0)).await;
+    faults.delay_writes(SECOND / 10);
+    faults.delay_database(SECOND / 10);
+    let create_later = async |stream| {
+        rig.host.sleep(SECOND / 200 * stream as u32).await;
+        assert_eq!(ask(&owner, "PUT", name(stream).as_str(), &[], "").await.status(), 201);
+    };
+    let erasure = Request::post("/v1/erase?prefix=streams/").body(String::new()).unwrap();
+    let (response, _) = join(send(&relay, erasure), join_all((1..200).map(create_later))).await;
+    assert_eq!(json_of(response).await["deleted"], 1);
+
+    let log = owner.call(erasure_log::name(), Op::read(Start::Oldest)).await.unwrap();
+    let mut marks = LoggedMarks::default();
+    for span in &log.chunk().unwrap().spans {
+        for record in span.bodies.iter() {
+            marks.add(&Vec::from_iter(ErasureMark::in_record(record)), span.timestamp);
+        }
+    }
+    let is_covered = |stream, id, changed| marks.cover(owner.seed(), &name(stream), id, changed);
+    assert!(is_covered(0, <_>::default(), Timestamp(0)));
+    for stream in 1..200 {
+        let found = owner.call(name(stream), Op::Inspect).await;
+        let Ok(Answer::Found(info)) = found else { panic!("{stream}: {found:?}") };
+        let created = info.activity.as_ref().unwrap().changed;
+        assert!(!is_covered(stream, info.id, created), "a restore would leave out {stream}");
+    }
+}
+
+/// That creation may have been sent before the erasure, so the erasure must not succeed without it.
+#[tokio::test(start_paused = true)]
+async fn an_erasure_of_a_prefix_neither_takes_nor_passes_over_a_later_stream_with_a_condition() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    rig.config.weight = 0;
+    let (relay, faults) = rig.start_faulty().await;
+    let looked_up = batch(&owner, json!([{"look_up": {"stream": name(0), "create": true}}])).await;
+    let known = looked_up[0]["looked_up"]["last_deletion"].as_str().unwrap();
+    faults.delay_database(SECOND / 5);
+    let meanwhile = async {
+        rig.host.sleep(SECOND / 20).await;
+        let condition = [("freshet-last-deletion", known)];
+        ask(&owner, "PUT", name(0).as_str(), &condition, "").await.status().as_u16()
+    };
+    let erasure = Request::post("/v1/erase?prefix=streams/").body(String::new()).unwrap();
+    let (response, created) = join(send(&relay, erasure), meanwhile).await;
+    assert_eq!((response.status().as_u16(), created), (503, 201));
+    assert!(read_all(&owner, &name(0)).await.is_ok());
 }
 
 /// The owner stores the deletion and dies. The create is too far behind in the batch to have been sent by then.

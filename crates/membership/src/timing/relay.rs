@@ -106,11 +106,12 @@ pub const FORK_REF_CHECK_PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(5
 /// The shortest time between two notes of how far each shard has got.
 pub const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(100);
 /// For a request that is submitted so soon after its arrival, the shards' present progress stands for that at its arrival.
-/// No client can have given up and replaced a stream in between.
+/// The owner's own record of its last events covers the time in between.
 pub const JUST_ARRIVED_WITHIN: Duration = Duration::from_millis(10);
-/// An erasure of a prefix that has begun on time is checked like a late one once it has run for so long. A check of each
-/// would refuse them all where streams keep being created.
-pub const PREFIX_ERASURE_LATE_AFTER: Duration = Duration::from_secs(2);
+/// A relay reads an owner's clock by the quickest stamp of the last one or two such periods.
+pub const QUICKEST_STAMP_PERIOD: Duration = Duration::from_secs(5);
+/// Two nodes' times that are so close have no known order, since each stamp between them is in whole milliseconds.
+pub const SAME_MOMENT_WITHIN: Duration = Duration::from_millis(3);
 /// A cluster of version 3 does not store when its streams began. A change whose check needs that is refused from this age on.
 pub const UNCHECKED_CHANGE_REFUSED_AFTER: Duration = Duration::from_millis(1500);
 

@@ -122,3 +122,23 @@ async fn crashes_and_full_stops_change_no_offset_and_refuse_no_position() {
         saved.push(Saved::after_append(&nodes[0], round).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_a_cluster_that_has_never_run_refuses_what_its_first_node_gave_out() {
+    let rig = Rig::new();
+    let (store, database, bucket) =
+        (rig.store.clone(), rig.database.clone(), rig.config.bucket_name.clone());
+    freshet_recovery::init(rig.host.clone(), store, rig.log_stores.opener(), database, bucket)
+        .await
+        .unwrap();
+    let put_back = snapshot(&rig).await;
+    let first_run = async |rig: &Rig| {
+        let node = rig.start(1).await.remove(0);
+        join_all((0..STREAMS).map(async |stream| create(&node, &name(stream)).await)).await;
+        (Saved::after_append(&node, 0).await, node)
+    };
+    let (later, _) = first_run(&rig).await;
+    let (own, node) = first_run(&put_back).await;
+    own.assert_judged(&node, false).await;
+    later.assert_judged(&node, true).await;
+}

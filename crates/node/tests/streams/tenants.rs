@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_admission::Tenant;
+use freshet_admission::{RequestArrival, RequestOrder, Tenant};
 use freshet_core::stream::{Append, Create, Op, Outcome, Refusal, Shortage};
 use freshet_core::{Bodies, StreamName};
 use freshet_host::{Event, Network};
@@ -78,6 +78,45 @@ async fn a_tenant_that_has_filled_the_log_is_refused_before_any_other() {
         noisy(&node).call(name(0), append_of(100)).await,
         Err(Refusal::Overloaded(Shortage::Log))
     );
+}
+
+/// The outcome of a patient append that the WAL has no room for, on connection 0. The WAL takes the next append to the
+/// stream, which comes over the `other` connection.
+async fn overtaken_by_an_append_on(other: u32) -> Outcome {
+    let mut rig = Rig::new();
+    let roomy = std::mem::replace(&mut rig.config.memory_bytes, 16 << 20);
+    let (owner, faults) = rig.start_faulty().await;
+    (rig.config.memory_bytes, rig.config.weight) = (roomy, 0);
+    let (relay, relays_faults) = rig.start_faulty().await;
+    create(&relay, &name(0)).await;
+    let outage = [faults.hold("sql"), relays_faults.hold("sql")];
+    let filler = owner.streams(impatient(Tenant::from_hash(1)));
+    soon(async { while filler.call(name(0), append_of(50_000)).await.is_ok() {} }).await;
+
+    let append = |tenant, connection, request| {
+        let (now, order) = (relay.host().now(), RequestOrder { connection, request });
+        let arrival = Some(RequestArrival { earliest: now, received: now, order });
+        let requester = Requester { arrival, ..Tenant::from_hash(tenant).into() };
+        relay.streams(requester).call(name(0), append_of(100))
+    };
+    let (mut first, second) = (append(1, 0, 0), append(2, other, 1));
+    second.await.unwrap();
+    if let Some(outcome) = (&mut first).now_or_never() {
+        assert!(outcome.is_err(), "it was not overtaken");
+        return outcome;
+    }
+    drop(outage);
+    first.await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patient_append_waits_for_the_log_though_another_connections_has_overtaken_it() {
+    overtaken_by_an_append_on(1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_is_not_stored_behind_a_later_one_of_its_own_connection() {
+    assert_eq!(overtaken_by_an_append_on(0).await, Err(Refusal::Overloaded(Shortage::Log)));
 }
 
 /// Carries each connection to `owner`, which takes only 200 KB a second from it.

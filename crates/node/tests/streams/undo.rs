@@ -15,7 +15,8 @@ use freshet_core::undo::DeletedStream;
 use freshet_core::{Bodies, Seq, StreamId, StreamName, StreamTag, Timestamp};
 use freshet_node::Node;
 use freshet_rig::backups::Vault;
-use freshet_rig::clocks::{DAY_MS, rig_with_one_clock};
+use freshet_rig::clocked_store::ClockedStore;
+use freshet_rig::clocks::{DAY_MS, Skewed, rig_with_database_clock, rig_with_one_clock};
 use freshet_rig::erasure::{has_completed, purge};
 use freshet_rig::feed::{catch_up, last_position, open};
 use freshet_rig::rebuild::lose_and_rebuild;
@@ -398,6 +399,33 @@ async fn a_stream_that_a_boot_with_a_wrong_clock_has_expired_comes_back_once_the
     drop(node);
 
     machine.wall.set(0);
+    let node = &machine.in_boot(2).start(&mut rig).await;
+    let is_right = async || node.host().wall() < rig.host.wall() + Duration::from_secs(60);
+    rig.until("the right time", is_right).await;
+    bring_back_only(node).await;
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_three_wrong_clocks_have_expired_in_a_bucket_comes_back_once_they_are_right()
+{
+    let (mut rig, database_clock) = rig_with_database_clock();
+    let (store, machine) = (ClockedStore::install(&mut rig), Skewed::by(0, &rig));
+    let set_clocks = |lead| [&database_clock, &store.skew, &machine.wall].map(|it| it.set(lead));
+    let node = machine.in_boot(0).start(&mut rig).await;
+    let expiry = Expiry::At(node.host().wall() + Duration::from_secs(3600));
+    let bodies = Bodies::one(b"a").unwrap();
+    let first = Append { bodies, or_create: Some(expiry), ..Append::default() };
+    node.call(name(0), Op::Append(first)).await.unwrap();
+    drop(node);
+
+    set_clocks(DAY_MS);
+    let node = machine.in_boot(1).start(&mut rig).await;
+    rig.until("the expiry", async || read_all(&node, &name(0)).await == Err(Refusal::NotFound))
+        .await;
+    drop(node);
+
+    set_clocks(0);
     let node = &machine.in_boot(2).start(&mut rig).await;
     let is_right = async || node.host().wall() < rig.host.wall() + Duration::from_secs(60);
     rig.until("the right time", is_right).await;

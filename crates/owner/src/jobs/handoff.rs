@@ -191,6 +191,7 @@ impl Handoff {
                 shard.outage_log.lock().close(context.host.wall());
             }
         });
+        let events_are_old_at = server.name_events_are_old_at();
         log_departed_readers(server);
         let input = checkpointer.last_input_reaching(wal.flush_with_renewals().await).await;
         // Until the release is committed, it is not known which objects it takes to other nodes.
@@ -198,6 +199,9 @@ impl Handoff {
         let command =
             Command::Release { node: committer.epoch, shards: shards.clone(), new_owners };
         let last = checkpointer.install(checkpointer.write(input, blank).await);
+        if let Some(at) = events_are_old_at.filter(|&at| context.host.now() < at) {
+            context.host.sleep(at - context.host.now()).await;
+        }
         let position = checkpointer.commit(vec![last], Some(command)).await;
         let closed = context.host.now() - closed_at;
         gc.set_shared_below(committer.object_ids.ceiling());

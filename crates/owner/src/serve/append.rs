@@ -13,21 +13,22 @@ use freshet_core::erasure_log;
 use freshet_core::stream::fork::{ForkReply, ForkStep};
 use freshet_core::stream::{
     self, AbortedForks, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info,
-    KeepTerms, KnownPast, LateRule, Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp,
-    StreamHead, TailState, UndoHorizon,
+    KeepTerms, Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp, StreamHead, StreamUsage,
+    TailState, UndoHorizon,
 };
 use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
 use freshet_host::{Event, Instant};
 use freshet_membership::context::NodeContext;
 use freshet_peer::admission::{FEW_TO_A_CALL_BYTES, SPECULATIVE, SPECULATIVE_BATCH};
 use freshet_peer::waits::CallWait;
-use freshet_peer::wire::{Call, CallArrival, CallKind};
+use freshet_peer::wire::{Call, CallKind};
 use freshet_storage::lsm::Run;
 use parking_lot::Mutex;
 
 use super::fork_ref_memory::ForkRefMemory;
 use super::fork_refs::{check_first_fork_ref, check_sample_of_fork_refs};
-use super::name_events::{NameEvent, NameEvents};
+use super::late_check::LateCheck;
+use super::name_events::{NameChange, NameEvent, NameEvents};
 use super::pending_call::PendingCall;
 use super::presence::{PresenceTimers, RelayOutage, usage};
 use super::read::{RunRead, StreamReader};
@@ -124,8 +125,7 @@ impl Sequencer {
             pending.responder.send_overloaded(shortage, &self.context.host);
             return None;
         }
-        let late = pending.call.arrival.filter(|it| it.request.is_late(turn.now));
-        let late = late.map(|arrival| (pending.call.late_rule(), arrival));
+        let (rule, decided_at) = (pending.call.late_rule(), turn.now);
         let kind = pending.take_kind();
         let traits = CallTraits::of(&kind);
         let now = turn.wall;
@@ -145,10 +145,15 @@ impl Sequencer {
             context.fenced = self.context.map_watcher.peek(time_of);
         }
 
-        let is_allowed = late.is_none_or(|it| self.allows_late(stream, it, &context));
-        let (mut decision, mut annotation) = match is_allowed {
-            true => (self.apply_rules(shard, stream, kind, &context), None),
-            false => (Decision::Answer(Err(Refusal::Unavailable)), None),
+        let instead = pending.call.arrival.and_then(|arrival| {
+            let check =
+                LateCheck { events: &self.name_events, stream, rule, arrival, context: &context };
+            check.answer_instead(&kind, decided_at)
+        });
+        let mut annotation = None;
+        let mut decision = match instead {
+            None => self.apply_rules(shard, stream, kind, &context),
+            Some(outcome) => Decision::Answer(outcome),
         };
         let wanted = pending.call.terms.annotate.as_deref();
         if wanted.is_some() || context.offsets.is_some() {
@@ -274,24 +279,6 @@ impl Sequencer {
         }
     }
 
-    /// Whether a call that has arrived long ago would still find the stream that its name had then.
-    fn allows_late(
-        &self,
-        stream: &ResidentStream,
-        (rule, arrival): (LateRule, CallArrival),
-        context: &Context,
-    ) -> bool {
-        let allows = |past| rule.allows(&stream.head, past, context);
-        // In a backlog every call is late, and nearly none needs the search.
-        allows(KnownPast { deletions: arrival.reached, creations: arrival.reached }) || {
-            let mut past = self.name_events.known_past(stream.key, context.call.node, arrival);
-            if arrival.has_created(stream.head.id, context.call) {
-                past.creations = stream.head.began;
-            }
-            allows(past)
-        }
-    }
-
     fn apply_rules(
         &self,
         shard: &OwnedShard,
@@ -317,6 +304,9 @@ impl Sequencer {
                 // An undeletion waits until the deletion is in the runs, and feeds until the undeletion is.
                 if matches!(*step, ForkStep::Undelete { .. }) {
                     self.wal.await_checkpoint(context.after.batch);
+                }
+                if matches!(*step, ForkStep::Flush { .. }) {
+                    self.name_events.note_flush(context.after.batch, self.context.host.now());
                 }
                 let (last_loss, undo, version) = self
                     .context
@@ -557,8 +547,15 @@ impl Sequencer {
         }
         let time = LogicalTime { epoch: call.epoch, batch: batch.number() + 1 };
         let cause = call.arrival.map(|arrival| (call.id.node, arrival.request.order));
+        let is_plain = cause.is_some() && call.terms.last_deletion.is_none();
+        let kind = match change {
+            Change::Delete { .. } => NameChange::Deletion,
+            Change::Write(_) if is_plain => NameChange::PlainCreation(id),
+            _ => NameChange::OtherCreation,
+        };
         let (key, at) = (stream.key, self.context.host.now());
-        self.name_events.note(NameEvent { key, is_creation, time, at, cause });
+        let asked = call.arrival.map_or(at, |arrival| arrival.request.received.min(at));
+        self.name_events.note(NameEvent { key, kind, time, at, asked, cause });
         let is_stored =
             is_creation && self.context.map_watcher.peek(|map| map.version() >= ClusterVersion::V4);
         self.add_entry(stream, batch, id, change, is_stored.then_some(time))
@@ -667,20 +664,14 @@ impl Sequencer {
             if stream.writes_end > acknowledged && usage.tailed != TailState::Now {
                 usage.tailed = TailState::Until(context.now);
             }
-            if let Some(change) = stream::due_expiry_change(&stream.head, usage, context) {
+            if let Some(change) = stream::due_expiry_change(&stream.head, usage.clone(), context) {
                 let mut kept = None;
                 if matches!(change, Change::Delete { .. } | Change::SoftDelete { .. }) {
-                    let host = &self.context.host;
-                    host.note(Event::StreamExpired);
-                    // The stream ended at its deadline, though only a later call may have found that out.
-                    let at = Instant(host.now().0.saturating_sub(Duration::from_millis(
-                        context.now.0.saturating_sub(deadline.0),
-                    )));
-                    let (key, time, is_creation) = (stream.key, context.after, false);
-                    self.name_events.note(NameEvent { key, is_creation, time, at, cause: None });
+                    self.context.host.note(Event::StreamExpired);
+                    self.date_expiry(stream, deadline, &usage, context);
                     let (terms, undo) = self.terms_of_keeping(stream, None);
-                    kept =
-                        stream::keep_expired(&stream.head, &terms, &Context { undo, ..*context });
+                    let context = Context { undo, ..*context };
+                    kept = stream::keep_expired(&stream.head, &terms, &usage.outages, &context);
                 }
                 // One reader's return does not end the grace of others.
                 let tailed_until = stream.head.last_use().max(context.now);
@@ -696,6 +687,30 @@ impl Sequencer {
         {
             self.add_to_wal(stream, batch, stream.head.id, trim);
         }
+    }
+
+    /// Notes when a stream has ended whose expiry is found only now. That is no sooner than its `deadline`, but a reader,
+    /// an outage or the wait for other nodes' clients may have put it off.
+    fn date_expiry(
+        &self,
+        stream: &ResidentStream,
+        deadline: Timestamp,
+        usage: &StreamUsage,
+        context: &Context,
+    ) {
+        // The wait for the other nodes varies from moment to moment.
+        let usual_end = (deadline + 2 * usage.unknown_for).min(context.now);
+        let due = stream::due_expiry_change(
+            &stream.head,
+            usage.clone(),
+            &Context { now: usual_end, ..*context },
+        );
+        let had_ended = matches!(due, Some(Change::Delete { .. } | Change::SoftDelete { .. }));
+        let now = self.context.host.now();
+        let [asked, at] = [deadline, if had_ended { usual_end } else { context.now }]
+            .map(|time| Instant(now.0.saturating_sub(context.now.since(time))));
+        let (key, time, kind) = (stream.key, context.after, NameChange::Deletion);
+        self.name_events.note(NameEvent { key, kind, time, at, asked, cause: None });
     }
 
     /// Sends an answer that has no WAL entry of its own, once the stream's earlier entries are

@@ -14,6 +14,7 @@ mod fork_ref_memory;
 mod fork_refs;
 mod fork_search;
 mod last_records;
+mod late_check;
 mod list_page;
 mod lister;
 mod name_events;

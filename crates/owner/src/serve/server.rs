@@ -237,6 +237,11 @@ impl StreamServer {
         *self.sequencer.uses_known_until.lock() = time;
     }
 
+    /// From when another owner can judge late changes without this one's [events](NameEvents) so far.
+    pub fn name_events_are_old_at(&self) -> Option<Instant> {
+        self.sequencer.name_events.all_old_at()
+    }
+
     /// The number of cold streams whose heads are being loaded.
     pub fn cold_loads(&self) -> usize {
         self.loader.heads_in_flight()

@@ -278,12 +278,8 @@ impl Erasure<'_> {
         marks.extend(try_join_all(others.into_iter().map(|root| self.mark_of(root))).await?);
         if roots.is_empty() {
             self.log(&marks).await?;
-            match planned.map(|it| &it.scope) {
-                Some(ErasureScope::Name(name)) => self.fence_name(name).await?,
-                Some(ErasureScope::Prefix(prefix)) => {
-                    self.fencer.fence(self.requester.tenant, prefix).await?
-                }
-                Some(ErasureScope::Range { .. }) | None => {}
+            if let Some(planned) = planned {
+                self.fence(&planned.scope).await?;
             }
             return Ok(ErasedPage::default());
         }
@@ -302,9 +298,50 @@ impl Erasure<'_> {
             // The scope's marks would cover the streams that were created between the plan and those records.
             let left = self.find_left(lists, scope, page_end).await?;
             let spared = left.into_iter().filter(|it| !roots.contains(it));
-            self.log(&Vec::from_iter(spared.map(|it| request.sparing(seed, it.id)))).await?;
+            self.spare(request, spared.map(|it| it.id)).await?;
         }
         Ok(page)
+    }
+
+    /// A mark with which no other request's records begin.
+    pub fn new_request_mark(&self) -> ErasureMark {
+        let Self { calls, .. } = self;
+        // A restored cluster has the same log and seed, and uses the same node epochs again.
+        let description = format!("{} {}", calls.next_id(), calls.context.host.wall().0);
+        ErasureMark::of_request(calls.context.identity.seed, &description)
+    }
+
+    /// Logs the scope and fences it, like [`Self::erase`] without roots. The record begins with the mark of the `request`,
+    /// so that streams can be [spared](Self::spare) from it.
+    pub async fn begin(
+        &self,
+        planned: &PlannedErasure,
+        request: ErasureMark,
+    ) -> Result<(), Refusal> {
+        let mut marks = self.unlogged_marks(planned).await;
+        if !marks.is_empty() {
+            marks.insert(0, request);
+        }
+        self.log(&marks).await?;
+        self.fence(&planned.scope).await
+    }
+
+    /// Logs that the records of this `request` do not cover these streams.
+    pub async fn spare(
+        &self,
+        request: ErasureMark,
+        ids: impl Iterator<Item = StreamId>,
+    ) -> Result<(), Refusal> {
+        let seed = self.calls.context.identity.seed;
+        self.log(&Vec::from_iter(ids.map(|id| request.sparing(seed, id)))).await
+    }
+
+    async fn fence(&self, scope: &ErasureScope) -> Result<(), Refusal> {
+        match scope {
+            ErasureScope::Name(name) => self.fence_name(name).await,
+            ErasureScope::Prefix(prefix) => self.fencer.fence(self.requester.tenant, prefix).await,
+            ErasureScope::Range { .. } => Ok(()),
+        }
     }
 
     /// A page of the streams that are stored in the `scope` now, as far as `page_end`.

@@ -199,8 +199,15 @@ impl RemoteLink {
             match (call.arrival, deadline.map(&mut translate)) {
                 (Some(CallArrival { request, reached, batch_from }), deadline) => {
                     let earliest = owner_clock.reached_by(request.earliest);
-                    let arrival =
-                        SentArrival { earliest, order: request.order, reached, batch_from };
+                    let received_after =
+                        owner_clock.estimate(request.received).shift_from(earliest);
+                    let arrival = SentArrival {
+                        earliest,
+                        received_after,
+                        order: request.order,
+                        reached,
+                        batch_from,
+                    };
                     PeerRequest::Dated(call, deadline, arrival)
                 }
                 (None, Some(deadline)) => PeerRequest::Change(call, deadline),

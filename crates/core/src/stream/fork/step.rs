@@ -82,6 +82,9 @@ pub enum ForkStep {
     Undelete { id: StreamId, deleted: Timestamp },
     /// Asks to release the kept streams of the name that were deleted before the latest request for a purge. The cluster must have version 3.
     ReleaseKept,
+    /// Finds the name's streams that have been created since the call's request arrived, which an erasure of a prefix
+    /// leaves out. It is refused if that is in doubt, or if one may be neither left out nor erased. It needs version 4.
+    FindLater,
 }
 
 /// The reply to a [`ForkStep`], or to a read of a fork's inherited records.
@@ -138,6 +141,8 @@ pub enum ForkReply {
     },
     Undeleted,
     KeptReleased,
+    /// What [`ForkStep::FindLater`] finds.
+    Later(Vec<StreamId>),
 }
 
 impl ForkStep {
@@ -148,6 +153,7 @@ impl ForkStep {
                 | Self::ReadSource(_)
                 | Self::ListRelatives { .. }
                 | Self::FindRoot
+                | Self::FindLater
                 | Self::Flush { .. }
                 | Self::ListOriginals { .. }
         )
