@@ -139,9 +139,12 @@ impl Case {
         // Nothing can happen to a name while it has no owner.
         let histories = HISTORIES.iter().filter(|it| wait != Wait::Failover || it.1.is_empty());
         let pairs = changes.flat_map(|change| histories.clone().map(move |it| (change, it)));
-        // An erasure of a prefix that has begun on time has two seconds, in which these links would be given up.
-        let pairs =
-            pairs.filter(|it| wait != Wait::Link || !matches!(it.0.0, Change::Erasure("prefix")));
+        // An erasure of a prefix that has begun on time also takes the kept copy of a stream that it was meant for.
+        let pairs = pairs.filter(|((change, _), (_, meanwhile))| {
+            wait != Wait::Link
+                || !matches!(change, Change::Erasure("prefix"))
+                || *meanwhile != [Event::Delete]
+        });
         let case = |(number, ((&change, is_undoing), &(before, meanwhile)))| {
             let name = StreamName::new(&format!("late/{number}/s")).unwrap();
             Self { name, change, is_undoing, before, meanwhile }
