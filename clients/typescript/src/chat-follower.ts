@@ -3,7 +3,7 @@
 // The follower knows the position in the chat up to which its page shows every record. It moves that past a record
 // only if the page has posted the record, or has read the record's answer to its end. At any other record it waits until
 // the page is idle, loads the messages again, and has the SDK resume the last answer. So a followed page shows just
-// what a reload would.
+// what a reload would. It also loads again after the application has given the page a load, which may be out of date.
 
 import type { AbstractChat, UIMessage } from "ai";
 
@@ -50,9 +50,15 @@ export class ChatFollower<Message extends UIMessage> {
   /** Ends when the chat is closed. It outlasts any outage, and waits for a chat that has no stream yet. */
   async run(): Promise<void> {
     for (;;) {
+      const { signal: loaded } = this.#state.untilLoad;
+      const attempt = new AbortController();
+      const abort = () => attempt.abort();
+      for (const signal of [loaded, this.#signal]) signal.addEventListener("abort", abort);
       try {
-        return await this.#follow();
+        this.#signal.throwIfAborted();
+        return await this.#follow(attempt.signal);
       } catch (error) {
+        if (loaded.aborted && !this.#signal.aborted) continue;
         if (!isTransient(error) && !hasCode(error, "not_found", "trimmed", "lost")) throw error;
         const isYetToBegin = hasCode(error, "not_found") && this.#shownTo?.next === 0;
         if (!isTransient(error) && !isYetToBegin) {
@@ -60,14 +66,17 @@ export class ChatFollower<Message extends UIMessage> {
           this.#shownTo = undefined;
           this.#state.turnsRead.clear();
         }
+        await sleep(CHAT_FOLLOW_RETRY_MS, this.#signal);
+      } finally {
+        for (const signal of [loaded, this.#signal]) signal.removeEventListener("abort", abort);
+        if (loaded.aborted) this.#shownTo = undefined;
       }
-      await sleep(CHAT_FOLLOW_RETRY_MS, this.#signal);
     }
   }
 
-  async #follow(): Promise<void> {
+  async #follow(signal: AbortSignal): Promise<void> {
     this.#shownTo ??= await this.#reload();
-    const options = { from: this.#shownTo.from, signal: this.#signal };
+    const options = { from: this.#shownTo.from, signal };
     for await (const record of this.#client.follow(this.#stream, options)) {
       if (record.seq < this.#shownTo.next) continue;
       await this.#untilIdle();
@@ -118,7 +127,12 @@ export class ChatFollower<Message extends UIMessage> {
       state.hasAllMessages ||= isWhole;
       // The page keeps the results and the decisions that it has yet to post.
       const shown = new Map(page.messages.map((it) => [it.id, it]));
-      page.messages = messages.map((it) => withCallsOf(it, callsOf(shown.get(it.id))));
+      state.isBeingReloaded = true;
+      try {
+        page.messages = messages.map((it) => withCallsOf(it, callsOf(shown.get(it.id))));
+      } finally {
+        state.isBeingReloaded = false;
+      }
       // The SDK gives a failure of this to the page.
       if (state.unread) void page.resumeStream();
       return history.end;

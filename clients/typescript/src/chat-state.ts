@@ -64,6 +64,8 @@ export class ChatLoad<Message extends UIMessage> {
 export class ChatState<Message extends UIMessage> {
   /** The SDK's chat, once it has been attached. */
   page: PageChat<Message> | undefined;
+  /** Is aborted, and renewed, when the application gives the page a load. That may be older than what the page has shown. */
+  untilLoad = new AbortController();
   seen = new SeenHistory();
   /** The turn whose answer the page has not read to its end, or that a load has left out. It may have finished since. */
   unread: FollowedTurn<Message> | undefined;
@@ -95,6 +97,8 @@ export class ChatState<Message extends UIMessage> {
   #addedBeforeWatching: string[] | undefined;
   /** The latest load that the page has shown, its follower's included. */
   #loaded: ChatLoad<Message> | undefined;
+  /** Whether the page's messages are being set by its follower, and not by the application. */
+  isBeingReloaded = false;
   /** The load from which the application takes older messages for the page. */
   #paged: ChatLoad<Message> | undefined;
   /** Whether this page's tab has asked for a turn, and has yet to read all of its answer. */
@@ -106,8 +110,13 @@ export class ChatState<Message extends UIMessage> {
 
   /** Notes that the application has given the page the messages `shown`, which may be those of the chat's `latest` load. */
   noteGiven(shown: Message[], latest: ChatLoad<Message> | undefined): void {
-    const isNew = latest && latest.number > (this.#loaded?.number ?? 0);
-    if (isNew && endsWith(shown, latest.pages[0]![0])) {
+    const isGiven = latest && !this.isBeingReloaded && endsWith(shown, latest.pages[0]![0]);
+    const isNew = isGiven && latest.number > (this.#loaded?.number ?? 0);
+    if (isNew || (isGiven && this.#hasShownMoreThan(latest))) {
+      this.untilLoad.abort();
+      this.untilLoad = new AbortController();
+    }
+    if (isNew) {
       const known = new Map(this.#storedCalls);
       this.show(latest);
       // The page may keep older messages before the load's. Their results are still not its own to post.
@@ -115,6 +124,10 @@ export class ChatState<Message extends UIMessage> {
         if (known.has(id) && !this.#storedCalls.has(id)) this.#storedCalls.set(id, known.get(id)!);
     }
     this.seen.noteMessages(shown);
+  }
+
+  #hasShownMoreThan({ history }: ChatLoad<Message>): boolean {
+    return this.turnsRead.size > 0 || (this.#loaded?.history.end.next ?? 0) > history.end.next;
   }
 
   /** Begins again, for a page that shows the application's `load`. */

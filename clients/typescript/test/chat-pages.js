@@ -176,6 +176,24 @@ const CASES = {
     assert.deepEqual([rig.app.prompts.length, watcher.error], [2, undefined]);
   },
 
+  async "a following chat catches up with a load that is out of date"(rig) {
+    const [chat, other] = [await rig.mount(), await rig.app.open()];
+    rig.follow(chat);
+    await chat.sendMessage({ text: "one" });
+    const expected = ["one", "ok"];
+    for (const [asker, text] of [
+      [chat, "two"],
+      [other, "three"],
+    ]) {
+      const loaded = await rig.transport.loadMessages(rig.app.id);
+      await asker.sendMessage({ text });
+      expected.push(text, "ok");
+      await shows(chat, ...expected);
+      chat.messages = loaded;
+      await shows(chat, ...expected);
+    }
+  },
+
   async "a call goes back to the asker if the chat that has taken it over stops"(rig) {
     const [pane, opened] = [await rig.mount(), gate()];
     rig.follow(pane);

@@ -1,0 +1,13 @@
+# Bug 826: a following page lacked a turn after a load that was a moment old
+
+**Found by** a tester of the clients.
+
+**How it showed.** A refetch began just before an answer ended, and was shown just after. The page lacked that turn for good, and asked the model without it.
+
+**Cause.** The follower's position stayed beyond the load's end.
+
+**Fix.** A load that the application gives a following page voids the follower's position, so it loads again once the page is idle. To move the position back would not do, since the page's own running turn would still count as shown.
+
+**Cost.** One more load for each of the application's.
+
+**Test.** `a following chat catches up with a load that is out of date` in `chat-pages.js`.
