@@ -49,7 +49,7 @@ export async function openPage(test, options, args) {
   const page = await browser.newPage(options);
   page.setDefaultTimeout(PATIENCE_MS);
   const mishaps = [];
-  page.on("pageerror", (error) => mishaps.push(error.stack));
+  page.on("pageerror", (error) => mishaps.push(error.stack || `${error.name}: ${error.message}`));
   page.on("dialog", (dialog) => mishaps.push(dialog.message()) && dialog.dismiss());
   page.on("request", (it) => /^https?:\/\/127\./.test(it.url()) || mishaps.push(it.url()));
   test.after(() => browser.close());
