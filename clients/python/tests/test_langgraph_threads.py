@@ -8,6 +8,7 @@ import multiprocessing
 import operator
 import re
 import threading
+import time
 import uuid
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -426,6 +427,20 @@ class Contents(WithSavers):
         graph = chain(("inner", chain(step("a")).compile())).compile(await self.saver(ttl=3600))
         await graph.ainvoke({"steps": []}, self.thread)
         self.assertEqual([(await self.client.info(it)).ttl for it in await self.streams()], [3600])
+
+    async def test_a_thread_expires_only_after_its_run_however_long_a_step_takes(self):
+        slow = chain(("slow", lambda _: time.sleep(20) or {"steps": ["slow"]}))
+        plain = FreshetSaver(self.enterContext(Freshet(URL, token=mint)), self.prefix, ttl=8)
+        graphs = slow.compile(await self.saver(ttl=8)), slow.compile(plain)
+        threads = new_thread(), new_thread()
+        await asyncio.gather(
+            graphs[0].ainvoke({"steps": []}, threads[0]),
+            asyncio.to_thread(graphs[1].invoke, {"steps": []}, threads[1]),
+        )
+        for graph, thread in zip(graphs, threads):
+            self.assertEqual((await graph.aget_state(thread)).values, {"steps": ["slow"]})
+        while await self.streams():
+            await asyncio.sleep(0.5)
 
     async def test_a_saver_keeps_nothing_of_a_run(self):
         class Document(dict):

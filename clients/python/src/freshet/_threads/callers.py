@@ -16,6 +16,7 @@ from .._client import AsyncFreshet
 from .._event_gate import Passage
 from .._records import StreamSettings
 from .codec import namespace_of
+from .keep_alive import KeepAlive
 from .stack import nearest_call
 from .writers import Run, Seen, Write
 
@@ -107,6 +108,7 @@ class Callers:
                 passage = Passage.of_caller() if is_awaited else None
                 if passage:
                     _make_calling_graph_eager()
-                run = Run(self._client, stream, self._settings, passage, outermost)
+                keep_alive = KeepAlive.of_calling_graph(is_awaited)
+                run = Run(self._client, stream, self._settings, passage, outermost, keep_alive)
             self._by_outermost[key] = names[_RUN_KEY] = run
         return run

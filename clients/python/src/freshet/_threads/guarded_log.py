@@ -68,6 +68,7 @@ class GuardedLog:
         self._stream = info.name
         self._claim = claim
         self.epoch = claim.epoch
+        self.ttl = info.ttl
         self._end = self._stored_end = info.next
         self._counters = count()
         # The records of the last append, until that is sent.

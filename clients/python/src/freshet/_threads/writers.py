@@ -21,6 +21,8 @@ from .._error import FreshetError
 from .._event_gate import Passage, on_loop
 from .._records import StreamSettings
 from .guarded_log import OVERTAKEN, GuardedLog
+from .keep_alive import KeepAlive
+from .pages import read_before
 from .records import Content
 from .thread import Thread, ThreadDeleted
 
@@ -98,6 +100,7 @@ class Run:
         settings: StreamSettings,
         passage: Passage | None,
         outermost: object,
+        keep_alive: KeepAlive | None,
     ) -> None:
         self.client = client
         self.stream = stream
@@ -109,6 +112,7 @@ class Run:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._settings = settings
         self._passage = passage
+        self._keep_alive = keep_alive
         self._held: tuple[Thread, GuardedLog] | None = None
         self._claiming = asyncio.Lock()
         # It is fair, so writes get their places in the order of their calls.
@@ -189,4 +193,11 @@ class Run:
         thread = await Thread.open(self.client, self.stream, log.claimed_at)
         await _check_seen(thread, self.seen)
         thread.wait_until_stored = log.wait_until_stored
+        if self._keep_alive and log.ttl:
+            self._keep_alive.begin(log.ttl, self._renew)
         return thread, log
+
+    async def _renew(self) -> None:
+        await read_before(self.client, self.stream, 0)
+        if self._held:
+            await self._held[0].renew_older_streams()
