@@ -65,14 +65,16 @@ export class Cluster {
   }
 
   // A node that has just started answers 503 until it knows which tokens are revoked.
+  // One that is being killed does not answer.
   async #admin(path, request) {
     const headers = { Authorization: `Bearer ${this.#adminToken}` };
     const signal = AbortSignal.timeout(30_000);
     for (; ; await sleep(100)) {
       const { adminUrl } = this.#nodes.find((node) => node.isUp);
-      const response = await fetch(`${adminUrl}/${path}`, { ...request, headers, signal });
-      if (response.status !== 503) return response;
-      await response.body?.cancel();
+      const asking = fetch(`${adminUrl}/${path}`, { ...request, headers, signal });
+      const response = await asking.catch(() => signal.throwIfAborted());
+      if (response && response.status !== 503) return response;
+      await response?.body?.cancel();
     }
   }
 

@@ -17,3 +17,7 @@ The first is the only one that also fails on quiet cores.
 That newer test failed in a later run of CI, and then in 2 runs of 20, always with seed 3. A page asks, leaves, and edits an earlier question, which drops its own new one. The edit's post overtakes the question's, so the question is stored as already dropped, with its answer.
 The test excused the answers to a page's own turns, but only of those that had a number at the click. It now also excuses the answer to a question that an earlier turn of the same page drops by its ID.
 A first mend excused every question that its page had ever dropped, and an independent reader found that this covered every regeneration's new answer too.
+
+## Two tabs of the chat example
+
+That test failed in 2 runs of 66 on a crowded machine, with an error that had no stack. The example's server had asked the node that was being killed for the chat's owner, and the page took the resulting 503 for JSON. The server now asks another node.
