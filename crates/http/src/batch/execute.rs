@@ -1,6 +1,6 @@
 //! Runs the items of `POST /v1/batch`: submits them to the node in order, and collects the outcomes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_admission::{LongWork, cost};
@@ -33,7 +33,7 @@ pub async fn submit(
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
     let ordered = node.streams(context.requester_after_cpu_wait(work.waited())).ordered_calls();
-    let only_read = streams_only_read(&items);
+    let read_once = streams_read_once(&items);
     let mut parts = Vec::new();
     let mut items = items.into_iter();
     let mut terms = terms.into_iter();
@@ -47,7 +47,7 @@ pub async fn submit(
         }
         parts.push(ordered.call_all(items.by_ref().take(count).map(|Item { name, op }| {
             let (mut terms, is_ordered) =
-                (terms.next().unwrap_or_default(), !only_read.contains(&name));
+                (terms.next().unwrap_or_default(), !read_once.contains(&name));
             access.sign_deletion(&op, &mut terms);
             BatchedCall { name, op, terms, is_ordered }
         })));
@@ -55,15 +55,15 @@ pub async fn submit(
     Ok(parts)
 }
 
-/// The streams that the items read or inspect, and do not change. Their reads need no place in the
-/// order, and so do not wait for other clients' appends to become durable.
-fn streams_only_read(items: &[Item]) -> BTreeSet<StreamName> {
+/// The streams that have only one item, which changes nothing. That item needs no place in the order, and so does not
+/// wait for other clients' appends to become durable.
+fn streams_read_once(items: &[Item]) -> BTreeSet<StreamName> {
     let reads = items.iter().filter(|item| !item.op.is_change());
-    let mut names = BTreeSet::from_iter(reads.map(|item| item.name.clone()));
-    for change in items.iter().filter(|item| item.op.is_change()) {
-        names.remove(&change.name);
+    let mut counts = BTreeMap::from_iter(reads.map(|item| (&item.name, 0usize)));
+    for item in items {
+        counts.get_mut(&item.name).into_iter().for_each(|count| *count += 1);
     }
-    names
+    counts.into_iter().filter(|&(_, count)| count == 1).map(|(name, _)| name.clone()).collect()
 }
 
 /// Waits for the calls. Returns their outcomes in order, and the memory that accounts for their records.

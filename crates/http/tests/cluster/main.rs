@@ -23,6 +23,7 @@ mod overload;
 mod parking;
 mod pooled_overload;
 mod record_keys;
+mod repeated_reads;
 mod revocation;
 mod revocation_model;
 mod slow_replays;

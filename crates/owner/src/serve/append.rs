@@ -13,8 +13,8 @@ use freshet_core::erasure_log;
 use freshet_core::stream::fork::{ForkReply, ForkStep};
 use freshet_core::stream::{
     self, AbortedForks, Answer, Append, Change, ClockSteps, Context, Decision, Entry, Info,
-    KeepTerms, Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp, StreamHead, StreamUsage,
-    TailState, UndoHorizon,
+    KeepTerms, Op, Outcome, Read, Refusal, Shortage, SkippedTime, Stamp, Start, StreamHead,
+    StreamUsage, TailState, UndoHorizon,
 };
 use freshet_core::{LogicalTime, StreamId, StreamTag, Timestamp};
 use freshet_host::{Event, Instant};
@@ -67,6 +67,7 @@ struct CallTraits {
     /// What its change costs its tenant in the WAL.
     cost: usize,
     is_inspect: bool,
+    reads_snapshot: bool,
     configures: bool,
     is_subscribe: bool,
     /// Whether the call is a user's deletion, which can be undone.
@@ -83,6 +84,10 @@ impl CallTraits {
             bytes: kind.bytes(),
             cost: kind.record_bytes() + if is_create { CREATE_COST } else { 0 },
             is_inspect: matches!(kind, CallKind::Do(Op::Inspect)),
+            reads_snapshot: matches!(
+                kind,
+                CallKind::Do(Op::Read(read)) | CallKind::Subscribe(read, _) if read.from == Start::Snapshot
+            ),
             configures: matches!(
                 kind,
                 CallKind::Do(Op::Configure(_) | Op::ConfigureOnly(..) | Op::Annotate { .. })
@@ -462,7 +467,11 @@ impl Sequencer {
         }
         // The read is decided again without its terms, so it must stay with the stream that met them.
         let read = Read { stream: call.terms.offsets.map(|_| info.id).or(read.stream), ..read };
-        let retry = traits.read_source.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);
+        // By then a later snapshot may have replaced this one.
+        let from = if traits.reads_snapshot { Start::Snapshot } else { read.from };
+        let retry = traits
+            .read_source
+            .map_or(CallKind::Do(Op::Read(Read { from, ..read })), CallKind::Fork);
         self.reader.read(shard, stream, &read, info, retry, responder)
     }
 
