@@ -142,12 +142,14 @@ async fn send_entries(cluster: &ClusterHandle, entries: &mut [BatchEntry<'_>]) {
             break;
         }
         let open = Vec::from_iter(entries.iter().filter(|it| it.open).map(BatchEntry::attempt));
-        let node = cluster.router.view().pick(&open[0].item.name, failed.as_ref());
+        let bytes = open.iter().map(|it| it.item.op.bytes()).sum::<usize>();
+        let node =
+            cluster.router.pick_for_call(&open[0].item.name, (open.len(), bytes), failed.as_ref());
         let sent_at = Instant::now();
         let answers = exchange(&node, &open, &backoff).await;
         drop(turn);
-        let may_have_lacked_bandwidth = sent_at.elapsed() >= timing::RESPONSE_TIMEOUT
-            && open.iter().map(|it| it.item.op.bytes()).sum::<usize>() >= LARGE_UPLOAD_BYTES;
+        let may_have_lacked_bandwidth =
+            sent_at.elapsed() >= timing::RESPONSE_TIMEOUT && bytes >= LARGE_UPLOAD_BYTES;
         let attempted = open.len();
         let sent = entries.iter_mut().filter(|entry| entry.open);
         match answers {

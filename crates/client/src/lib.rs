@@ -53,6 +53,7 @@ mod router;
 mod stillness;
 mod stream;
 mod tail;
+mod thin_calls;
 mod timing;
 mod watch;
 mod worker;

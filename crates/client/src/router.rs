@@ -1,8 +1,10 @@
-//! Chooses the node for a request: the stream's owner if it answers, and otherwise any that does.
+//! Chooses the node for a request: the stream's owner if it answers, and otherwise any that does. In a large cluster,
+//! [thin calls](crate::thin_calls) go to a standby.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use freshet_core::batch::Routes;
@@ -15,10 +17,17 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::node_client::NodeClient;
+use crate::thin_calls::CallSizes;
 use crate::{Config, Error, timing};
+
+/// A cluster with fewer owners has too little load for [thin calls](crate::thin_calls) to matter.
+const FEWEST_OWNERS_TO_SPARE: usize = 5;
 
 pub struct OwnerRouter {
     view: Arc<Mutex<Arc<RoutingTable>>>,
+    call_sizes: Mutex<CallSizes>,
+    /// Decides which standby relays the thin calls. It is drawn again when that one fails.
+    relay_draw: AtomicU32,
     /// The task that refreshes the table. It is aborted when the router is dropped.
     _refreshing: JoinSet<Infallible>,
 }
@@ -34,6 +43,8 @@ pub struct RoutingTable {
     given: usize,
     /// For each shard, its owner's place in `nodes`.
     owners: Vec<Option<usize>>,
+    /// The places of the given nodes that own nothing, if they are enough to relay the thin calls of all clients.
+    relays: Vec<usize>,
 }
 
 impl OwnerRouter {
@@ -52,11 +63,33 @@ impl OwnerRouter {
         let view = Arc::new(Mutex::new(Arc::new(if direct { given.with(routes) } else { given })));
         let mut refreshing = JoinSet::new();
         refreshing.spawn(refresh(view.clone(), direct));
-        Ok(Self { view, _refreshing: refreshing })
+        let (call_sizes, relay_draw) = (Mutex::default(), AtomicU32::new(rand::random()));
+        Ok(Self { view, call_sizes, relay_draw, _refreshing: refreshing })
     }
 
     pub fn view(&self) -> Arc<RoutingTable> {
         self.view.lock().clone()
+    }
+
+    /// Like [`RoutingTable::pick`], for a call of so many `items` and `bytes`.
+    pub fn pick_for_call(
+        &self,
+        name: &StreamName,
+        (items, bytes): (usize, usize),
+        failed: Option<&Arc<NodeClient>>,
+    ) -> Arc<NodeClient> {
+        let view = self.view();
+        let relay = view.relay(self.relay_draw.load(Relaxed));
+        match (relay, failed) {
+            (Some(relay), Some(failed)) if Arc::ptr_eq(relay, failed) => {
+                self.relay_draw.store(rand::random(), Relaxed);
+            }
+            (Some(relay), None) if self.call_sizes.lock().add(items, bytes) => {
+                return relay.clone();
+            }
+            _ => {}
+        }
+        view.pick(name, failed)
     }
 }
 
@@ -90,6 +123,13 @@ impl RoutingTable {
             None if failed.is_none() => self.any(fit),
             _ => self.survivor(fit),
         }
+    }
+
+    /// The first of the relays that answers, from a place among the given nodes on. So it stays while the owners change.
+    fn relay(&self, draw: u32) -> Option<&Arc<NodeClient>> {
+        let first = self.relays.partition_point(|&place| place < draw as usize % self.given);
+        let (before, from) = self.relays.split_at(first);
+        from.iter().chain(before).map(|&place| &self.nodes[place].1).find(|it| it.is_answering())
     }
 
     /// Like [`Self::any`], but prefers the nodes that have just answered. Nodes fail together, as a
@@ -134,8 +174,13 @@ impl RoutingTable {
                 Some(nodes.len() - 1)
             })
         };
-        let owners = routes.shards.iter().map(|shard| place(shard.url.as_ref()?)).collect();
-        Self { config: self.config.clone(), routes, nodes, given: self.given, owners }
+        let owners = Vec::from_iter(routes.shards.iter().map(|shard| place(shard.url.as_ref()?)));
+        let writers = BTreeSet::from_iter(owners.iter().flatten());
+        let mut relays = Vec::from_iter((0..self.given).filter(|place| !writers.contains(place)));
+        if !(FEWEST_OWNERS_TO_SPARE..=relays.len()).contains(&writers.len()) {
+            relays.clear();
+        }
+        Self { config: self.config.clone(), routes, nodes, given: self.given, owners, relays }
     }
 
     /// The node at a URL from the map of `cluster`, unless it is unsafe to go there.
@@ -224,6 +269,41 @@ mod tests {
         owner.mark_unreachable("refused");
         let refreshed = view.with(view.routes.clone());
         assert!(Arc::ptr_eq(&refreshed.pick(&name, None), balancer));
+    }
+
+    /// A router that was given so many `nodes`, of which the first are `owners`.
+    fn router(nodes: usize, owners: u64) -> OwnerRouter {
+        let url = |number| format!("http://node{number}");
+        let given =
+            Vec::from_iter((0..nodes as u64).filter_map(|it| node(url(it), &Config::default())));
+        let shards =
+            Vec::from_iter((0..owners).map(|start| ShardRoute { start, url: Some(url(start)) }));
+        let routes = Routes { cluster: "a".into(), shards, ..Routes::default() };
+        let view =
+            RoutingTable { given: nodes, nodes: given, ..RoutingTable::default() }.with(routes);
+        OwnerRouter {
+            view: Arc::new(Mutex::new(Arc::new(view))),
+            call_sizes: Mutex::default(),
+            relay_draw: AtomicU32::new(0),
+            _refreshing: JoinSet::new(),
+        }
+    }
+
+    #[test]
+    fn thin_calls_go_to_one_standby_if_the_client_knows_as_many_as_there_are_owners() {
+        let name = StreamName::new("s").unwrap();
+        let place_of = |router: &OwnerRouter, items, failed: Option<usize>| {
+            let view = router.view();
+            let pick =
+                |_| router.pick_for_call(&name, (items, 0), failed.map(|it| &view.nodes[it].1));
+            let last = Vec::from_iter((0..100).map(pick)).pop().unwrap();
+            view.links().position(|link| Arc::ptr_eq(link, &last)).unwrap()
+        };
+        let large = router(20, 7);
+        assert_eq!([1, 100, 1].map(|items| place_of(&large, items, None)), [7, 6, 7]);
+        large.view().nodes[7].1.mark_unreachable("refused");
+        assert_eq!([None, Some(8)].map(|failed| place_of(&large, 1, failed)), [8, 6]);
+        assert_eq!([router(20, 4), router(13, 7)].map(|it| place_of(&it, 1, None)), [3, 6]);
     }
 
     #[test]
