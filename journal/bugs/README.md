@@ -633,6 +633,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 693](bug-693-first-met-a-standby.md): a node that first met a read-only server never started.
 - [Bug 694](bug-694-failover-refused-plain-appends.md): a failover refused plain appends to streams with a retention, trims or metadata.
 - [Bug 695](bug-695-withheld-index.md): an upgrade beside an open transaction made heartbeats scan their table.
+- [Bug 690](bug-690-restart-that-spared-nodes.md): a restart that spared a few nodes overloaded them.
+- [Bug 696](bug-696-deploy-left-too-many-writers.md): a rolling deploy left too many writers.
 - [Bug 700](bug-700-late-change-over-a-stalled-link.md): abandoned changes crossed a stalled link into later streams.
 - [Bug 701](bug-701-late-append-from-the-reorder-buffer.md): an append that waited for its predecessor entered a later stream.
 - [Bug 702](bug-702-purge-in-doubt-was-called-not-given.md): a purge in doubt was called not given.

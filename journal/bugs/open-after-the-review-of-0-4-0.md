@@ -20,8 +20,6 @@ Each test runs on the paused clock or on a pure function, and is expected to fai
 | 683 | The review of `d26fb34c` | 21,000 expired streams ended a view of 50. | `PageBuilder::add` counts a head before it looks at its deadline. | `expired_streams_do_not_count_as_too_many_to_order` |
 | 684 | The review of `d26fb34c` | A million deleted names made an ordered view seconds late. | `Lister::list` limits only the live streams. | None. The cost is real CPU time, and shows only with far more streams than a quick test can make. |
 | 685 | The review of `d26fb34c` | SIGTERM reset a slow HTTP/2 reader after 2 s. | The door takes a response for delivered once the kernel has it. The client's next window update meets a closed socket. | `a_shutdown_lets_a_slow_http2_reader_finish_its_response`. It imitates the kernel's reset. |
-| 690 | The review of `d26fb34c` | A restart that spared two of 80 nodes kept streams away for 96 s. | `StoppedNodes::find` awaits replacements only if the coordinator is new too. The survivors take the shards and the clients, and are then too busy to give either away. | `a_node_that_a_restart_has_spared_waits_for_the_others_replacements`. It shows only the first cause. |
-| 696 | The review of `d26fb34c` | A rolling deploy took 14 writers to 37, and moved 630 shards. | Not traced. A leaving writer's shards seem to be spread as in a failover. | None. It was seen in one run on 80 machines, and has no small reproduction. |
 
 ## Bug 676 is gone
 

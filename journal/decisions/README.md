@@ -21,7 +21,9 @@ Each entry has its status, the problem, the options with their numbers, and what
 - [Recovering a long log](recovery-memory.md): recoveries share one memory budget, and replay a range of batches at a time.
 - [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
 - [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. A restart of all 80 still takes 20 s.
-- [A restart of all](a-restart-of-all.md): each writer's shards go to one replacement, so each WAL is read once and nothing moves afterwards.
+- [A restart of all](a-restart-of-all.md): each writer's shards went to one replacement. It has the number of nodes that a backlog needs.
+- [Any share of the nodes](any-share-of-the-nodes.md): shards wait for the nodes that their load needs, whoever has survived, and a writer that leaves has one successor.
+- [Thin calls](thin-calls.md): the Rust client sends small calls through a standby, and fewer writers gain nothing.
 - [Outwaiting a backlog](outwaiting-a-backlog.md): a producer's append is not refused while its owner is working, since stock producers would drop it.
 - [Sending a change again](sending-again.md): a relay may repeat a change unless the stream's name has been deleted since.
 - [Writers follow the load](writers.md): only as many nodes own shards as the load needs, and the others stand by.

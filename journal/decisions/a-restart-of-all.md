@@ -1,6 +1,6 @@
 # A restart of all
 
-**Status:** in use.
+**Status:** replaced by [rules for any share of the nodes](any-share-of-the-nodes.md). Its number of nodes for a backlog, and its findings on cold streams, still hold.
 
 ## The problem
 

@@ -22,6 +22,7 @@ Each entry has its method, its runs, and what disturbed them. [The benchmarks](.
 - [Seeds at peak load](peak-seeds.md): why they failed by chance, and what gives them room.
 - [Trials after 0.4.0](trials-after-0-4-0.md)
 - [The undo's last checks, and the tools' older cases](the-undos-last-checks.md)
+- [The brief's load after 0.4.0](the-briefs-load-after-0-4-0.md)
 
 ## Speed, cost and scale
 

@@ -62,6 +62,8 @@ pub struct Admission {
     pub responses: ClientPool,
     /// Tells the port to send some of its clients to other nodes.
     pub dismissals: Notify,
+    /// Tells it to close all connections at once, whatever is open on them.
+    pub hang_ups: Notify,
     connections_opened: AtomicU32,
 }
 
@@ -87,6 +89,7 @@ impl Admission {
             requests: ClientPool::new(host, memory.requests),
             responses: ClientPool::new(host, memory.responses),
             dismissals: Notify::new(),
+            hang_ups: Notify::new(),
             connections_opened: AtomicU32::new(0),
         })
     }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_core::NodeEpoch;
+use freshet_core::cluster::expected_nodes::ExpectedNodes;
 use freshet_core::cluster::failure_detector::fit_nodes;
 use freshet_core::cluster::{
     ClusterMap, Command, Heartbeats, NewOwner, Plan, PlanChange, placement, writers,
@@ -25,10 +25,12 @@ pub(super) fn place_after_mass_failure(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
     writers: usize,
-    expected_writers: usize,
-    awaiting_replacements: &BTreeSet<NodeEpoch>,
+    expected_nodes: &ExpectedNodes,
+    now: Instant,
 ) -> Option<Command> {
-    let fit = fit_nodes(map, heartbeats);
+    let expected_writers = expected_nodes.at(now.0);
+    let mut fit = fit_nodes(map, heartbeats);
+    fit.retain(|&node| !expected_nodes.is_spared(node, now.0));
     let writers = writers::spread_over_zones(map, heartbeats, &fit, writers);
     if map.free_shards().next().is_some() {
         let new_owners = placement::choose_owners(
@@ -40,8 +42,7 @@ pub(super) fn place_after_mass_failure(
         );
         return (!new_owners.is_empty()).then_some(Command::Assign(new_owners));
     }
-    let sealed =
-        BTreeSet::from_iter(map.to_recover().filter(|it| !awaiting_replacements.contains(it)));
+    let sealed = BTreeSet::from_iter(map.to_recover());
     let unplaced = map.shards().iter().filter(|shard| {
         shard.owner().is_some_and(|owner| sealed.contains(&owner))
             && !shard.is_moving_to_one_of(&fit)
@@ -114,24 +115,42 @@ pub(super) fn limit_rate(
 /// of nodes that are working off a backlog.
 #[derive(Default)]
 pub(super) struct BalancePause {
-    /// When a sealed node was last seen to have shards.
+    /// When shards were last seen to await new owners, after a failure.
     last_failover: Option<Instant>,
     /// Since when there has always been some move to postpone.
     paused_since: Option<Instant>,
     /// When writers were last added.
     last_growth: Option<Instant>,
-    /// How many writers there were before the last failover.
-    former_writers: usize,
+    /// How many writers there were before a failover, until the cluster has as many again, or all that it should have.
+    former_writers: Option<usize>,
 }
 
 impl BalancePause {
-    pub fn observe(&mut self, map: &ClusterMap, former_writers: usize, now: Instant) {
+    /// The cluster has had so many `former_writers`, and should have so many `writers`.
+    pub fn observe(
+        &mut self,
+        map: &ClusterMap,
+        former_writers: usize,
+        writers: usize,
+        now: Instant,
+    ) {
         if map.is_failing_over() {
-            self.former_writers = former_writers;
+            self.former_writers = self.former_writers.max(Some(former_writers));
+        } else {
+            self.former_writers.take_if(|former| map.owners().len() >= writers.min(*former));
         }
-        if map.to_recover().any(|node| map.shards_of(node).next().is_some()) {
-            self.last_failover = Some(now);
+        if writers::has_lost_writer(map) {
+            self.note_failover(now);
         }
+    }
+
+    /// Whether a failover has left the shards to fewer writers than they had.
+    pub fn has_writers_to_regain(&self) -> bool {
+        self.former_writers.is_some()
+    }
+
+    pub fn note_failover(&mut self, now: Instant) {
+        self.last_failover = Some(now);
     }
 
     /// Lets moves go ahead for a while. The writers' backlog is the reason for them, and would only
@@ -153,9 +172,6 @@ impl BalancePause {
         let pause =
             if is_spread { GATHER_SHARDS_AFTER_FAILOVER } else { BALANCE_PAUSE_AFTER_FAILOVER };
         let is_failing_over = self.last_failover.is_some_and(|at| now - at < pause);
-        if self.is_regaining_writers(map, heartbeats, writers) {
-            self.lift_for_new_writers(now);
-        }
         if !is_failing_over && self.last_growth.is_some_and(|at| now - at < LONGEST_BALANCE_PAUSE) {
             return;
         }
@@ -165,18 +181,5 @@ impl BalancePause {
         if self.paused_since.is_some_and(|since| now - since < LONGEST_BALANCE_PAUSE) {
             changes.retain(|change| !can_wait(change));
         }
-    }
-
-    /// Whether a failover has left more to the owners than they have room for, which is the loss of a
-    /// third, and other nodes have come since. The first node of a restart is such an owner.
-    fn is_regaining_writers(
-        &self,
-        map: &ClusterMap,
-        heartbeats: &Heartbeats,
-        writers: usize,
-    ) -> bool {
-        let owners = map.owners().len();
-        owners * 3 < self.former_writers * 2
-            && owners < writers::choose(map, heartbeats, &fit_nodes(map, heartbeats), writers).len()
     }
 }

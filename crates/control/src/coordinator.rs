@@ -5,18 +5,17 @@
 
 use std::sync::Arc;
 
-use freshet_core::cluster::failover::is_mass_failure;
 use freshet_core::cluster::failure_detector::{fit_nodes, heartbeat_interval};
 use freshet_core::cluster::writers::{self, Demand, FAILOVER_SPREAD, WriterCount};
-use freshet_core::cluster::{ClusterMap, Command, placement};
+use freshet_core::cluster::{ClusterMap, Command, placement, succession};
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::Event;
 use freshet_membership::context::NodeContext;
-use freshet_membership::timing::control::BACKUP_COORDINATOR_DELAY;
+use freshet_membership::new_owners::is_left_to_coordinator;
+use freshet_membership::timing::control::{BACKUP_COORDINATOR_DELAY, JOINS_END_AFTER};
 use futures::future::join;
 
 use super::balancer::{self, BalancePause};
-use super::expected_nodes::ExpectedNodes;
 use super::failure_detector::{COORDINATOR_CANDIDATES, FailureDetector};
 
 /// Every node has one, which is idle unless the node is the coordinator or one of its backups.
@@ -24,7 +23,6 @@ pub(super) struct Coordinator {
     pub context: Arc<NodeContext>,
     pub own: NodeEpoch,
     pub failure_detector: Arc<FailureDetector>,
-    pub expected_nodes: Arc<ExpectedNodes>,
 }
 
 impl Coordinator {
@@ -69,8 +67,9 @@ impl Coordinator {
     fn count_writers(&self, map: &ClusterMap) -> WriterCount {
         // A cluster's first node is the coordinator before its failure detector has seen any map.
         let heartbeats = self.failure_detector.heartbeats();
-        self.expected_nodes.observe(map, &heartbeats, self.context.host.now());
-        WriterCount::new(self.expected_nodes.writers())
+        let mut expected_nodes = self.context.expected_nodes.lock();
+        expected_nodes.observe(map, &heartbeats, self.context.host.now().0);
+        WriterCount::new(expected_nodes.writers())
     }
 
     /// Adjusts the number of writers to the load. If it rises because they are overwhelmed, returns the command that
@@ -111,12 +110,24 @@ impl Coordinator {
         pause: &mut BalancePause,
     ) -> Option<Command> {
         let now = self.context.host.now();
-        pause.observe(map, self.expected_nodes.writers(), now);
+        let writers = self.context.config.writers(wanted);
+        pause.observe(map, self.context.expected_nodes.lock().writers(), writers, now);
         if let Some(command) = self.place_after_mass_failure(map) {
             return Some(command);
         }
         let heartbeats = self.failure_detector.heartbeats();
-        let writers = self.context.config.writers(wanted);
+        let successions = succession::replace_leaving_writers(map, &heartbeats, writers);
+        if !successions.is_empty() {
+            return Some(Command::ChangePlans(successions));
+        }
+        if pause.has_writers_to_regain() {
+            let relief = succession::relieve_overloaded_owners(map, &heartbeats, writers);
+            if !relief.is_empty() {
+                pause.note_failover(now);
+                let since_join = self.context.expected_nodes.lock().since_last_join(now.0);
+                return (since_join >= JOINS_END_AFTER).then_some(Command::ChangePlans(relief));
+            }
+        }
         let mut changes = balancer::rebalance(map, &heartbeats, writers)?;
         let urgent = self.context.config.writer_load.map_or_else(Vec::new, |load| {
             let writers = writers::choose(map, &heartbeats, &fit_nodes(map, &heartbeats), writers);
@@ -129,29 +140,13 @@ impl Coordinator {
 
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
         let heartbeats = self.failure_detector.heartbeats();
-        let (now, stopped) = (self.context.host.now(), self.expected_nodes.stopped());
-        let replacements =
-            stopped.announce_replacements(map, &heartbeats, self.expected_nodes.former_size());
-        if !replacements.is_empty() {
-            return Some(Command::ChangePlans(replacements));
-        }
-        let awaiting_replacements = self.expected_nodes.awaiting_replacements(map, now);
-        // The replacements that have not come by now are not expected, and their writers' shards go to the others.
-        let is_overdue =
-            awaiting_replacements.is_empty() && !stopped.without_replacements(map).is_empty();
-        if !is_overdue && !is_mass_failure(map) {
+        if !is_left_to_coordinator(&self.context, map, &heartbeats) {
             return None;
         }
-        let wanted = self.expected_nodes.writers() * FAILOVER_SPREAD;
-        let expected = if is_overdue { 1 } else { self.expected_nodes.at(now).min(wanted) };
-        let writers = self.context.config.writers(wanted);
-        balancer::place_after_mass_failure(
-            map,
-            &heartbeats,
-            writers,
-            expected,
-            &awaiting_replacements,
-        )
+        let expected_nodes = self.context.expected_nodes.lock().clone();
+        let writers = self.context.config.writers(expected_nodes.writers() * FAILOVER_SPREAD);
+        let now = self.context.host.now();
+        balancer::place_after_mass_failure(map, &heartbeats, writers, &expected_nodes, now)
     }
 
     /// On the next oldest nodes, assigns the shards that the coordinator has left free, since the

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use freshet_core::cluster::failover::{
     MAX_CONCURRENT_RECOVERIES, is_turn_to_recover, share_of_recoveries,
 };
-use freshet_core::cluster::restart::StoppedNodes;
 use freshet_core::cluster::{ClusterMap, Heartbeats, Job};
 use freshet_core::timing::SEAL_RATE_WINDOW;
 use freshet_core::{LogPosition, NodeEpoch};
@@ -18,14 +17,12 @@ use freshet_membership::context::NodeContext;
 use freshet_membership::timing::control::RECOVERY_COUNTS_FOR;
 use freshet_peer::handshake::Dialer;
 
-use super::expected_nodes::ExpectedNodes;
 use super::recovery::recover;
 
 pub(super) struct Failover {
     context: Arc<NodeContext>,
     dialer: Arc<Dialer>,
     own: NodeEpoch,
-    expected_nodes: Arc<ExpectedNodes>,
     /// The sealed nodes whose recovery has not been committed yet.
     sealed: BTreeMap<NodeEpoch, SealedNode>,
     /// When this node learned of each recent seal, oldest first.
@@ -46,12 +43,11 @@ struct SealedNode {
 }
 
 impl Failover {
-    pub fn new(dialer: Arc<Dialer>, own: NodeEpoch, expected_nodes: Arc<ExpectedNodes>) -> Self {
+    pub fn new(dialer: Arc<Dialer>, own: NodeEpoch) -> Self {
         Self {
             context: dialer.context.clone(),
             dialer,
             own,
-            expected_nodes,
             sealed: BTreeMap::new(),
             recent_seals: Vec::new(),
             searched: LogPosition(0),
@@ -71,12 +67,6 @@ impl Failover {
         });
     }
 
-    /// Takes in the `heartbeats` of a read that began at `read_at`.
-    pub fn note_heartbeats(&self, map: &ClusterMap, heartbeats: &Heartbeats, read_at: Instant) {
-        let stopped = StoppedNodes::find(map, heartbeats, read_at - self.context.started_at);
-        self.expected_nodes.note_stopped(stopped, read_at);
-    }
-
     /// How many nodes have been sealed, by any node, within the [`SEAL_RATE_WINDOW`].
     pub fn count_recent_seals(&mut self, now: Instant) -> usize {
         self.recent_seals.retain(|&at| now - at < SEAL_RATE_WINDOW);
@@ -86,7 +76,7 @@ impl Failover {
     /// Learns of other nodes' seals from `map`, and starts the recoveries that are due.
     pub fn advance(&mut self, map: &ClusterMap, heartbeats: &Heartbeats) {
         if std::mem::replace(&mut self.searched, map.position) != map.position {
-            self.expected_nodes.observe(map, heartbeats, self.context.host.now());
+            self.context.expected_nodes.lock().observe(map, heartbeats, self.context.host.now().0);
             for (&node, _) in map.members.iter().filter(|(_, member)| member.sealed) {
                 self.note_seal(node, false);
             }
@@ -114,14 +104,8 @@ impl Failover {
         let now = host.now();
         let begun = self.sealed.values().filter_map(|sealed| Some(sealed.running.as_ref()?.0));
         let recent = begun.clone().filter(|&at| now - at < RECOVERY_COUNTS_FOR).count();
-        let share = share_of_recoveries(map, self.expected_nodes.at(now));
+        let share = share_of_recoveries(map, self.context.expected_nodes.lock().at(now.0));
         let mut room = share.saturating_sub(recent).min(MAX_CONCURRENT_RECOVERIES - begun.count());
-
-        let stopped = self.expected_nodes.stopped();
-        let awaiting_replacements = self.expected_nodes.awaiting_replacements(map, now);
-        if !awaiting_replacements.is_empty() {
-            self.context.map_watcher.refresh_soon();
-        }
 
         // Writers go first, since no stream waits for a standby.
         let owners = map.owners();
@@ -130,17 +114,11 @@ impl Failover {
         waiting.sort_by_key(|(node, _)| !owners.contains(node));
         for (&node, sealed) in waiting {
             let attempts = map.jobs().live_attempts(Job::Recovery(node));
-            let goes_first = stopped
-                .replacement_of(map, node)
-                .map_or(sealed.is_sealed_here, |replacement| replacement == self.own);
-            if attempts != sealed.attempts
-                || awaiting_replacements.contains(&node)
-                || !map.jobs().allows_attempt(Job::Recovery(node))
-            {
+            if attempts != sealed.attempts || !map.jobs().allows_attempt(Job::Recovery(node)) {
                 sealed.attempts = attempts;
                 sealed.unchanged_since = now;
             } else if room > 0
-                && (goes_first && attempts == 0
+                && (sealed.is_sealed_here && attempts == 0
                     || is_turn_to_recover(map, self.own, node, now - sealed.unchanged_since))
             {
                 room -= 1;

@@ -128,8 +128,8 @@ impl FailureDetector {
         let Some(heartbeats) = self.read_heartbeats().await else { return };
         self.store_probe.note_heartbeats(&heartbeats);
         let map = context.map();
-        failover.note_heartbeats(&map, &heartbeats, self.last_read().1);
         self.relay.isolation.note_blame(is_blamed_for_partition(&map, &heartbeats, self.own));
+        context.expected_nodes.lock().observe(&map, &heartbeats, context.host.now().0);
         let observer = self.observe(&map, &heartbeats, failover);
         let mut sealed = Vec::new();
         for (node, cause) in suspects(&map, &heartbeats, &observer) {

@@ -17,7 +17,6 @@
 mod auditor;
 mod balancer;
 mod coordinator;
-mod expected_nodes;
 mod failover;
 mod failure_detector;
 mod heartbeater;
@@ -44,7 +43,6 @@ use futures::future::join;
 
 use self::auditor::WalAuditor;
 use self::coordinator::Coordinator;
-use self::expected_nodes::ExpectedNodes;
 use self::failover::Failover;
 use self::failure_detector::FailureDetector;
 pub use self::heartbeater::Heartbeater;
@@ -63,7 +61,6 @@ pub struct Controller {
     pub heartbeater: Arc<Heartbeater>,
     store_probe: Arc<StoreProbe>,
     failure_detector: Arc<FailureDetector>,
-    expected_nodes: Arc<ExpectedNodes>,
     relay_watch: Arc<RelayWatch>,
     started_at: Instant,
 }
@@ -98,7 +95,6 @@ impl Controller {
             heartbeater,
             store_probe,
             failure_detector,
-            expected_nodes: Arc::default(),
             relay_watch,
         })
     }
@@ -113,7 +109,6 @@ impl Controller {
             context: context(),
             own,
             failure_detector: self.failure_detector.clone(),
-            expected_nodes: self.expected_nodes.clone(),
         };
         let reliever = Reliever {
             context: context(),
@@ -123,7 +118,7 @@ impl Controller {
         };
         let auditor = WalAuditor { context: context(), own };
         let sweeper = BucketSweeper { context: context(), owner: self.owner.clone() };
-        let failover = Failover::new(self.dialer.clone(), own, self.expected_nodes.clone());
+        let failover = Failover::new(self.dialer.clone(), own);
         let failure_detector = self.failure_detector.clone().run_forever(failover);
 
         let _coordinator = host.spawn(ThreadPool::Compute, coordinator.run_forever());
@@ -152,10 +147,11 @@ impl Controller {
         let now = self.context.host.now();
         let map = self.context.map();
         let heartbeats = self.heartbeats();
-        let size = cluster_size(&map, &heartbeats).max(self.expected_nodes.nodes());
+        let awaited = self.context.expected_nodes.lock();
+        let size = cluster_size(&map, &heartbeats).max(awaited.nodes());
         let expected = expected_nodes(size, now - self.started_at);
         expected > 1 && count_heartbeating(&map, &heartbeats) < expected
-            || !self.expected_nodes.awaiting_replacements(&map, now).is_empty()
+            || awaited.has_returned_early(now.0)
     }
 
     /// Whether every node is fit, and no shard is waiting to be placed, moved or split.

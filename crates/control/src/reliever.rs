@@ -48,6 +48,12 @@ impl Reliever {
     fn relieve(&self, relief: &mut Relief, strain: Strain) -> u8 {
         let Strain { busy_percent, wake_delay, waived_parts: waived_before } = strain;
         let NodeContext { host, admission, .. } = &*self.context;
+        let has_others_clients =
+            self.context.expected_nodes.lock().has_others_clients(host.now().0);
+        if has_others_clients && relief.must_shed_clients(host.now().0, busy_percent) {
+            tracing::warn!("full with the clients of nodes that are back: closing all connections");
+            admission.hang_ups.notify_one();
+        }
         let (map, heartbeats) = (self.context.map(), self.failure_detector.heartbeats());
         let Some(mut standing) = Standing::of(&map, &heartbeats, self.own) else {
             return waived_before;

@@ -3,6 +3,7 @@
 //! The failure detector's timers grow with the cluster, so they are `const fn`s of the number of
 //! nodes. `freshet_node` asserts at compile time that they add up to the promised failover time.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// How long a stream remembers a key, from its append's timestamp. A day is promised, and that counts from the
@@ -116,13 +117,27 @@ pub const SEAL_RATE_WINDOW: Duration = Duration::from_secs(5);
 
 // Failover.
 
-/// How long after a mass failure restarting nodes are waited for. After that, the nodes that are
-/// present take all shards, so that appends resume even if the others never return.
+/// How long after a mass failure the first node to restart is waited for, and after that one the others. Then the nodes
+/// that are present take all shards, so that appends resume even if the others never return.
 pub const RESTARTS_EXPECTED_WITHIN: Duration = Duration::from_secs(5);
 
-/// That wait ends early when no node has joined for this long. Machines that restart together join
+/// The second wait ends early when no node has joined for this long. Machines that restart together join
 /// close together, so the others are probably not coming.
 pub const NEXT_RESTART_EXPECTED_WITHIN: Duration = Duration::from_secs(3);
+
+/// The first wait lasts this long at most while the few nodes that are left are full with their clients alone. They could not
+/// serve more shards in time, and would hand them on far more slowly than other nodes can adopt them.
+pub const SWAMPED_SURVIVORS_WAIT: Duration = Duration::from_secs(60);
+
+/// Nodes that join later than this after a mass failure are not taken for its victims.
+pub const RETURN_FOLLOWS_FAILURE_WITHIN: Duration = Duration::from_secs(300);
+
+/// From when until when after their return a survivor that is still full closes its clients' connections. It takes a
+/// balancer a second at least to notice the others.
+pub const SHED_OTHERS_CLIENTS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(10);
+
+/// How often it does so. The effect has shown in its load by then.
+pub const SHED_OTHERS_CLIENTS_EVERY: Duration = Duration::from_secs(3);
 
 /// How long each node in turn has to claim a recovery: just enough for the others to hear of a claim.
 pub const fn recovery_claim_turn(nodes: usize) -> Duration {
@@ -154,6 +169,10 @@ pub const STRAIN_COUNTS_AFTER_MOVE: Duration = Duration::from_secs(6);
 /// How long fewer writers must have been enough before any is removed. One too many costs three cents
 /// for this time, and a move delays its streams.
 pub const REMOVE_WRITERS_AFTER: Duration = Duration::from_secs(120);
+
+/// The same while the load still needs several writers, and so has not merely paused. Each one too many then takes PUTs
+/// from the others, which delays every append.
+pub const REMOVE_BUSY_WRITERS_AFTER: Duration = Duration::from_secs(30);
 
 /// How long writers are kept that were needed again just after their removal. The demand may understate the work, so
 /// the next removal may fail too.

@@ -52,6 +52,7 @@ pub(crate) enum Order {
     Dismiss {
         group: u8,
     },
+    HangUp,
     NoteKeptAway,
     ShutDown,
 }

@@ -306,10 +306,17 @@ async fn until_it_speaks(
 /// [relief](freshet_core::cluster::relief) or because it is not ready.
 ///
 /// The client of a dismissed connection is told by `GOAWAY` or `Connection: close`, and sends its next requests over
-/// a new one. The open requests go on, live reads included, since no tail on a node that is well may end early.
+/// a new one. The open requests go on, live reads included, since no tail on a node that is well may end early. Only a
+/// [hang-up](Admission::hang_ups) ends those.
 async fn dismiss_on_request(admission: Arc<Admission>, doors: Vec<Arc<Mailbox>>) {
-    for group in (0..CLIENT_GROUPS as u8).cycle() {
-        admission.dismissals.notified().await;
-        doors.iter().for_each(|door| door.post(Order::Dismiss { group }));
+    let mut groups = (0..CLIENT_GROUPS as u8).cycle();
+    loop {
+        let group = tokio::select! {
+            biased;
+            () = admission.hang_ups.notified() => None,
+            () = admission.dismissals.notified() => groups.next(),
+        };
+        let order = || group.map_or(Order::HangUp, |group| Order::Dismiss { group });
+        doors.iter().for_each(|door| door.post(order()));
     }
 }

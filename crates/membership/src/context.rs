@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use freshet_admission::Admission;
+use freshet_core::cluster::expected_nodes::ExpectedNodes;
 use freshet_core::cluster::{ClusterMap, Command, RecentLatencies, WalGap};
 use freshet_core::{ClusterLife, NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Instant, Task, ThreadPool};
@@ -54,6 +55,7 @@ pub struct NodeContext {
     pub reach_reports: Mutex<BTreeMap<NodeEpoch, Instant>>,
     /// The latest epoch in which any node has connected to this one. The map may not have reached its `Join`.
     pub newest_caller: Mutex<NodeEpoch>,
+    pub expected_nodes: Mutex<ExpectedNodes>,
     pub owner_progress: OwnerProgress,
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
@@ -127,6 +129,7 @@ impl NodeContext {
                 map_watcher.clone(),
             )),
             hasher: TableHasher::new(&host),
+            expected_nodes: Mutex::default(),
             owner_progress: OwnerProgress::default(),
             pause_detector: PauseDetector::new(host.clone()),
             testimonies: Testimonies::new(&host),
@@ -163,11 +166,10 @@ impl NodeContext {
         self.log_stores.set_folder(keys::log_bucket_folder(self.identity.seed, bucket_name, *life));
     }
 
-    /// Keeps the map up to date until the task is dropped.
+    /// Keeps the map up to date until the task is dropped. A saturated node must not judge a failure by an old one.
     pub fn spawn_map_watcher(self: &Arc<Self>) -> Task<()> {
         let context = self.clone();
-        self.host
-            .spawn(ThreadPool::Requests, async move { context.map_watcher.run_forever().await })
+        self.host.spawn(ThreadPool::Control, async move { context.map_watcher.run_forever().await })
     }
 
     /// Runs `work` for a process that is no member of the cluster, with the map kept up to date.

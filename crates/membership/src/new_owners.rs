@@ -2,7 +2,8 @@
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::{
-    Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, placement, writers,
+    ClusterMap, Command, Heartbeats, Job, NewOwner, Plan, Shard, failover, failure_detector,
+    placement, writers,
 };
 
 use crate::context::NodeContext;
@@ -23,7 +24,7 @@ pub fn choose(context: &NodeContext, node: NodeEpoch, heartbeats: &Heartbeats) -
     if !others.is_empty() {
         fit = others;
     }
-    let may_choose = !is_failed || !failover::is_mass_failure(map);
+    let may_choose = !is_failed || !is_left_to_coordinator(context, map, heartbeats);
     let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
     // One standby soon clears the backlog of a small cluster, whose shards then need no gathering.
     let is_light =
@@ -31,10 +32,24 @@ pub fn choose(context: &NodeContext, node: NodeEpoch, heartbeats: &Heartbeats) -
             map.owners().len() == 1
                 && it.report.ops_per_s() * LIGHT_LOAD_DIVISOR < load.get().into()
         });
-    let spread = if is_failed && !is_light { writers::FAILOVER_SPREAD } else { 1 };
-    let count = context.config.writers(map.owners().len() * spread);
-    let writers = writers::spread_over_zones(map, heartbeats, &fit, count);
+    let spread = if is_light { 1 } else { writers::FAILOVER_SPREAD };
+    let writers = if is_failed { map.owners().len() * spread } else { writers::count(map) };
+    let mut writers =
+        writers::spread_over_zones(map, heartbeats, &fit, context.config.writers(writers));
+    let announced = map.shards_of(node).filter_map(Shard::destination);
+    writers.extend(announced.filter(|it| fit.contains(it)));
     placement::choose_owners(map, heartbeats, &writers, 1, shards)
+}
+
+/// Whether the coordinator alone chooses the new owners of sealed nodes' shards: many have failed, or too few are left.
+pub fn is_left_to_coordinator(
+    context: &NodeContext,
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+) -> bool {
+    let (mut expected_nodes, now) = (context.expected_nodes.lock(), context.host.now().0);
+    expected_nodes.observe(map, heartbeats, now);
+    failover::is_mass_failure(map) || expected_nodes.awaits_more(now)
 }
 
 /// Records the [choice](choose) in the map as planned moves, so that the new owners can warm their

@@ -19,7 +19,7 @@ use freshet_membership::context::NodeContext;
 use freshet_membership::fatal::Fatal;
 use freshet_membership::metadata::{Claimant, IfEmpty, ReleaseCheck};
 use freshet_membership::timing::control::{
-    DRAIN_SPREAD, DRAIN_TIMEOUT, OPERATORS_MAP_QUERY_TIMEOUT,
+    BACKUP_COORDINATOR_DELAY, DRAIN_SPREAD, DRAIN_TIMEOUT, OPERATORS_MAP_QUERY_TIMEOUT,
 };
 use freshet_membership::wait::until;
 use freshet_meta::Wanted;
@@ -372,11 +372,13 @@ impl Node {
             let no_weight = Command::SetWeight { node, weight: 0 };
             let position = context.metadata.propose_with_retries(&no_weight).await;
             let is_empty = |map: &ClusterMap| map.shards_of(node).next().is_none();
-            // A node with traffic waits its turn behind the other nodes that are draining.
+            // A node with traffic leaves the choice of its successor to the coordinator, which gives no standby two places.
+            // It also waits its turn behind the other nodes that are draining.
             if owner.shards.loads().iter().any(|load| load.ops_per_s > 0)
                 && let Some((map, _)) = context.map_watcher.current().await
             {
                 let queue = DRAIN_SPREAD.mul_f64(placement::draining_ahead_of(&map, node));
+                let queue = queue.max(BACKUP_COORDINATOR_DELAY);
                 context.host.timeout(queue, context.map_watcher.wait_for(is_empty)).await;
             }
             owner.handoff.drain();

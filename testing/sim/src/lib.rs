@@ -96,9 +96,7 @@ impl Suite {
                 Plan { plot, views: 12, ..plan }
             }
             Self::Peak => peak::trouble::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
-            Self::Mass => {
-                peak::mass::plan(MassFailure::ALL[seed as usize % MassFailure::ALL.len()])
-            }
+            Self::Mass => peak::mass::plan(MassFailure::of_seed(seed, peak::mass::MACHINES)),
         }
     }
 }

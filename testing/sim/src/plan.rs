@@ -120,10 +120,16 @@ pub enum MassFailure {
     ZoneLoss,
     /// All processes are killed, and start again over a few seconds.
     RestartOfAll,
+    /// All but so many are killed, and start again a little over three seconds later.
+    RestartSparing(usize),
 }
 
 impl MassFailure {
-    pub const ALL: &[Self] = &[Self::ZoneLoss, Self::RestartOfAll];
+    /// The seeds take the kinds in turn, and every number of survivors among so many `machines`.
+    pub fn of_seed(seed: u64, machines: usize) -> Self {
+        let spared = 1 + (seed / 3) as usize % (machines - 1);
+        [Self::ZoneLoss, Self::RestartOfAll, Self::RestartSparing(spared)][seed as usize % 3]
+    }
 }
 
 #[derive(Debug)]

@@ -3,7 +3,7 @@
 //!
 //! When a whole cluster restarts, its first nodes find every WAL unrecovered and every shard without
 //! an owner. If they took it all, they would be overloaded just as the others arrive with nothing to
-//! do. So each takes its share among the nodes that are *expected*, a number that falls with time.
+//! do. So each takes its share among the nodes that are [expected](super::expected_nodes).
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ pub const MAX_CONCURRENT_RECOVERIES: usize = 8;
 /// many recoveries are slow the store is the likely cause, and hedges would only double its load.
 const SEALED_PER_EXTRA_DELAY: usize = 8;
 
-/// How many nodes to share the work among, `since_failure` after a failure in a cluster of so many
+/// How many nodes are likely to come back, `since_failure` after a failure in a cluster of so many
 /// `nodes`. For up to four it is always 1, so a small cluster never waits.
 pub fn expected_nodes(nodes: usize, since_failure: Duration) -> usize {
     // The number falls slowly at first, while most nodes may still be booting.

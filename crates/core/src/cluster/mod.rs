@@ -6,12 +6,14 @@
 //!
 //! - [`failure_detector`] decides which nodes to seal;
 //! - [`failover`] decides which node recovers a sealed node's WAL;
-//! - [`restart`] decides who gets the shards after a restart of all nodes;
+//! - [`expected_nodes`] decides for how many nodes the shards of failed writers wait;
 //! - [`writers`] decides how many nodes own shards, and which;
 //! - [`placement`] decides where shards go, and which are split;
+//! - [`succession`] decides who takes the shards of a writer that leaves, or has far too many;
 //! - [`relief`] decides what a node gives up when it is much busier than its peers, or [later](wake_delay).
 
 mod command;
+pub mod expected_nodes;
 pub mod failover;
 pub mod failure_detector;
 mod fingerprint;
@@ -27,11 +29,11 @@ mod ref_repair;
 pub mod relief;
 mod rendezvous;
 mod report;
-pub mod restart;
 mod rings;
 mod shard;
 mod shard_table;
 mod shards_done;
+pub mod succession;
 mod time;
 pub mod waiver;
 pub mod wake_delay;

@@ -20,7 +20,7 @@ const MIN_SHARD_WIDTH: f64 = 1.0 / 128.0;
 /// A shard is split when its runs hold more bytes than this, to bound the cost of compacting them.
 const MAX_SHARD_RUN_BYTES: u64 = 8 << 30;
 /// Shards are moved for balance while some node's load is further than this fraction from fair.
-pub(super) const IMBALANCE_TOLERANCE: f64 = 0.2;
+const IMBALANCE_TOLERANCE: f64 = 0.2;
 /// New owners are chosen among this many nodes, or among two for each shard if that is more.
 const MIN_CANDIDATES: usize = 32;
 /// Shards that are moving may carry at most one in this many of the cluster's requests. A move
@@ -45,7 +45,7 @@ const BUSY_PERCENT_PER_READER: u8 = 8;
 /// shards of each stay together, as far as that gives no node more than its share. And a long WAL has no more
 /// new owners than its writer's load needs.
 ///
-/// While fewer nodes are fit than [`expected`](super::failover::expected_nodes), each is filled
+/// While fewer nodes are fit than [`expected`](super::expected_nodes), each is filled
 /// only to its share among that many, and the shards of the lightest WALs get no owner yet.
 pub fn choose_owners<'a>(
     map: &ClusterMap,
@@ -70,8 +70,10 @@ pub fn choose_owners<'a>(
     // own shortlist, or else the few lightest nodes would get everything.
     let key = shards.first().map_or(0, |shard| shard.id().0);
     load_model.shortlist(heartbeats, MIN_CANDIDATES.max(2 * shards.len()), key);
-    let full = load_model.level_among(expected);
-    let fair = load_model.fair_level().min(full);
+    // The former writers had their shares only within the tolerance, and a WAL had best stay whole.
+    let share = load_model.level_among(expected);
+    let full = share * (1.0 - IMBALANCE_TOLERANCE);
+    let fair = load_model.fair_level().min(share * (1.0 + IMBALANCE_TOLERANCE));
     let mut readers = BTreeMap::<_, Vec<NodeEpoch>>::new();
     let new_owner = |shard: &Shard| {
         let wal = wal_to_replay(shard);

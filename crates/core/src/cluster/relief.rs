@@ -10,9 +10,10 @@
 //! | Nearly full, and most peers have room; or far later than most peers | Asks some of its clients to connect again, which a load balancer sends elsewhere |
 //! | A writer that is far later than both the best writers and a standby | Waives over half of its weight, so that this standby takes its place |
 //! | A writer, and still nearly full after it has dismissed clients | Waives a part of its weight, so that the balancer takes shards from it. If its machine is to blame and standbys have room, one of those takes its place. |
+//! | Still nearly full with the clients that it has [taken from failed nodes](super::expected_nodes), which are back | Closes all connections. It would take half a minute over their backlog, which the others share in a second. |
 //! | No busier than most writers | Takes that weight back, in small steps |
 //!
-//! Nothing happens while all nodes are full or late, since moving work would only add to it. Between the last two rows lies a
+//! Nothing happens while all nodes are full or late, since moving work would only add to it. Between waiving weight and taking it back lies a
 //! band in which the weight stays as it is, so a node that stays slow comes to rest.
 
 use std::time::Duration;
@@ -24,14 +25,14 @@ use super::{ClusterMap, Heartbeats, NodeReport, writers};
 use crate::NodeEpoch;
 use crate::timing::{
     DISMISS_CLIENTS_EVERY, GIVE_UP_SHARDS_AFTER, LONGEST_DISMISSAL_PAUSE, REGAIN_WEIGHT_EVERY,
-    RELIEF_AFTER, REPLACE_LATE_WRITER_AFTER,
+    RELIEF_AFTER, REPLACE_LATE_WRITER_AFTER, SHED_OTHERS_CLIENTS_EVERY,
 };
 
 /// A node's connections are dismissed in this many groups, one after another.
 pub const CLIENT_GROUPS: usize = 8;
 
 /// From this load on, a node's requests begin to queue.
-const NEARLY_FULL_PERCENT: u8 = 80;
+pub(super) const NEARLY_FULL_PERCENT: u8 = 80;
 /// Peers have room if they are not nearly full, and are this much less busy.
 const ROOM_PERCENT: u8 = 20;
 /// They also do if they are idle for this many times as long. Near 100% a node works in ever larger batches, so a
@@ -149,6 +150,7 @@ pub struct Relief {
     /// How many groups of clients have been dismissed without a long calm between, and when the node was last crowded.
     dismissals: usize,
     last_crowded: Duration,
+    last_shed: Option<Duration>,
 }
 
 impl Relief {
@@ -184,6 +186,14 @@ impl Relief {
             self.waived_parts = self.waived_parts.saturating_sub(1);
         }
         self.waived_parts
+    }
+
+    /// Whether a node that has the clients of others, and is so busy, is to close all their connections now.
+    pub fn must_shed_clients(&mut self, now: Duration, busy_percent: u8) -> bool {
+        let is_due = busy_percent >= NEARLY_FULL_PERCENT
+            && self.last_shed.is_none_or(|at| now - at >= SHED_OTHERS_CLIENTS_EVERY);
+        self.last_shed = is_due.then_some(now).or(self.last_shed);
+        is_due
     }
 
     /// Takes in one measurement, and returns whether to dismiss the next group of clients.

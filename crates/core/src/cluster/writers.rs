@@ -27,8 +27,8 @@ use super::{ClusterMap, Heartbeat, Heartbeats, NodeReport, Plan, Shard, ShardLoa
 use crate::NodeEpoch;
 use crate::timing::{
     ADD_WRITERS_AFTER, FAILOVER_BACKLOG_CLEARS_WITHIN, HELP_ONLY_WRITER_AFTER,
-    KEEP_RETURNED_WRITERS_FOR, REMOVE_WRITERS_AFTER, STRAIN_AVERAGE_WINDOW,
-    STRAIN_COUNTS_AFTER_MOVE,
+    KEEP_RETURNED_WRITERS_FOR, REMOVE_BUSY_WRITERS_AFTER, REMOVE_WRITERS_AFTER,
+    STRAIN_AVERAGE_WINDOW, STRAIN_COUNTS_AFTER_MOVE,
 };
 
 /// A failover spreads shards over this many times the usual number of writers, so they go to several
@@ -62,8 +62,8 @@ const MANY_NODES: usize = 40;
 const MOST_CPU_OF_SMALL_LOAD: f64 = 2.7;
 /// Standbys whose CPU falls into one step of this size count as equally busy.
 const BUSY_PERCENT_STEP: u8 = 10;
-/// So many writers are slack enough to be left after a removal of more than half.
-const MANY_WRITERS: usize = 12;
+/// A load that needs so many writers has not paused.
+const WRITERS_OF_BUSY_CLUSTER: usize = 5;
 const ONE_IN_EACH_ZONE: usize = 3;
 
 /// How many half-full writers the load needs, at one moment.
@@ -79,7 +79,7 @@ pub struct Demand {
     pub strain: f64,
     /// How many writers there are. `None` while shards are on their way to others.
     pub writers: Option<usize>,
-    /// Whether a writer has failed, and its shards have yet to get other owners.
+    /// See [`has_lost_writer`].
     pub has_lost_writer: bool,
 }
 
@@ -144,7 +144,7 @@ impl Demand {
             cpu,
             strain: cpu.max(in_writers(&backlog)),
             writers: (!is_moving).then(|| count(map)),
-            has_lost_writer: !recovering.is_disjoint(&owners),
+            has_lost_writer: has_lost_writer(map),
         })
     }
 
@@ -154,7 +154,7 @@ impl Demand {
     }
 }
 
-/// How many writers the cluster should have. It rises within seconds, and falls within minutes.
+/// How many writers the cluster should have. It rises within seconds, and falls within minutes at most.
 ///
 /// Times are readings of the coordinator's own clock. A new coordinator starts from the number of
 /// writers that it finds.
@@ -202,7 +202,9 @@ impl WriterCount {
         let writers_for = |demand: f64| writers_for(demand, nodes).max(fewest);
 
         let (since, lowest) = self.above.unwrap_or((now, latest));
-        self.above = (writers_for(latest) > self.wanted).then_some((since, lowest.min(latest)));
+        // The many owners of a failover take its backlog without being counted.
+        let present = self.wanted.max(demand.writers.unwrap_or(0));
+        self.above = (writers_for(latest) > present).then_some((since, lowest.min(latest)));
         // An only writer saves money at the price of all slack, so it gets help sooner, and from each zone.
         let (patience, least) = match self.wanted == 1 && demand.overwhelms(1) {
             true => (HELP_ONLY_WRITER_AFTER, ONE_IN_EACH_ZONE),
@@ -221,17 +223,19 @@ impl WriterCount {
         let kept = if now < self.kept.0 { self.kept.1 } else { 0 };
         let enough = writers_for(demand.average.max(self.average_strain) * HEADROOM).max(kept);
         let (since, most) = self.below.unwrap_or((now, enough));
+        let is_busy = demand.average >= WRITERS_OF_BUSY_CLUSTER as f64;
+        let wait = if is_busy { REMOVE_BUSY_WRITERS_AFTER } else { REMOVE_WRITERS_AFTER };
         // The averages may still be falling in the first half of the wait.
-        let most = if now - since < REMOVE_WRITERS_AFTER / 2 { enough } else { most.max(enough) };
+        let most = if now - since < wait / 2 { enough } else { most.max(enough) };
         // Moves alone do not restart the wait. Among many writers, one or another is replaced every minute.
         let has_surplus = demand.writers.is_some_and(|writers| writers > self.wanted);
         let is_settled = !has_surplus && now >= self.backlog_clears_at;
         self.below = (is_settled && enough < self.wanted).then_some((since, most));
         let knows_strain = self.strain_counted_for >= STRAIN_AVERAGE_WINDOW * 3;
-        if self.below.is_some() && knows_strain && now - since >= REMOVE_WRITERS_AFTER {
+        if self.below.is_some() && knows_strain && now - since >= wait {
             self.removed = Some((now, self.wanted));
-            // Half stay, or a third of many, in case the demand understates the work or the load has only paused.
-            let staying = (self.wanted / 2).min(MANY_WRITERS).max(self.wanted / 3);
+            // Some stay, in case the demand understates the work or the load has only paused.
+            let staying = self.wanted / if is_busy { 4 } else { 2 };
             self.set(now, most.max(staying));
         }
     }
@@ -271,16 +275,23 @@ fn writers_for(demand: f64, nodes: usize) -> usize {
 /// | The cluster's calls a second | A writer's batches a second |
 /// |---|---|
 /// | Up to 4,200 | 21, with which a delivery's p99 is a quarter of a second on S3 |
-/// | From 10,000 | 50, beyond which a batch buys little time. More than three writers share one for every 600 calls, from 150 to 420, and keep 25 each. |
+/// | From 10,000 | 50, beyond which a batch buys little time. More than three writers share one for every 550 calls instead, from 150 to 450, and keep 25 each. |
 /// | Any | At least one for every 750 of its calls, up to 100. At S3's price, a million calls then cost two thirds of a cent. |
 /// | Any | Within that limit, also one for every megabyte, since each append waits for its batch's transfer. That costs half a cent a gigabyte. |
 pub fn batches_per_s(writers: usize, calls_per_s: f64, bytes_per_s: f64) -> u32 {
     let writers = writers.max(1) as f64;
     // Large records make large batches, which are slow to upload. So each kilobyte counts as a call.
     let cluster_load = calls_per_s.max(bytes_per_s / 1024.0) * writers;
-    let share = ((cluster_load / 600.0).clamp(150.0, 420.0) / writers).clamp(25.0, 50.0);
+    let most = if writers > ONE_IN_EACH_ZONE as f64 { 100.0 } else { 50.0 };
+    let share = ((cluster_load / 550.0).clamp(150.0, 450.0) / writers).clamp(25.0, most);
     let least = (calls_per_s / 750.0).max(bytes_per_s / 1e6);
     (cluster_load / 200.0).clamp(21.0, share).max(least).min(100.0).round() as u32
+}
+
+/// Whether a writer has failed, and its shards have yet to get other owners.
+pub fn has_lost_writer(map: &ClusterMap) -> bool {
+    map.to_recover().any(|node| map.shards_of(node).next().is_some())
+        || map.free_shards().any(|shard| shard.inherited)
 }
 
 /// How many writers there will be once the planned moves are done.
@@ -303,7 +314,8 @@ pub fn choose(
 
 /// Takes `count` of the `candidates`, from each zone in turn, and within a zone those with the most
 /// shards first. So the choice stays the same while shards move to carry it out. Among standbys those
-/// on the best machines come first, and then the idler ones. Slow nodes come last.
+/// on the best machines come first, and then the idler ones. While a writer drains it is the younger ones, which a deploy has
+/// passed already. Slow nodes come last.
 pub fn spread_over_zones(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
@@ -333,12 +345,14 @@ fn spread_avoiding(
     is_slow: impl Fn(NodeEpoch) -> bool,
 ) -> BTreeSet<NodeEpoch> {
     let held = hashes_held(map);
+    let is_deploying = map.owners().iter().any(|&it| map.is_live(it) && !map.takes_shards(it));
     let has_weight = |node: &&NodeEpoch| map.members.get(node).is_some_and(|it| it.weight > 0);
     let mut ranked = Vec::from_iter(candidates.iter().filter(has_weight).copied());
     ranked.sort_by_cached_key(|&node| {
         let standby = heartbeats.get(&node).filter(|_| !held.contains_key(&node));
         let health = standby.map(|Heartbeat { report, .. }| {
-            (report.wake_delay.grade(), report.busy_percent / BUSY_PERCENT_STEP)
+            let youth = is_deploying.then_some(Reverse(node));
+            (report.wake_delay.grade(), youth, report.busy_percent / BUSY_PERCENT_STEP)
         });
         (is_slow(node), Reverse(held.get(&node)), health, rendezvous_score(node, 0))
     });

@@ -1,11 +1,12 @@
 //! The cluster map, and the policies that choose its commands.
 
 mod commands;
+mod expected_nodes;
 mod failure_detector;
 mod fleet;
 mod placement;
 mod quarantine;
 mod relief;
-mod restart;
+mod succession;
 mod versions;
 mod writers;

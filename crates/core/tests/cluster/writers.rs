@@ -171,8 +171,7 @@ fn the_clusters_puts_follow_its_load_and_not_its_writers() {
     };
     assert_eq!([1.0, 1_000.0, 10_000.0, 30_000.0].map(|load| puts(1, load)), [21, 21, 50, 50]);
     assert_eq!([puts(3, 1_000.0), puts(3, 10_000.0), puts(3, 100_000.0)], [63, 150, 150]);
-    assert_eq!([4, 5, 6, 7, 8].map(|writers| puts(writers, 250_000.0)), [332, 335, 336, 350, 400]);
-    assert!((9..=16).all(|writers| (405..425).contains(&puts(writers, 250_000.0))));
+    assert!((4..=16).all(|writers| (400..460).contains(&puts(writers, 250_000.0))));
     assert!((50..=100).all(|writers| puts(writers, 2_000_000.0) < 2_750));
     assert_eq!([20e6, 80e6, 300e6].map(|it| writers::batches_per_s(1, 20.0, it)), [50, 80, 100]);
 }
@@ -282,7 +281,7 @@ fn cpu_that_no_requests_explain_adds_no_writers() {
 
 /// The figures are those of a run on 80 machines, whose writers were about as busy whatever they owned.
 #[test]
-fn eighty_nodes_go_from_a_bulk_loads_writers_to_a_dozen_in_one_step() {
+fn eighty_nodes_go_from_a_bulk_loads_writers_to_a_third_of_them_in_one_step() {
     let demand = |writers| {
         let mut fleet =
             Fleet { writers: Some(writers), even_ops_per_s: 310_000.0, ..Fleet::default() };
@@ -294,10 +293,10 @@ fn eighty_nodes_go_from_a_bulk_loads_writers_to_a_dozen_in_one_step() {
         }
         Demand::measure(&fleet.map, &heartbeats, NonZero::new(40_000).unwrap()).unwrap()
     };
-    let (many, few) = (demand(35), demand(12));
+    let (many, few) = (demand(35), demand(11));
     let mut scaler = Scaler::new(35);
-    assert_eq!(scaler.run_with(600, |writers| if writers == 35 { many } else { few }), 12);
-    assert_eq!(scaler.changes, [121]);
+    assert_eq!(scaler.run_with(600, |writers| if writers == 35 { many } else { few }), 11);
+    assert_eq!(scaler.changes, [31]);
 }
 
 #[test]

@@ -412,6 +412,14 @@ impl Door {
         }
     }
 
+    /// Closes every connection, without a word on its open requests.
+    pub(super) fn hang_up(&mut self) {
+        for index in Vec::from_iter(self.connections.iter().map(|(index, _)| index as u32)) {
+            self.connections[index as usize].phase = ConnectionPhase::Broken;
+            self.touch(index);
+        }
+    }
+
     /// Handles the connection's one timer, which fires at least as often as a connection may stall.
     pub(super) fn check_connection(&mut self, index: u32) {
         // The kernel reports a full socket only once a third of its buffer is free, which can take a slow reader minutes.

@@ -444,6 +444,7 @@ impl Door {
                 }
             }
             Order::Dismiss { group } => self.dismiss(Some(group)),
+            Order::HangUp => self.hang_up(),
             Order::NoteKeptAway => self.news.push_back(PendingNews::KeptAway),
             Order::ShutDown => {
                 self.is_shutting_down = true;

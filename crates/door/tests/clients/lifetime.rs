@@ -132,6 +132,19 @@ async fn a_dismissal_closes_one_group_of_connections_once_their_requests_are_ans
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hang_up_ends_all_open_requests_at_once_and_later_clients_are_served() {
+    let rig = Rig::new(PLENTY);
+    let clients = join_all((0..CLIENT_GROUPS).map(|_| rig.http2(65_535))).await;
+    let responses = join_all(clients.iter().map(async |it| it.get("/wait").await.unwrap())).await;
+    sleep(SECOND).await;
+    let began = Instant::now();
+    rig.admission.hang_ups.notify_one();
+    assert!(join_all(responses).await.iter().all(Result::is_err));
+    assert!(began.elapsed() < SECOND / 10);
+    assert!(rig.http2(65_535).await.get("/").await.unwrap().await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dismissed_http1_connection_stays_open_until_a_response_has_announced_its_end() {
     let rig = Rig::new(PLENTY);
     let clients = join_all((0..CLIENT_GROUPS).map(|_| rig.send(""))).await;

@@ -181,10 +181,6 @@ pub const fn longest_detector_sleep(heartbeat_interval: Duration) -> Duration {
 /// longer may be stuck for good, as on a WAL that this release cannot read.
 pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
 
-/// For how long after the last join a stopped writer's WAL is left for its replacement to read. It is a
-/// recovery shorter than the wait for the next restart, so that the shards are free when that wait ends.
-pub const NEXT_REPLACEMENT_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
-
 /// How long a backup waits for all that it reads from the database, before it goes on with the bucket alone.
 pub const DATABASE_WITNESS_PATIENCE: Duration = Duration::from_secs(15);
 /// How long a peer has to accept a recovery's connection, and to testify on a WAL.
@@ -242,6 +238,8 @@ const _: () = assert!(
 
 /// How long the coordinator's backups leave it to assign free shards, which is several of its rounds.
 pub const BACKUP_COORDINATOR_DELAY: Duration = Duration::from_millis(500);
+/// An overloaded owner's shards wait until no node has joined for this long, or else the first few would get them all.
+pub const JOINS_END_AFTER: Duration = Duration::from_millis(300);
 /// How long moves for balance wait after a failover, so that the new owners can report their loads.
 pub const BALANCE_PAUSE_AFTER_FAILOVER: Duration = Duration::from_secs(1);
 /// How long the standbys that took a failover's shards keep them. The backlog waits in relays and

@@ -137,6 +137,8 @@ pub const SHARD_LOAD_DOUBLING_TIME: Duration = Duration::from_secs(10);
 /// How long a planned move waits for the new owner to fill its caches. After that the shard is
 /// released anyway, so that a slow node cannot hold up a drain.
 pub const NEW_OWNER_READY_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this time an owner releases the rest of its moving shards at once, so that a drain ends in time.
+pub const LONGEST_PACED_HANDOFF: Duration = Duration::from_secs(12);
 /// How long an adoption waits for a marker or a WAL whose requests keep failing, before its shards go to another
 /// node. That leaves the other node time to adopt them within a handoff's 10 s.
 pub const ADOPTION_PATIENCE: DoublingWait =

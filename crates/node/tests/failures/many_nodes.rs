@@ -126,18 +126,53 @@ async fn the_first_node_of_a_restart_shares_its_shards_although_it_is_behind() {
     }
 }
 
+/// Creates the streams, and makes fifteen rounds of appends to them, ten in a second.
+async fn keep_busy(rig: &Rig, node: &Node, streams: &[StreamName]) {
+    join_all(streams.iter().map(|stream| create(node, stream))).await;
+    for counter in 0..15 {
+        let appends = streams.iter().map(|stream| append(node, stream, counter, "x"));
+        join(join_all(appends), rig.host.sleep(Duration::from_millis(100))).await;
+    }
+}
+
 /// Kills four writers that take about 4,000 appends a second. Returns their streams, and the map that they had.
 async fn kill_busy_cluster(rig: &Rig) -> (Vec<StreamName>, Arc<ClusterMap>) {
     let (nodes, streams) = (rig.start(4).await, Vec::from_iter((0..400).map(name)));
-    join_all(streams.iter().map(|stream| create(&nodes[0], stream))).await;
-    for counter in 0..15 {
-        let appends = streams.iter().map(|stream| append(&nodes[0], stream, counter, "x"));
-        join(join_all(appends), rig.host.sleep(Duration::from_millis(100))).await;
-    }
+    keep_busy(rig, &nodes[0], &streams).await;
     let map = nodes[0].map();
     drop(nodes);
     rig.host.sleep(Duration::from_secs(1)).await;
     (streams, map)
+}
+
+/// Eight writers take about 4,000 appends a second, and all but the first are killed. Returns that one, and the streams.
+async fn spare_one_busy_node(rig: &Rig) -> (Node, Vec<StreamName>) {
+    let (mut nodes, streams) = (rig.start(8).await, Vec::from_iter((0..400).map(name)));
+    keep_busy(rig, &nodes[0], &streams).await;
+    (nodes.swap_remove(0), streams)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_a_restart_has_spared_leaves_the_shards_to_those_that_come_back() {
+    let rig = Rig::new();
+    let (survivor, streams) = spare_one_busy_node(&rig).await;
+    let share = share_of(&survivor);
+    rig.host.sleep(Duration::from_millis(4500)).await;
+    assert_eq!(share_of(&survivor), share);
+
+    let releases = rig.host.count(Event::ShardReleased);
+    let others = join_all((0..7).map(async |_| rig.try_start().await.unwrap())).await;
+    assert!(time_until_served(&others[0], &streams, 15).await < Duration::from_secs(2));
+    rig.until("balance", async || others.iter().all(Node::is_balanced)).await;
+    assert_eq!(rig.host.count(Event::ShardReleased), releases);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_left_alone_serves_every_stream_within_the_promised_time() {
+    let rig = Rig::new();
+    let (survivor, streams) = spare_one_busy_node(&rig).await;
+    let took = time_until_served(&survivor, &streams, 15).await;
+    assert!(took < Duration::from_secs(8), "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]

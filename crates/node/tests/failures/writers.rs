@@ -153,6 +153,36 @@ async fn the_shards_of_a_quiet_clusters_only_writer_go_to_one_standby() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rolling_deploy_keeps_the_number_of_writers_and_moves_each_shard_twice_at_most() {
+    let rig = rig();
+    let mut nodes = rig.start(24).await;
+    let entry = rig.try_start().await.unwrap();
+    join_all((0..STREAMS).map(async |stream| create(&entry, &name(stream)).await)).await;
+    load(&rig, &entry, 600, 20).await;
+    let (writers, released) = (count_writers(&entry), rig.host.count(Event::ShardReleased));
+
+    let replace = async |node: &mut Node| {
+        node.drain().await;
+        node.leave().await;
+        *node = rig.try_start().await.unwrap();
+    };
+    let deploy = async {
+        for quarter in nodes.chunks_mut(6) {
+            join(
+                join_all(quarter.iter_mut().map(replace)),
+                rig.host.sleep(Duration::from_secs(15)),
+            )
+            .await;
+        }
+    };
+    let (longest, ()) = join(load(&rig, &entry, 600, 65), deploy).await;
+    assert!(longest < Duration::from_secs(1), "an append took {longest:?}");
+    assert_eq!(count_writers(&entry), writers);
+    let moves = rig.host.count(Event::ShardReleased) - released;
+    assert!(moves <= 2 * entry.map().shards().len() as u64, "{moves} moves");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restart_of_all_comes_back_with_the_writers_that_it_had() {
     let mut rig = Rig::new();
     drop(rig.start(9).await);

@@ -18,7 +18,7 @@ pub(crate) async fn run_checkpoint_loop(
 ) {
     let mut pipeline = CheckpointPipeline::new(&context, checkpointer);
     let mut maps = context.map_watcher.maps();
-    let mut new_owner_wait = NewOwnerWait::default();
+    let mut new_owner_wait = NewOwnerWait::new(handoff.own_epoch());
     loop {
         // These steps wait for the database, and no checkpoint is started meanwhile.
         if context.database_silence() < DEFER_HANDOFFS_AFTER_SILENCE {

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use freshet_core::NameHash;
 use freshet_core::cluster::{ClusterMap, Command, NewOwner, Plan, Shard};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::TailState;
+use freshet_core::{NameHash, NodeEpoch};
 use freshet_host::Event;
 use freshet_membership::context::NodeContext;
 use freshet_membership::new_owners;
@@ -53,6 +53,10 @@ impl Handoff {
             checkpointer: checkpointer.clone(),
             is_draining: AtomicBool::new(false),
         })
+    }
+
+    pub(super) fn own_epoch(&self) -> NodeEpoch {
+        self.committer.epoch
     }
 
     /// From now on, releases every shard that is here or arrives.
@@ -145,14 +149,15 @@ impl Handoff {
             new_owners = new_owners::choose(context, own_epoch, &heartbeats);
             new_owners.retain(|to| shards.iter().any(|shard| shard.id() == to.shard));
         }
-        if !wait.may_release(context, &new_owners, &self.shards.loads()).await {
-            return;
-        }
-        if is_draining {
-            self.release(pipeline, shards.iter().map(Shard::id).collect(), new_owners).await;
-        } else if !new_owners.is_empty() {
-            self.release(pipeline, new_owners.iter().map(|to| to.shard).collect(), new_owners)
-                .await;
+        let later = wait.put_off(context, &new_owners, &self.shards.loads()).await;
+        let mut leaving = match is_draining {
+            true => Vec::from_iter(shards.iter().map(Shard::id)),
+            false => Vec::from_iter(new_owners.iter().map(|to| to.shard)),
+        };
+        leaving.retain(|&shard| later.iter().all(|to| to.shard != shard));
+        new_owners.retain(|to| !later.contains(to));
+        if !leaving.is_empty() {
+            self.release(pipeline, leaving, new_owners).await;
         }
     }
 

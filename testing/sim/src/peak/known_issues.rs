@@ -200,6 +200,15 @@ fn no_request_is_slow_ten_seconds_after_a_large_cluster_has_lost_a_zone() {
 }
 
 #[test]
+fn a_restart_that_spares_a_few_nodes_is_over_as_soon_as_one_that_spares_none() {
+    let failure = first_failure(6, &["took over", "were sealed"], async |seed| {
+        let failure = MassFailure::RestartSparing([1, 2, 3, 5, 8, 15][seed as usize]);
+        mass::suffer(failure, &start(mass_plan(failure))).await
+    });
+    assert_eq!(failure, None, "bug 690");
+}
+
+#[test]
 fn one_small_node_that_replaces_thirty_serves_a_read_of_every_stream_within_ten_seconds() {
     let failure = first_failure(24, &["could not be read back"], async |_| {
         let workload = start(mass_plan(MassFailure::RestartOfAll));

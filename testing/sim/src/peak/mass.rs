@@ -1,8 +1,9 @@
-//! The plot in which a large cluster under load loses a third of its nodes, or all of them.
+//! The plot in which a large cluster under load loses a third of its nodes, or any number of them for a moment.
 //!
 //! Each node's core is finite, so one that takes far more than its share of the logs or the shards
 //! falls behind, as it would on a machine of its own.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,11 +18,13 @@ use crate::plan::{MassFailure, Plan, Plot, Trouble};
 use crate::world::dice;
 use crate::world::executor::{self, sleep};
 
-const MACHINES: usize = 30;
+pub const MACHINES: usize = 30;
 /// The load for each machine, which takes a little under half of its core.
 const REQUESTS_PER_S: u64 = 40;
 /// Machines that lost power together boot within this time of each other.
 const BOOT_SPREAD_MS: u64 = 4000;
+/// The same beside survivors, and from when on. Those have noticed the failure by then.
+const LATE_BOOT_MS: Range<u64> = 3000..4000;
 /// The cluster is watched for this long after the failure, and again after a zone's return.
 const WATCHED: Duration = Duration::from_secs(20);
 /// A request that takes longer than this has been held up by the failure.
@@ -38,7 +41,10 @@ pub fn plan(failure: MassFailure) -> Plan {
 
 /// The time after the failure from which every request must be served promptly again.
 fn limit(failure: MassFailure) -> Duration {
-    Duration::from_secs(if failure == MassFailure::ZoneLoss { 10 } else { 15 })
+    Duration::from_secs(match failure {
+        MassFailure::ZoneLoss => 10,
+        MassFailure::RestartOfAll | MassFailure::RestartSparing(_) => 15,
+    })
 }
 
 pub async fn suffer(failure: MassFailure, workload: &Arc<Workload>) -> Result<(), String> {
@@ -65,7 +71,8 @@ async fn endure(failure: MassFailure, cluster: &Arc<Cluster>, load: &Load) -> Re
     tracing::info!(target: "nemesis", "{failure:?}");
     let victims = match failure {
         MassFailure::ZoneLoss => lose_a_zone(cluster).await,
-        MassFailure::RestartOfAll => restart_all(cluster).await,
+        MassFailure::RestartOfAll => restart(cluster, 0, 1..BOOT_SPREAD_MS),
+        MassFailure::RestartSparing(spared) => restart(cluster, spared, LATE_BOOT_MS),
     };
     sleep(WATCHED).await;
     let end = executor::now();
@@ -94,14 +101,14 @@ async fn lose_a_zone(cluster: &Cluster) -> u64 {
 }
 
 /// Returns the number of victims, while they are still booting.
-async fn restart_all(cluster: &Arc<Cluster>) -> u64 {
-    for index in 0..MACHINES {
+fn restart(cluster: &Arc<Cluster>, spared: usize, boot_ms: Range<u64>) -> u64 {
+    for index in spared..MACHINES {
         cluster.kill(index);
-        let (cluster, boot) = (cluster.clone(), dice::millis(1..BOOT_SPREAD_MS));
+        let (cluster, boot) = (cluster.clone(), dice::millis(boot_ms.clone()));
         executor::spawn(async move {
             sleep(boot).await;
             cluster.start(index);
         });
     }
-    MACHINES as u64
+    (MACHINES - spared) as u64
 }
