@@ -43,6 +43,7 @@ Bugs [723](../bugs/bug-723-repeated-undo-gives-another-stream.md) and 810 to 819
 | An export of 0.1.0 and a forgotten deletion | True, and in the changelog's steps for 0.2.0: that release stored no names. To read them back from the exported files was not tried. An export into a new folder mends it. |
 | A purge was confirmed when only a log bucket kept versions | No bug. A purge asks every log bucket but those of S3 Express, which has no versions. The stand-in had such a bucket's name. |
 | A store's clock that steps back hides a WAL object from a sealer's listing | Not reproduced, and not changed. It takes a store that also forgets acknowledged writes. |
+| [One simulated seed left an unused pack](the-last-check.md#again-at-58666605) | Not reproduced: 600 seeds of `clocks` from 15700000 passed, with that one among them, but a seed's run changes with the code. Reading the sweeps showed no pack that none judges. It stays a known issue. |
 | After a salvage, a group refused a commit | Not reproduced. The tools' checker commits after each of its salvages. |
 | Streams that a salvage loses wholly are never reported as deleted | Their names are lost with them. |
 | A parked retry's offsets after a restore; tails that stay open across an accepted loss | Not tried |
