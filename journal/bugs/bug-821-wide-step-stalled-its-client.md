@@ -7,6 +7,7 @@
 **Cause.** Each write was a call of its own. The retries came out of order, waited at the owner, and took all of the client's connections.
 
 **Fix.** A run has at most 16 appends in flight, and writes that wait together share one. The step now ends 0.9 s after the kill.
+At first an append's task was made before it had a record, so a tester's loop with eager tasks stored nothing.
 
 **Cost.** A step waits for a second append if over 16 of its tasks end one by one within a commit, or its writes exceed 8 MiB.
 

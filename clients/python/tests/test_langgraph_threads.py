@@ -158,6 +158,22 @@ class Fence(WithSavers):
         self.assertEqual((await graph.aget_state(self.thread)).values["steps"], [*range(100)])
         self.assertLessEqual(max(counts), 16)
 
+    async def test_an_append_has_its_record_by_the_time_that_an_eager_task_would_send_it(self):
+        """Python has eager tasks only from 3.12 on."""
+        sent = []
+
+        class Eager(GuardedLog):
+            def _store(self, values, *rest):
+                sent.append([*values])
+                return super()._store(values, *rest)
+
+        log = await Eager.claim(
+            self.client, self.prefix + "log", {"content_type": CONTENT_TYPE}, None
+        )
+        log.append(b"first")
+        await log.wait_until_stored()
+        self.assertEqual(sent, [[b"first"]])
+
     async def test_a_write_is_repeated_after_the_stream_has_forgotten_its_number(self):
         network, answers, is_far_behind = FaultyTransport(), [], asyncio.Event()
 

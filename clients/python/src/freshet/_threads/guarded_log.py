@@ -117,18 +117,18 @@ class GuardedLog:
 
     def append(self, value: bytes) -> None:
         """Gives the record its place at once, and stores it in the background."""
-        if not self._unsent or self._unsent_bytes + len(value) > _JOINED_BYTES:
-            self._unsent, self._unsent_bytes = [], 0
-            awaited = self._unsettled[-_WINDOW] if len(self._unsettled) >= _WINDOW else None
-            storing = self._store(
-                self._unsent, self._end, next(self._counters), self._latest, awaited
-            )
-            self._latest = asyncio.create_task(storing)
-            self._latest.add_done_callback(self._note_outcome)
-            self._unsettled.append(self._latest)
-        self._unsent.append(value)
-        self._unsent_bytes += len(value)
-        self._end += 1
+        seq, self._end = self._end, self._end + 1
+        if self._unsent and self._unsent_bytes + len(value) <= _JOINED_BYTES:
+            self._unsent.append(value)
+            self._unsent_bytes += len(value)
+            return
+        # An eager task sends its records as it is created.
+        self._unsent, self._unsent_bytes = [value], len(value)
+        awaited = self._unsettled[-_WINDOW] if len(self._unsettled) >= _WINDOW else None
+        storing = self._store(self._unsent, seq, next(self._counters), self._latest, awaited)
+        self._latest = asyncio.create_task(storing)
+        self._latest.add_done_callback(self._note_outcome)
+        self._unsettled.append(self._latest)
 
     async def wait_until_stored(self, end: int | None = None) -> None:
         """Waits for the records before `end`, or for all so far. Cancelling this stops none of them."""
