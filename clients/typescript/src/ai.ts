@@ -122,7 +122,8 @@ export class FreshetChatTransport<
       this.#chats.set(chat.id, state);
       earlier.leaveNextStep();
     }
-    const noteGiven = () => state.noteGiven(chat.messages, this.#loads.get(chat.id));
+    const noteGiven = (lastBefore?: Message) =>
+      state.noteGiven(chat.messages, this.#loads.get(chat.id), lastBefore);
     if (known) return noteGiven();
 
     if (state !== earlier) state.succeed(earlier, chat.messages, this.#loads.get(chat.id));

@@ -41,10 +41,10 @@ export function senderOf(request: object): object | undefined {
   return (request as { [SENDER]?: object })[SENDER];
 }
 
-/** Calls `onGiven` whenever the application has replaced a chat's messages, as `setMessages` does. */
+/** Calls `onGiven` whenever the application has replaced a chat's messages, as `setMessages` does. It gets the last of those. */
 export function noticeGivenMessages<Message extends UIMessage>(
   page: PageChat<Message>,
-  onGiven: () => void,
+  onGiven: (lastBefore: Message | undefined) => void,
 ): void {
   if (Object.hasOwn(page, "messages")) return;
   const inherited = Object.getPrototypeOf(page) as object;
@@ -52,8 +52,9 @@ export function noticeGivenMessages<Message extends UIMessage>(
     configurable: true,
     get: (): unknown => Reflect.get(inherited, "messages", page),
     set(messages: Message[]) {
+      const lastBefore = page.messages.at(-1);
       Reflect.set(inherited, "messages", messages, page);
-      onGiven();
+      onGiven(lastBefore);
     },
   });
 }

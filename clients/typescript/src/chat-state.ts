@@ -64,7 +64,7 @@ export class ChatLoad<Message extends UIMessage> {
 export class ChatState<Message extends UIMessage> {
   /** The SDK's chat, once it has been attached. */
   page: PageChat<Message> | undefined;
-  /** Is aborted, and renewed, when the application gives the page a load. That may be older than what the page has shown. */
+  /** Is aborted, and renewed, when the application gives the page messages that may be older than what the page has shown. */
   untilLoad = new AbortController();
   seen = new SeenHistory();
   /** The turn whose answer the page has not read to its end, or that a load has left out. It may have finished since. */
@@ -108,11 +108,14 @@ export class ChatState<Message extends UIMessage> {
     this.isOwn = isOwn;
   }
 
-  /** Notes that the application has given the page the messages `shown`, which may be those of the chat's `latest` load. */
-  noteGiven(shown: Message[], latest: ChatLoad<Message> | undefined): void {
-    const isGiven = latest && !this.isBeingReloaded && endsWith(shown, latest.pages[0]![0]);
-    const isNew = isGiven && latest.number > (this.#loaded?.number ?? 0);
-    if (isNew || (isGiven && this.#hasShownMoreThan(latest))) {
+  /**
+   * Notes that the application has given the page the messages `shown`, which may be those of the chat's `latest` load.
+   * `lastBefore` is the message with which the page had ended.
+   */
+  noteGiven(shown: Message[], latest: ChatLoad<Message> | undefined, lastBefore?: Message): void {
+    const isNewer = latest && latest.number > (this.#loaded?.number ?? 0);
+    const isNew = isNewer && endsWith(shown, latest.pages[0]![0]);
+    if (isNew || (lastBefore && !this.isBeingReloaded && !includesWhole(shown, lastBefore))) {
       this.untilLoad.abort();
       this.untilLoad = new AbortController();
     }
@@ -124,10 +127,6 @@ export class ChatState<Message extends UIMessage> {
         if (known.has(id) && !this.#storedCalls.has(id)) this.#storedCalls.set(id, known.get(id)!);
     }
     this.seen.noteMessages(shown);
-  }
-
-  #hasShownMoreThan({ history }: ChatLoad<Message>): boolean {
-    return this.turnsRead.size > 0 || (this.#loaded?.history.end.next ?? 0) > history.end.next;
   }
 
   /** Begins again, for a page that shows the application's `load`. */
@@ -381,6 +380,11 @@ export class ChatState<Message extends UIMessage> {
       drops: posts.some((it) => it.repeats) ? this.#droppedBehind(message, shown) : undefined,
     };
   }
+}
+
+function includesWhole(shown: UIMessage[], message: UIMessage): boolean {
+  const copy = shown.find(({ id }) => id === message.id);
+  return !!copy && !lacksPartOf(copy, message);
 }
 
 /** Whether `shown` ends with `messages`. Only an empty page shows an empty chat. */

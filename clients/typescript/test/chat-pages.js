@@ -181,11 +181,12 @@ const CASES = {
     rig.follow(chat);
     await chat.sendMessage({ text: "one" });
     const expected = ["one", "ok"];
-    for (const [asker, text] of [
-      [chat, "two"],
-      [other, "three"],
+    for (const [asker, text, loader] of [
+      [chat, "two", rig.transport],
+      [other, "three", rig.transport],
+      [chat, "four", new FreshetChatTransport({ client: rig.app.client })],
     ]) {
-      const loaded = await rig.transport.loadMessages(rig.app.id);
+      const loaded = await loader.loadMessages(rig.app.id);
       await asker.sendMessage({ text });
       expected.push(text, "ok");
       await shows(chat, ...expected);
