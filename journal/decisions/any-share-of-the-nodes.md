@@ -43,6 +43,9 @@ They are in [`expected_nodes.rs`](../../crates/core/src/cluster/expected_nodes.r
 |---|---|---|
 | Only the shards waited. | They were served 3.8 s after the start. But stock producers' appends lay in the survivors' queues for 25 s, and streams were away for **42 s**. | The survivors hang up. A `GOAWAY` would leave the queue and the tails where they are. |
 | A cluster was busy from 1,000 requests a second. | The simulation's slow cores are full at about that, and its survivor took everything. | A writer that is over 40% busy counts too. |
+| A survivor with a backlog counted as full. | A tester's idle survivor waited for 63 s on a store with slow moments. | Only its CPU counts. |
+| A sharer for each 20% of a writer's CPU, each filled to 1.2 shares | After an outage of 11 s, 23 nodes shared the backlog, and one of them took 30 s over its part. | One for each 12%, and only a whole WAL may exceed a share |
+| The 30 s went by the shards' averages, which follow a rise slowly. | Nine writers became six just as a load came back. A removal that is too large would then have brought back all 21 of a bulk load, for an hour. | They go by the latest samples, and requests bring back only what they need. |
 | A new node took a cluster for calm if nobody's heartbeat was late. | A node that starts within half a second of a kill sees just that. | It must see the calm last. |
 | Any owner with a backlog and twice its share was relieved at once. | The test that spares a node with a backlog moves for balance | Only after a failover |
 | A leaving writer released a third of its load at a time. | A second's p99 reached 2.0 s, of which the cold loads took half. | A tenth of a full load |

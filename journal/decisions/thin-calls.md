@@ -31,5 +31,6 @@ That takes five owners, and at least as many such nodes, so that small clusters 
 ## What it costs, and what is left
 
 - The nodes count a quarter more bytes between zones: 330 for each append, against 253. Those calls crossed zones before too, but between the client and the owner.
-- A client whose standby freezes waits 2 s for all its streams, and not for one owner's.
+- A client whose standby freezes waits 2 s for all its streams, and not for one owner's. The first version then tried the next standby, and the loss of a zone cost some clients 11.8 s.
+  Now a standby gets calls only while it has answered within the last second.
 - **A client that knows only a balancer gains nothing,** since the map names no standbys. Nor do the TypeScript and Python clients.

@@ -27,7 +27,7 @@ pub struct OwnerRouter {
     view: Arc<Mutex<Arc<RoutingTable>>>,
     call_sizes: Mutex<CallSizes>,
     /// Decides which standby relays the thin calls. It is drawn again when that one fails.
-    relay_draw: AtomicU32,
+    relay_draw: Arc<AtomicU32>,
     /// The task that refreshes the table. It is aborted when the router is dropped.
     _refreshing: JoinSet<Infallible>,
 }
@@ -62,16 +62,17 @@ impl OwnerRouter {
         };
         let view = Arc::new(Mutex::new(Arc::new(if direct { given.with(routes) } else { given })));
         let mut refreshing = JoinSet::new();
-        refreshing.spawn(refresh(view.clone(), direct));
-        let (call_sizes, relay_draw) = (Mutex::default(), AtomicU32::new(rand::random()));
-        Ok(Self { view, call_sizes, relay_draw, _refreshing: refreshing })
+        let relay_draw = Arc::new(AtomicU32::new(rand::random()));
+        refreshing.spawn(refresh(view.clone(), relay_draw.clone(), direct));
+        Ok(Self { view, call_sizes: Mutex::default(), relay_draw, _refreshing: refreshing })
     }
 
     pub fn view(&self) -> Arc<RoutingTable> {
         self.view.lock().clone()
     }
 
-    /// Like [`RoutingTable::pick`], for a call of so many `items` and `bytes`.
+    /// Like [`RoutingTable::pick`], for a call of so many `items` and `bytes`. A relay is used only while it keeps
+    /// answering. Nodes fail together, and each silent one that is tried would cost all streams two more seconds.
     pub fn pick_for_call(
         &self,
         name: &StreamName,
@@ -84,7 +85,9 @@ impl OwnerRouter {
             (Some(relay), Some(failed)) if Arc::ptr_eq(relay, failed) => {
                 self.relay_draw.store(rand::random(), Relaxed);
             }
-            (Some(relay), None) if self.call_sizes.lock().add(items, bytes) => {
+            (Some(relay), None)
+                if self.call_sizes.lock().add(items, bytes) && relay.has_just_answered() =>
+            {
                 return relay.clone();
             }
             _ => {}
@@ -227,15 +230,20 @@ async fn fetch_routes(link: &NodeClient) -> Result<Routes, Error> {
     serde_json::from_slice(&body).map_err(|error| link.mark_unreachable(error).error)
 }
 
-/// Keeps the routing table current, and probes the nodes that have failed, so that no call has to.
-async fn refresh(shared: Arc<Mutex<Arc<RoutingTable>>>, direct: bool) -> Infallible {
+/// Keeps the routing table current, and probes the nodes that have failed and the relay, so that no call has to.
+async fn refresh(
+    shared: Arc<Mutex<Arc<RoutingTable>>>,
+    relay_draw: Arc<AtomicU32>,
+    direct: bool,
+) -> Infallible {
     let mut probes = JoinSet::new();
     loop {
         sleep(timing::REFRESH_ROUTES_EVERY).await;
         let view = shared.lock().clone();
         while probes.try_join_next().is_some() {}
         if probes.is_empty() {
-            for link in view.links().filter(|link| !link.is_answering()) {
+            let relay = view.relay(relay_draw.load(Relaxed)).filter(|it| !it.has_just_answered());
+            for link in view.links().filter(|link| !link.is_answering()).chain(relay) {
                 let link = link.clone();
                 probes.spawn(async move { drop(fetch_routes(&link).await) });
             }
@@ -284,13 +292,13 @@ mod tests {
         OwnerRouter {
             view: Arc::new(Mutex::new(Arc::new(view))),
             call_sizes: Mutex::default(),
-            relay_draw: AtomicU32::new(0),
+            relay_draw: Arc::default(),
             _refreshing: JoinSet::new(),
         }
     }
 
-    #[test]
-    fn thin_calls_go_to_one_standby_if_the_client_knows_as_many_as_there_are_owners() {
+    #[tokio::test(start_paused = true)]
+    async fn thin_calls_go_to_one_standby_if_the_client_knows_as_many_as_there_are_owners() {
         let name = StreamName::new("s").unwrap();
         let place_of = |router: &OwnerRouter, items, failed: Option<usize>| {
             let view = router.view();
@@ -300,10 +308,15 @@ mod tests {
             view.links().position(|link| Arc::ptr_eq(link, &last)).unwrap()
         };
         let large = router(20, 7);
+        assert_eq!(place_of(&large, 1, None), 6, "the relay has not answered yet");
+        large.view().links().for_each(|link| link.note_answer());
         assert_eq!([1, 100, 1].map(|items| place_of(&large, items, None)), [7, 6, 7]);
         large.view().nodes[7].1.mark_unreachable("refused");
         assert_eq!([None, Some(8)].map(|failed| place_of(&large, 1, failed)), [8, 6]);
-        assert_eq!([router(20, 4), router(13, 7)].map(|it| place_of(&it, 1, None)), [3, 6]);
+        for (small, owner) in [(router(20, 4), 3), (router(13, 7), 6)] {
+            small.view().links().for_each(|link| link.note_answer());
+            assert_eq!(place_of(&small, 1, None), owner);
+        }
     }
 
     #[test]

@@ -31,7 +31,7 @@ const QUIET_OPS_PER_S: f64 = 1000.0;
 const QUIET_BUSY_PERCENT: u8 = 40;
 /// There is a sharer for each so many percent of a writer's CPU. The appends of the outage come all at once, their
 /// streams are cold, and a sharer must relay its own clients' backlog meanwhile.
-const BUSY_PERCENT_PER_SHARER: u8 = 20;
+const BUSY_PERCENT_PER_SHARER: u8 = 12;
 /// The sharers leave out about one node in so many, unless all were writers. So the last to start are not needed.
 const ONE_NODE_SPARED_IN: usize = 4;
 /// About how many shards the balancer leaves a writer with.
@@ -144,7 +144,7 @@ impl ExpectedNodes {
             self.few_survivors = Some(youngest);
             let mut reports =
                 map.live().filter_map(|(node, _)| Some(&heartbeats.get(&node)?.report));
-            if reports.all(|it| it.behind || it.busy_percent >= NEARLY_FULL_PERCENT) {
+            if reports.all(|it| it.busy_percent >= NEARLY_FULL_PERCENT) {
                 self.swamped_at = now;
             }
         }

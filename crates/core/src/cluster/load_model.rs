@@ -110,6 +110,11 @@ impl<'a> LoadModel<'a> {
         self.total() / self.nodes.values().map(|node_load| f64::from(node_load.weight)).sum::<f64>()
     }
 
+    /// The level of a node of the average weight that has this `load`.
+    pub fn level_of(&self, load: i64) -> f64 {
+        self.fair_level() * self.nodes.len() as f64 * load as f64 / self.total()
+    }
+
     /// The level that every node would have if the cluster had `count` nodes of the present average
     /// weight. It is infinite if the cluster already has that many.
     pub fn level_among(&self, count: usize) -> f64 {

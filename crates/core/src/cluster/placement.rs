@@ -70,10 +70,12 @@ pub fn choose_owners<'a>(
     // own shortlist, or else the few lightest nodes would get everything.
     let key = shards.first().map_or(0, |shard| shard.id().0);
     load_model.shortlist(heartbeats, MIN_CANDIDATES.max(2 * shards.len()), key);
-    // The former writers had their shares only within the tolerance, and a WAL had best stay whole.
+    // The former writers had their shares only within the tolerance, and a WAL that nearly fits had best stay whole.
     let share = load_model.level_among(expected);
     let full = share * (1.0 - IMBALANCE_TOLERANCE);
-    let fair = load_model.fair_level().min(share * (1.0 + IMBALANCE_TOLERANCE));
+    let most = share * (1.0 + IMBALANCE_TOLERANCE);
+    let is_whole = wal_loads.values().all(|&load| load_model.level_of(load) <= most);
+    let fair = load_model.fair_level().min(if is_whole { most } else { share });
     let mut readers = BTreeMap::<_, Vec<NodeEpoch>>::new();
     let new_owner = |shard: &Shard| {
         let wal = wal_to_replay(shard);

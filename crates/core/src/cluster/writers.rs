@@ -166,6 +166,10 @@ pub struct WriterCount {
     /// Since when fewer writers would have done, and the most that have been needed lately.
     below: Option<(Duration, usize)>,
     average_strain: f64,
+    /// The average of the latest demands. The shards' own averages take a minute to follow a rise.
+    average_latest: f64,
+    /// Since when that has been a busy cluster's.
+    busy_since: Option<Duration>,
     /// For how long the strain has been counted since the number of writers was set.
     strain_counted_for: Duration,
     updated_at: Option<Duration>,
@@ -199,6 +203,10 @@ impl WriterCount {
             true => demand.latest.min(demand.average),
             false => demand.latest.max(self.proven_strain(now, elapsed, demand)),
         };
+        let weight = elapsed.div_duration_f64(STRAIN_AVERAGE_WINDOW).min(1.0);
+        self.average_latest += (demand.latest - self.average_latest) * weight;
+        let is_busy = self.average_latest >= WRITERS_OF_BUSY_CLUSTER as f64;
+        self.busy_since = is_busy.then(|| self.busy_since.unwrap_or(now));
         let writers_for = |demand: f64| writers_for(demand, nodes).max(fewest);
 
         let (since, lowest) = self.above.unwrap_or((now, latest));
@@ -212,18 +220,23 @@ impl WriterCount {
         };
         if let Some((_, lowest)) = self.above.filter(|&(since, _)| now - since >= patience) {
             let too_few = self.removed.take().filter(|&(at, _)| now - at < REMOVE_WRITERS_AFTER);
+            let mut needed = writers_for(lowest * HEADROOM).max(least.min(nodes));
             if let Some((_, before)) = too_few {
-                self.kept = (now + KEEP_RETURNED_WRITERS_FOR, before);
+                // Only the requests tell by how much a removal has gone too far.
+                if writers_for(demand.latest) <= present {
+                    needed = needed.max(before.min(nodes));
+                }
+                self.kept = (now + KEEP_RETURNED_WRITERS_FOR, needed.min(before));
             }
-            let least = least.max(too_few.map_or(0, |(_, before)| before));
-            return self.set(now, writers_for(lowest * HEADROOM).max(least.min(nodes)));
+            return self.set(now, needed);
         }
 
         // Single samples scatter by more than the headroom, and one would keep a writer for ever.
         let kept = if now < self.kept.0 { self.kept.1 } else { 0 };
-        let enough = writers_for(demand.average.max(self.average_strain) * HEADROOM).max(kept);
+        let average = demand.average.max(self.average_latest).max(self.average_strain);
+        let enough = writers_for(average * HEADROOM).max(kept);
         let (since, most) = self.below.unwrap_or((now, enough));
-        let is_busy = demand.average >= WRITERS_OF_BUSY_CLUSTER as f64;
+        let is_busy = self.busy_since.is_some_and(|since| now - since >= REMOVE_BUSY_WRITERS_AFTER);
         let wait = if is_busy { REMOVE_BUSY_WRITERS_AFTER } else { REMOVE_WRITERS_AFTER };
         // The averages may still be falling in the first half of the wait.
         let most = if now - since < wait / 2 { enough } else { most.max(enough) };

@@ -51,6 +51,8 @@ impl Failure {
             self.fleet.join(vec![1; joining]);
             let mut heartbeats = self.fleet.heartbeats();
             heartbeats.values_mut().for_each(|it| it.report.busy_percent = self.survivors_percent);
+            // A slow store gives an idle node a backlog too.
+            heartbeats.values_mut().for_each(|it| it.report.behind = true);
             heartbeats.extend(self.silent.clone());
             self.expected.observe(&self.fleet.map, &heartbeats, self.now);
             let is_waiting = self.expected.awaits_more(self.now);
@@ -64,7 +66,7 @@ impl Failure {
 #[test]
 fn shards_wait_only_if_under_half_of_the_nodes_that_their_load_needs_are_left() {
     let waits = |survivors| Failure::of_eighty(survivors).waits(0);
-    assert_eq!([1, 2, 13, 14, 40, 53, 79].map(waits), [5, 5, 5, 0, 0, 0, 0]);
+    assert_eq!([1, 2, 17, 18, 40, 53, 79].map(waits), [5, 5, 5, 0, 0, 0, 0]);
 }
 
 #[test]
@@ -85,14 +87,14 @@ fn a_restart_waits_until_enough_nodes_are_back_or_no_more_come() {
     let mut paused = Failure::of_eighty(0);
     paused.fleet.join([1]);
     assert_eq!(paused.waits(0), 3);
-    assert_eq!([1, 10, 27].map(|joining| Failure::of_eighty(0).waits(joining)), [5, 2, 0]);
+    assert_eq!([1, 12, 36].map(|joining| Failure::of_eighty(0).waits(joining)), [5, 2, 0]);
 }
 
 #[test]
 fn survivors_that_are_full_with_their_clients_alone_wait_for_a_minute_if_they_are_far_too_few() {
     let waits =
         |survivors| Failure { survivors_percent: 95, ..Failure::of_eighty(survivors) }.waits(0);
-    assert_eq!([2, 6, 7].map(waits), [60, 60, 5]);
+    assert_eq!([2, 8, 9].map(waits), [60, 60, 5]);
 }
 
 #[test]
