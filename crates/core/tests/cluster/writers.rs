@@ -297,7 +297,7 @@ fn cpu_that_no_requests_explain_adds_no_writers() {
 
 /// The figures are those of a run on 80 machines, whose writers were about as busy whatever they owned.
 #[test]
-fn eighty_nodes_go_from_a_bulk_loads_writers_to_a_third_of_them_in_one_step() {
+fn eighty_nodes_go_from_a_bulk_loads_writers_to_a_dozen_in_one_step() {
     let demand = |writers| {
         let mut fleet =
             Fleet { writers: Some(writers), even_ops_per_s: 310_000.0, ..Fleet::default() };
@@ -309,10 +309,10 @@ fn eighty_nodes_go_from_a_bulk_loads_writers_to_a_third_of_them_in_one_step() {
         }
         Demand::measure(&fleet.map, &heartbeats, NonZero::new(40_000).unwrap()).unwrap()
     };
-    let (many, few) = (demand(35), demand(11));
+    let (many, few) = (demand(35), demand(12));
     let mut scaler = Scaler::new(35);
-    assert_eq!(scaler.run_with(600, |writers| if writers == 35 { many } else { few }), 11);
-    assert!(matches!(scaler.changes[..], [..45]), "{:?}", scaler.changes);
+    assert_eq!(scaler.run_with(600, |writers| if writers == 35 { many } else { few }), 12);
+    assert_eq!(scaler.changes, [41]);
 }
 
 #[test]
