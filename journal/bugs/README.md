@@ -628,12 +628,12 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 666](bug-666-key-on-every-post-stopped-the-clients.md): a browser's `Idempotency-Key` on every POST stopped the clients.
 - [Bug 672](bug-672-limit-starved-creates.md): a tenant at its limit could create and delete nothing.
 - [Bug 680](bug-680-slow-create-was-refused.md): a small create that took 10 s to send always got 503.
+- [Bug 690](bug-690-restart-that-spared-nodes.md): a restart that spared a few nodes overloaded them.
 - [Bug 691](bug-691-cut-off-standby-inherits.md): a cut-off standby inherited every shard.
 - [Bug 692](bug-692-nearer-standby-wins.md): a nearer standby of the database won every race.
 - [Bug 693](bug-693-first-met-a-standby.md): a node that first met a read-only server never started.
 - [Bug 694](bug-694-failover-refused-plain-appends.md): a failover refused plain appends to streams with a retention, trims or metadata.
 - [Bug 695](bug-695-withheld-index.md): an upgrade beside an open transaction made heartbeats scan their table.
-- [Bug 690](bug-690-restart-that-spared-nodes.md): a restart that spared a few nodes overloaded them.
 - [Bug 696](bug-696-deploy-left-too-many-writers.md): a rolling deploy left too many writers.
 - [Bug 700](bug-700-late-change-over-a-stalled-link.md): abandoned changes crossed a stalled link into later streams.
 - [Bug 701](bug-701-late-append-from-the-reorder-buffer.md): an append that waited for its predecessor entered a later stream.
@@ -703,6 +703,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 804](bug-804-stored-close-got-409.md): a close that had been stored got 409 after a failover.
 - [Bug 805](bug-805-batchs-reads-out-of-order.md): a batch's later item showed an older state than its read.
 - [Bug 806](bug-806-read-of-a-snapshot-got-410.md): a read from `offset=snapshot` got 410 after a compaction.
+- [Bugs 807 to 809](bug-807-gaps-in-the-check-of-fresh-changes.md): gaps in the check of fresh changes.
 - [Bug 810](bug-810-deletions-ended-undos-without-a-word.md): a fifth deletion, and the overwrite of a fork, ended an undo without a word.
 - [Bug 811](bug-811-restore-copied-erased-records-in.md): a whole restore copied erased records in after a purge.
 - [Bug 812](bug-812-mounted-file-kept-a-retired-key.md): a container that mounted the file of keys went on trusting a retired key.

@@ -22,7 +22,7 @@ The code is [`late_check.rs`](../../crates/owner/src/serve/late_check.rs). None 
 |---|---|---|
 | How is a short pause seen? | The kernel's time of receipt, which comes with the read. Only its age is used, and only below 250 ms, so a step of the time of day misdates little. | A door cannot tell a pause from its own sleep. Dating by its last look is up to 125 ms early, and refuses the trim. Looking every few milliseconds keeps an idle node awake. `TCP_INFO` takes a further system call, and counts in ticks of up to 10 ms. |
 | Should a client that is still connected count as waiting? | No | Many proxies pass no hang-up on. |
-| How is the owner's clock read? | By the link's quickest stamp of the last 5 to 10 s | The stamp for deadlines follows a link that slows down, by up to 100 ms in each second. A fresh trim would then look older than the creation. |
+| How is the owner's clock read? | By the link's quickest stamp and round trip of the last 5 to 10 s | The stamp for deadlines follows a link that slows down, by up to 100 ms in each second. A fresh trim would then look older than the creation. |
 | When has an event happened? | When its own request was received | By its decision, the second of two appends that both create and trim gets 503. `a_fresh_change_is_not_refused_for_a_request_that_arrived_before_it` fails so. |
 | What about a shard that moves? | The old owner releases it no sooner than 250 ms after its last event, so every change that it has overtaken is late at the new one. | Judging a fresh change like a late one after a move was built. A quick failover then refused a change of a stream that another node had just created, in 13 of 16 runs of an existing test. |
 | What does an erasure of a prefix do with a later stream? | It leaves it out, if that was created without a condition. Otherwise it is refused. | Always refusing starves it while streams are being created. Always leaving them out passes over a first record that was sent before the erasure, which [its fence](../bugs/bug-290-late-first-record.md) is meant to stop. |
@@ -32,7 +32,8 @@ Another was that accepted sockets inherit the listener's wish for times of recei
 
 ## What it costs
 
-- A read is a `recvmsg`, and reads two clocks. A change reads one atomic at its owner, and takes a lock only if its stripe of names has had an event since it was received. Nothing waits for the store any longer than it did.
+- A read is a `recvmsg`, and reads two clocks. A loop of sends and reads took 8.2, 7.0 and 6.5 µs a round without that and 7.4, 6.9 and 6.9 with it, alternately on a busy machine. Whole nodes were not benchmarked.
+- A change reads one atomic at its owner, and takes a lock only if its stripe of names has had an event since it was received. Nothing waits for the store any longer than it did.
 - A change on a link has one more byte, and a `Call` 16 more in memory. The owner's events take a seventieth of its memory, for as many as before.
 - A shard that moves stays closed for up to 250 ms after its owner's last creation or deletion.
 - Of two clients that race, the one that came first gets 503 if the other has deleted or created the stream before its turn.
@@ -40,7 +41,7 @@ Another was that accepted sockets inherit the listener's wish for times of recei
 
 ## What is left
 
-- Times within 3 ms have no order, since stamps are in whole milliseconds.
-- The kernel gives the time of a read's last bytes. A request that lies unread for under 250 ms, on a connection that goes on sending, is dated by the later bytes. If its client has cancelled it or hung up, the door sees that in the same read.
+- Times within 3 ms and a link's round trip have no order.
+- The kernel gives the time of a read's last bytes. A request that lies unread for under 250 ms, on a connection that goes on sending, is dated by the later bytes, which is [bug 807](../bugs/bug-807-gaps-in-the-check-of-fresh-changes.md). If its client has cancelled it or hung up, the door sees that in the same read.
 - Outside Linux, TCP has no such times, and a pause of under 250 ms goes unseen. So does one of a whole virtual machine, which is a hold in the network.
 - A new owner lacks a dead one's events. That matters only if a change arrives, its stream is replaced, the owner dies and its shard is served again, all within 250 ms.

@@ -11,8 +11,8 @@ pub struct RequestArrival {
     /// The earliest time at which the request's head can have come. It precedes any wait in a socket that was left
     /// unread, in the kernel's queue of connections, or in a pause of the process.
     pub earliest: Instant,
-    /// A time by which the request's head had reached the machine. It is the kernel's, so it precedes even a pause that is
-    /// too short to show in `earliest`.
+    /// A time by which the request's head had reached the machine. It is the kernel's, so it shows even a pause that is
+    /// too short for the door to see.
     pub received: Instant,
     pub order: RequestOrder,
 }

@@ -143,7 +143,11 @@ impl DoorConnection {
         let earliest = self.head_since.take().map_or(decoded_since, |it| it.min(decoded_since));
         Arrival {
             received_at,
-            request: RequestArrival { earliest, received: self.received, order },
+            request: RequestArrival {
+                earliest: earliest.min(self.received),
+                received: self.received,
+                order,
+            },
             is_multiplexed: head.version() == Version::HTTP_2,
             is_alone: self.requests.len() == 1,
             has_accept_backlog: now < self.backlog_until,

@@ -55,6 +55,10 @@ pub struct OwnerClock {
     last: Option<(OwnerTime, Instant)>,
     /// How many milliseconds the owner's clock is ahead, by the quickest stamp of this period and of the one before.
     leads: [Option<i64>; 2],
+    /// The link's quickest round trips in the same two periods.
+    round_trips: [Option<Duration>; 2],
+    /// It stands in for those if both periods have had none.
+    last_round_trip: Duration,
     period_end: Instant,
 }
 
@@ -65,17 +69,26 @@ impl OwnerClock {
             self.last = Some((stamp, now));
         }
         if now >= self.period_end {
+            self.round_trips = [None, self.round_trips[0]];
             (self.leads, self.period_end) = ([None, self.leads[0]], now + QUICKEST_STAMP_PERIOD);
         }
         let lead = (stamp.0 as i64).saturating_sub(now.0.as_millis() as i64);
         self.leads[0] = self.leads[0].max(Some(lead));
     }
 
-    /// What the owner's clock showed when the relay's showed `at`, less the time that the link's quickest packet takes.
-    /// Unlike [`Self::reached_by`], this is no earlier for a link that is slow just now.
-    pub fn estimate(&self, at: Instant) -> OwnerTime {
+    /// Notes that a message has gone to the owner and back in no more than this `time`.
+    pub fn note_round_trip(&mut self, time: Duration) {
+        self.round_trips[0] = self.round_trips[0].into_iter().chain([time]).min();
+        self.last_round_trip = time;
+    }
+
+    /// A time that the owner's clock had not passed when the relay's showed `at`. The quickest stamp is older than it
+    /// seems by less than the quickest round trip. Unlike [`Self::reached_by`], this ignores a link that is slow just now.
+    pub fn not_passed_by(&self, at: Instant) -> OwnerTime {
         let lead = self.leads[0].max(self.leads[1]).unwrap_or(i64::MIN);
-        OwnerTime((at.0.as_millis() as u64).saturating_add_signed(lead))
+        let round_trip =
+            self.round_trips.into_iter().flatten().fold(self.last_round_trip, Ord::min);
+        OwnerTime(((at + round_trip).0.as_millis() as u64).saturating_add_signed(lead))
     }
 
     /// A time that the owner's clock will have reached when the relay's shows `deadline`.
@@ -123,7 +136,7 @@ mod tests {
         clock.note(owner_clock(1000), second(1000));
         for number in 1001..1006 {
             clock.note(owner_clock(number).shifted(-90), second(number));
-            assert_eq!(clock.estimate(second(number)), owner_clock(number));
+            assert_eq!(clock.not_passed_by(second(number)), owner_clock(number));
         }
     }
 

@@ -76,9 +76,34 @@ async fn a_request_is_dated_before_a_pause_that_is_too_short_to_show() {
         client = answered(client).await;
         let received = seen.lock().receipts.pop().unwrap();
         assert!(received + pause / 2 >= sent_from, "it is dated before it was sent");
+        // A new owner goes by the earliest arrival alone.
+        assert!(seen.lock().dates.pop() <= Some(received));
         if received <= sent_by + pause / 2 {
             return;
         }
     }
     panic!("each request was dated after its pause");
+}
+
+/// The kernel gives only the time of a read's last bytes. The pauses are real, so a crowded machine gets several tries.
+#[tokio::test]
+#[should_panic(expected = "bug 807")]
+async fn a_request_is_dated_by_its_head_though_its_body_comes_in_the_same_short_pause() {
+    let Rig { port, admission, seen } = Rig::with(PLENTY, None, 1);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    client.set_nodelay(true).unwrap();
+    tokio::spawn(port.serve(listener, CancellationToken::new()));
+    let pause = LATE_AFTER / 5;
+    for _ in 0..100 {
+        client.write_all(b"POST /upload HTTP/1.1\r\ncontent-length: 1\r\n\r\n").unwrap();
+        let sent_by = admission.host.now();
+        std::thread::sleep(pause);
+        client.write_all(b"0").unwrap();
+        client = answered(client).await;
+        assert!(
+            seen.lock().dates.pop() <= Some(sent_by + pause / 2),
+            "bug 807: it is dated by its body"
+        );
+    }
 }

@@ -126,3 +126,25 @@ async fn a_fork_has_no_ttl_that_was_removed_before_its_last_record() {
     assert_eq!(json_of(get(&owner, "/v1/stream/fork").await).await, json!([1, 2]));
     assert!(!ask(&owner, "HEAD", "fork", &[], "").await.headers().contains_key("stream-ttl"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_writer_keeps_changing_its_ttl_can_be_forked() {
+    let rig = Rig::new();
+    let (owner, faults) = rig.start_faulty().await;
+    faults.delay_writes(Duration::from_millis(20));
+    faults.delay_database(Duration::from_millis(20));
+    assert_eq!(ask(&owner, "PUT", "source", &[("stream-ttl", "600")], "").await.status(), 201);
+    let write = async |number: u64| {
+        rig.host.sleep(Duration::from_millis(5 * number)).await;
+        let longer = json!({"configure": {"stream": "source", "ttl": 600 + number}});
+        let append = json!({"append": {"stream": "source", "records": [number]}});
+        let results = batch(&owner, json!([longer, append])).await;
+        assert!(results[0]["error"].is_null(), "{results}");
+    };
+    let forking = async {
+        rig.host.sleep(Duration::from_millis(100)).await;
+        ask(&owner, "PUT", "fork", &[("stream-forked-from", "/v1/stream/source")], "").await
+    };
+    let (_, forked) = join(futures::future::join_all((1..300).map(write)), forking).await;
+    assert_eq!(forked.status(), 201);
+}

@@ -7,6 +7,7 @@ use freshet_core::Timestamp;
 use freshet_core::cluster::Plan;
 use freshet_core::erasure_log::{self, ErasureMark, LoggedMarks};
 use freshet_core::stream::{Answer, Op, Start};
+use freshet_host::Network;
 use freshet_http::MemoryPort;
 use freshet_node::Node;
 use freshet_rig::pauses::Pausable;
@@ -115,6 +116,47 @@ async fn a_fresh_change_may_follow_a_creation_through_another_node_at_once() {
         rig.host.sleep(Duration::from_millis(1 + 37 * stream as u64)).await;
         create(&owner, &name(stream)).await;
         assert_eq!(ask(&relay, "DELETE", name(stream).as_str(), &[], "").await.status(), 204);
+    }
+}
+
+/// Carries each connection to `owner`, with a delay in both directions that is longer than a commit.
+async fn carry_with_delay(rig: &Rig, middle: impl Network) {
+    loop {
+        let (near, far) = (middle.accept().await.unwrap(), middle.connect("owner").await.unwrap());
+        let ((from_relay, to_relay), (from_owner, to_owner)) =
+            (tokio::io::split(near), tokio::io::split(far));
+        for (mut from, mut to) in [(from_relay, to_owner), (from_owner, to_relay)] {
+            let host = rig.host.clone();
+            rig.host.detach(async move {
+                let mut bytes = vec![0; 1 << 16];
+                while let Ok(count @ 1..) = from.read(&mut bytes).await {
+                    host.sleep(Duration::from_millis(40)).await;
+                    let Ok(()) = to.write_all(&bytes[..count]).await else { return };
+                }
+            });
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fresh_change_may_follow_a_creation_at_once_over_a_link_that_is_slower_than_a_commit() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    let middle = rig.intercept(&owner, "owner");
+    rig.config.weight = 0;
+    let client = async {
+        let relay = rig.try_start().await.unwrap();
+        create(&relay, &name(0)).await;
+        for stream in (1..20).map(name) {
+            assert_eq!(ask(&owner, "PUT", stream.as_str(), &[], "").await.status(), 201);
+            assert_eq!(ask(&relay, "DELETE", stream.as_str(), &[], "").await.status(), 204);
+            rig.host.sleep(SECOND / 3).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = client => {}
+        () = carry_with_delay(&rig, middle) => unreachable!(),
     }
 }
 

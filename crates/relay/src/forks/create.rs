@@ -10,7 +10,7 @@ use freshet_admission::Patience;
 use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::skips::has_skip_between;
 use freshet_core::stream::{
-    Answer, Create, Info, Op, Outcome, Read, Refusal, Start, Terms, add_salts,
+    Answer, Create, Expiry, Info, Op, Outcome, Read, Refusal, Settings, Start, Terms, add_salts,
 };
 use freshet_core::{Bodies, LogicalTime, Record, Seq, StreamName, StreamTag};
 use freshet_membership::context::NodeContext;
@@ -131,8 +131,6 @@ impl ForkCreator {
         if fork.source_settings.as_ref().is_some_and(|checked| *checked != settings) {
             return Err(Refusal::Unavailable);
         }
-        settings.expiry = fork.expiry.unwrap_or(settings.expiry);
-        settings.retention = fork.retention.or(settings.retention);
         let mut annotations = source.activity.clone().unwrap_or_default().annotations;
         // Metadata that is too large must be refused before the source has a reference.
         annotations.for_fork(source.next, fork.meta.as_ref())?;
@@ -170,9 +168,14 @@ impl ForkCreator {
         };
 
         let has_newer_parts = fork_ref.records.end > source.next || annotations != inspected;
-        if has_newer_parts && !self.has_same_settings(requester, &fork.source, &source).await? {
-            return Ok(None);
+        if has_newer_parts && (fork.expiry.is_none() || fork.retention.is_none()) {
+            let Some(latest) = self.latest_settings(requester, fork, &source).await? else {
+                return Ok(None);
+            };
+            settings = latest;
         }
+        settings.expiry = fork.expiry.unwrap_or(settings.expiry);
+        settings.retention = fork.retention.or(settings.retention);
 
         // The new fork must not depend on a reference that a repair has yet to come to.
         if depth > 1 && self.calls.context.map().ref_repair().is_some() {
@@ -207,21 +210,27 @@ impl ForkCreator {
         }
     }
 
-    /// Whether the source still has the settings that were `inspected`. If not, the fork could get records with a TTL or
-    /// a retention that had been removed before they were written.
-    async fn has_same_settings(
+    /// The source's settings now. With those that were `inspected`, the fork could get records with a TTL or a retention
+    /// that had been removed before they were written.
+    ///
+    /// Gives `None` if the source has gone, or has got a limit for which the client's rights have not been checked.
+    async fn latest_settings(
         &self,
         requester: Requester,
-        name: &StreamName,
+        fork: &Fork,
         inspected: &Info,
-    ) -> Result<bool, Refusal> {
-        match self.calls.submit(requester, name.clone(), CallKind::Do(Op::Inspect)).await {
-            Ok(Answer::Found(now)) => {
-                Ok(now.id == inspected.id && now.settings == inspected.settings)
-            }
-            Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(false),
-            Err(refusal) => Err(refusal),
-        }
+    ) -> Result<Option<Settings>, Refusal> {
+        let inspect = CallKind::Do(Op::Inspect);
+        let latest = match self.calls.submit(requester, fork.source.clone(), inspect).await {
+            Ok(Answer::Found(info)) if info.id == inspected.id => info.settings,
+            Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => return Ok(None),
+            Err(refusal) => return Err(refusal),
+        };
+        let is_checked = fork.source_settings.as_ref().is_none_or(|checked| {
+            (latest.expiry == Expiry::Never || checked.expiry != Expiry::Never)
+                && (latest.retention.is_none() || checked.retention.is_some())
+        });
+        Ok(is_checked.then_some(latest))
     }
 
     /// Refuses a fork `point` among the numbers that a loss has skipped. The fork would inherit a part of a skip, and

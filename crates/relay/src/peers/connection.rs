@@ -64,19 +64,22 @@ impl PeerConnection {
                     self.table.note_linkless_tick(node, self.count_silent_tick());
                 }
             };
+            let dialed_at = host.now();
             let connected = tokio::select! {
                 biased;
                 connected = self.table.dialer.connect(node, Purpose::Link) => connected,
                 () = timeout => continue,
             };
             let refused = match connected {
-                Ok(Some(connection)) => match self.run_link_until_unused(connection).await {
-                    Ok(()) => return self.table.remove(|unused| unused == node),
-                    Err(error) => {
-                        tracing::debug!(%node, %error, "a link to a peer has ended");
-                        false
+                Ok(Some(connection)) => {
+                    match self.run_link_until_unused(connection, host.now() - dialed_at).await {
+                        Ok(()) => return self.table.remove(|unused| unused == node),
+                        Err(error) => {
+                            tracing::debug!(%node, %error, "a link to a peer has ended");
+                            false
+                        }
                     }
-                },
+                }
                 Ok(None) => true,
                 Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
             };
@@ -105,8 +108,13 @@ impl PeerConnection {
     }
 
     /// Runs one link over `connection`. Fails if the link breaks.
-    async fn run_link_until_unused(&self, connection: GreetedConnection) -> io::Result<()> {
+    async fn run_link_until_unused(
+        &self,
+        connection: GreetedConnection,
+        handshake_time: Duration,
+    ) -> io::Result<()> {
         let remote = Arc::<RemoteLink>::default();
+        remote.owner_clock.lock().note_round_trip(handshake_time);
         let on_up = |link| self.table.update(self.node, Some(link), false);
         tokio::select! {
             biased;
@@ -236,7 +244,8 @@ impl PeerConnection {
                         // A pong ends a round of the pacer, which must have heard of the round's refusals.
                         passing.flush();
                         let number = remote.pongs.fetch_add(1, Relaxed) + 1;
-                        remote.gathering.lock().note_pong(number, host.now());
+                        let round_trip = remote.gathering.lock().note_pong(number, host.now());
+                        round_trip.inspect(|&it| remote.owner_clock.lock().note_round_trip(it));
                         remote.ticks_since_pong.store(0, Relaxed);
                         on_bytes();
                     }

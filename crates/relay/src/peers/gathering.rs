@@ -59,14 +59,14 @@ impl GatheringTimer {
         self.timed_ping = Some((number, now));
     }
 
-    /// Updates the round-trip time as TCP does (RFC 6298), except that one stall raises it little.
-    pub fn note_pong(&mut self, number: u64, now: Instant) {
-        let Some((_, sent)) = self.timed_ping.take_if(|(timed, _)| *timed == number) else {
-            return;
-        };
+    /// Updates the round-trip time as TCP does (RFC 6298), except that one stall raises it little. Returns this
+    /// ping's time, if it was being timed.
+    pub fn note_pong(&mut self, number: u64, now: Instant) -> Option<Duration> {
+        let (_, sent) = self.timed_ping.take_if(|(timed, _)| *timed == number)?;
         let smoothed = self.round_trip.unwrap_or(now - sent);
         let sample = (now - sent).min(smoothed * 2 + TIMER_RESOLUTION);
         self.round_trip = Some((smoothed * 7 + sample) / 8);
+        Some(now - sent)
     }
 
     /// How long an append that is submitted `now` may wait for others. `None` if it must not, or if

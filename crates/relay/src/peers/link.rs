@@ -200,7 +200,7 @@ impl RemoteLink {
                 (Some(CallArrival { request, reached, batch_from }), deadline) => {
                     let earliest = owner_clock.reached_by(request.earliest);
                     let received_after =
-                        owner_clock.estimate(request.received).shift_from(earliest);
+                        owner_clock.not_passed_by(request.received).shift_from(earliest);
                     let arrival = SentArrival {
                         earliest,
                         received_after,
