@@ -11,7 +11,7 @@ use std::sync::Arc;
 use freshet_admission::{MemoryPermit, Patience, Priority, Tenant, cost};
 use freshet_core::cluster::ClusterVersion;
 use freshet_core::feed::{FeedError, FeedQuery, FeedStart};
-use freshet_core::stream::{Append, ContentType, Op, Refusal, Start};
+use freshet_core::stream::{Append, ContentType, Op, Refusal};
 use freshet_core::{Bodies, Seq, StreamName, Timestamp};
 use freshet_node::{Feed, FeedPage, Streams};
 use futures::FutureExt;
@@ -104,14 +104,9 @@ pub fn ensure_dispatcher(service: &Arc<SubscriptionService>, name: &StreamName, 
 
 /// Waits for the save of the record `next`, for the subscription's deletion, or for `reload`.
 async fn next_change(store: StateStream<'_>, next: Seq, reload: &Notify) -> Result<(), Refusal> {
-    let mut saves = store.streams.tail(store.name.clone(), Start::At(next));
-    let next_save = async {
-        while saves.next().await?.spans.is_empty() {}
-        Ok(())
-    };
     tokio::select! {
         () = reload.notified() => Ok(()),
-        outcome = next_save => match outcome {
+        outcome = store.wait_for_save(next) => match outcome {
             Err(Refusal::NotFound) => Ok(()),
             outcome => outcome,
         },

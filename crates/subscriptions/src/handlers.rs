@@ -14,6 +14,7 @@ use http::StatusCode;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
+use tokio::time::{Instant, timeout_at};
 
 use super::config::{
     MAX_EXPLICIT_STREAMS, MAX_TEXT_BYTES, SubscriptionConfig, WakeDelivery, check_named_streams,
@@ -21,6 +22,7 @@ use super::config::{
 use super::dispatcher::ensure_dispatcher;
 use super::home::{is_restored, own_home};
 use super::quota;
+use super::rotation;
 use super::service::{SubscriptionService, subscription_id};
 use super::state::{MAX_LINKS, SubscriptionState, new_incarnation};
 use super::store::{
@@ -34,6 +36,7 @@ use freshet_request::handler::RequestContext;
 use freshet_request::notation;
 use freshet_request::response::ResponseBuilder;
 use freshet_request::tenancy::Principal;
+use freshet_request::timing::FEED_TURN_INTERVAL;
 
 type HandlerResult = Result<ResponseBuilder, ApiError>;
 
@@ -298,6 +301,7 @@ impl SubscriptionHandler<'_> {
             return Err(ApiError::bad_request("give a worker's name of 1 to 2,048 bytes"));
         }
         let host = self.service.node.host();
+        let patience_end = Instant::now() + FEED_TURN_INTERVAL;
         for _ in 0..MAX_SAVE_ATTEMPTS {
             let mut loaded = self.load().await?;
             let state = &mut loaded.state;
@@ -311,6 +315,11 @@ impl SubscriptionHandler<'_> {
                     "current_holder": holder,
                     "generation": state.generation,
                 })));
+            }
+            // A worker that always began its next wake itself would leave the dispatcher no moment for a turn.
+            if rotation::may_be_due(state) && Instant::now() < patience_end {
+                let _ = timeout_at(patience_end, self.store.wait_for_save(loaded.next)).await;
+                continue;
             }
             if state.first_pending().is_none() {
                 // The dispatcher may not yet have heard of an append that the worker knows of.

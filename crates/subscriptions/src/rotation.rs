@@ -93,6 +93,11 @@ pub fn is_stuck(state: &SubscriptionState) -> bool {
         && state.links.values().all(|link| link.is_explicit || is_passed_over(link))
 }
 
+/// Whether the next wake may have to give links their turn, which only the dispatcher does.
+pub fn may_be_due(state: &SubscriptionState) -> bool {
+    state.wake.is_none() && (!state.set_aside.is_empty() || is_stuck(state))
+}
+
 /// Brings back the links whose turn it is, and leaves room for the feed too if that `is_starved`. The state's links must be
 /// those of its `record`. Returns false if a record with links is lost.
 pub async fn take_turn(

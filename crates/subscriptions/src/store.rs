@@ -131,6 +131,13 @@ impl StateStream<'_> {
         }
     }
 
+    /// Waits until the record `next` has been saved.
+    pub async fn wait_for_save(self, next: Seq) -> Result<(), Refusal> {
+        let mut saves = self.streams.tail(self.name.clone(), Start::At(next));
+        while saves.next().await?.spans.is_empty() {}
+        Ok(())
+    }
+
     /// The last record that is not lost, and the state of the stream when that was read.
     async fn last_record(self) -> Result<(StoredState, Info), Refusal> {
         let mut from = Start::Last(1);

@@ -146,7 +146,7 @@ async fn change_stored_state(node: &Node, change: impl FnOnce(&mut Value)) {
 }
 
 /// Whether a later stream gets into a wake, while a worker leaves so many others unacknowledged.
-async fn is_woken_behind(unacknowledged: usize) -> bool {
+async fn is_woken_behind(unacknowledged: usize, pause: Duration) -> bool {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     subscribe(node).await;
@@ -160,12 +160,17 @@ async fn is_woken_behind(unacknowledged: usize) -> bool {
             .await;
         }
         for _ in 0..30 {
-            rig.host.sleep(Duration::from_secs(2)).await;
+            if !pause.is_zero() {
+                rig.host.sleep(pause).await;
+            }
             let claim = post(node, &format!("{PATH}/claim"), json!({"worker": "w"})).await;
             let wake = json_of(claim).await;
             let Some(streams) = wake["streams"].as_array() else { continue };
             if streams.iter().any(|it| it["path"] == name(1).as_str()) {
                 return true;
+            }
+            if pause.is_zero() {
+                rig.host.sleep(Duration::from_secs(1)).await;
             }
             let (id, generation) = (&wake["wake_id"], &wake["generation"]);
             let done = json!({"wake_id": id, "generation": generation, "acks": [], "done": true});
@@ -185,8 +190,16 @@ async fn is_woken_behind(unacknowledged: usize) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn unacknowledged_streams_keep_no_other_stream_out_of_a_subscriptions_wakes() {
-    assert!(is_woken_behind(200).await, "the worker sees no later stream at all");
-    assert!(is_woken_behind(260).await);
+    assert!(
+        is_woken_behind(200, Duration::from_secs(2)).await,
+        "the worker sees no later stream at all"
+    );
+    assert!(is_woken_behind(260, Duration::from_secs(2)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_get_their_turn_though_a_worker_claims_again_at_once() {
+    assert!(is_woken_behind(260, Duration::ZERO).await);
 }
 
 async fn create_with_a_job(node: &Node, streams: Range<usize>) {
