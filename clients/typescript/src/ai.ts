@@ -108,7 +108,7 @@ export class FreshetChatTransport<
   /**
    * Shows the transport the SDK's chat that uses it. A resumption needs this, since the SDK tells a transport nothing
    * of the page then. While this chat reads an answer, an earlier chat with that ID leaves it the answer's calls,
-   * if this one is new and has the results and the decisions that the earlier one has yet to post.
+   * if this one is new and the earlier one has had none of them.
    */
   attach(chat: PageChat<Message>): void {
     const earlier = this.#stateOf(chat.id);
@@ -116,12 +116,9 @@ export class FreshetChatTransport<
     // A chat may have posted before it is attached.
     const hasPosted = !earlier.page && earlier.posting;
     const state = known ?? (hasPosted ? earlier : this.#newState());
-    // A chat that is only attached again interrupts no other. Nor does one that could not post the next step.
-    const staysWithEarlier = earlier.isReading && (known || earlier.hasAddedBeyond(chat.messages));
-    if (state !== earlier && !staysWithEarlier) {
-      this.#chats.set(chat.id, state);
-      earlier.leaveNextStep();
-    }
+    // A chat that is only attached again interrupts no other. And the next step needs all of an answer's results in one page.
+    const staysWithEarlier = earlier.isReading && (known || earlier.hasMetCall);
+    if (!staysWithEarlier) this.#chats.set(chat.id, state);
     const noteGiven = (lastBefore?: Message) =>
       state.noteGiven(chat.messages, this.#loads.get(chat.id), lastBefore);
     if (known) return noteGiven();
@@ -409,7 +406,6 @@ export class FreshetChatTransport<
       if (!(await isLeft(call))) return false;
       const isTaken = await this.#ledger.take(request!, call);
       chat.noteMet(turn, call);
-      // The next step needs all of an answer's results in one page.
       if (isTaken) this.#chats.set(chatId, chat);
       return isTaken;
     };

@@ -172,6 +172,11 @@ export class ChatState<Message extends UIMessage> {
     this.#met.calls.add(call);
   }
 
+  /** Whether the page has had the pick of a call in the answer that it reads. */
+  get hasMetCall(): boolean {
+    return this.#met.turn === this.unread?.number;
+  }
+
   hasMet({ number }: FollowedTurn<Message>, call: string): boolean {
     return this.#met.turn === number && this.#met.calls.has(call);
   }
@@ -238,12 +243,6 @@ export class ChatState<Message extends UIMessage> {
     return shown.flatMap((message) =>
       this.#advancedCalls(message).map((it) => `${message.id} ${it.toolCallId} ${it.state}`),
     );
-  }
-
-  /** Whether the page has a result or a decision to post that the messages `others` lack. */
-  hasAddedBeyond(others: Message[]): boolean {
-    const shared = this.#additions(others);
-    return this.#additions(this.page?.messages ?? []).some((it) => !shared.includes(it));
   }
 
   /** Whether the page waits for an answer or reads one. */

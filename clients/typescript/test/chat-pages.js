@@ -131,6 +131,25 @@ const CASES = {
     assert.deepEqual([pane.called, dialog.called], [["locate"], []]);
   },
 
+  async "the chat that has had an answer's first call gets its others, and the next step"(rig) {
+    const [pane, opened] = [await rig.mount([], GOES_ON), gate()];
+    rig.app.script.push(
+      paused([call("locate", "a"), ...words("here")], opened, call("locate", "b")),
+    );
+    const asked = pane.sendMessage({ text: "one" });
+    await until(() => pane.texts[1] === "here");
+    await rig.mount(structuredClone(pane.messages), GOES_ON);
+    const dialog = await rig.mount(undefined, GOES_ON);
+    const resumed = dialog.resumeStream();
+    await until(() => dialog.texts[1] === "here");
+    opened.open();
+    await Promise.all([asked, resumed]);
+    assert.deepEqual([pane.called, dialog.called], [["a", "b"], []]);
+    for (const toolCallId of "ab")
+      await pane.addToolOutput({ tool: "locate", toolCallId, output: 1 });
+    await shows(pane, "one", "[a output-available]here[b output-available]ok");
+  },
+
   async "a watching chat that is attached again leaves the call to the one that has asked"(rig) {
     const [side, pane, opened] = [await rig.mount(), await rig.mount(), gate()];
     rig.follow(side);
