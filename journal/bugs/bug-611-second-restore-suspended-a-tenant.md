@@ -22,11 +22,13 @@ A note is marked once a cluster's log has been trimmed past it. A later restore 
 
 That also mends a cluster with any restore in its past, for which the rule by numbers was off, as a tester of the tools found.
 
+At first only the very last record was noted. A tester showed that no backup has that record if it came from the original, so the backups' last is noted too: `no_compacted_setting_comes_back_though_the_backups_lack_the_first_clusters_last`.
+
 A lead of the trials was true too. A log that had been compacted to no record at all was passed over, so even a first restore brought the backup's suspensions back.
 
 The two logs are joined as records, and not as tables. If both clusters change one subject, the restored cluster's word comes last, and its compaction counts as a word on every subject that has settings there.
 
-**The cost** is an empty object for each restore of the chain, from version 4 on.
+**The cost** is two empty objects for each restore of the chain, from version 4 on.
 
 **The tests** are `a_second_restore_brings_back_no_setting_that_the_first_ones_cluster_has_compacted_away`, `a_third_restore_keeps_a_revocation_that_has_the_number_of_a_merged_record`, `no_restore_of_a_chain_brings_back_a_compacted_setting_or_drops_another`,
 `a_third_restore_brings_back_no_setting_that_has_been_compacted_away` and `a_restore_brings_back_no_setting_of_a_log_that_has_been_compacted_to_nothing`. The last two failed without these fixes.

@@ -36,10 +36,10 @@ impl ErasureMark {
 
     /// The marks for all names [within](StreamName::is_within) `prefix`.
     ///
-    /// If it ends in another separator than a slash, they also cover all names that begin with it. A stored stream with
+    /// If it ends in a colon, as no ID does, they also cover all names that begin with it. A stored stream with
     /// such a name refuses the erasure, so the others have been deleted, and were meant to go.
     pub fn of_prefix(seed: HashSeed, prefix: &str) -> impl Iterator<Item = Self> {
-        let stem = prefix.ends_with(is_other_separator).then(|| Self::of_stem(seed, prefix));
+        let stem = prefix.ends_with(':').then(|| Self::of_stem(seed, prefix));
         let folder = (!prefix.ends_with('/')).then(|| Self::new(seed, format!("{prefix}/")));
         folder.into_iter().chain([Self::new(seed, prefix)]).chain(stem)
     }
@@ -92,10 +92,6 @@ impl ErasureMark {
     }
 }
 
-fn is_other_separator(character: char) -> bool {
-    character != '/' && !character.is_alphanumeric()
-}
-
 /// The marks of some records. Each is kept with the first mark of its record, and with the time before which a stream
 /// must have been last changed to be covered.
 #[derive(Default)]
@@ -117,8 +113,7 @@ impl LoggedMarks {
         id: StreamId,
         changed: Timestamp,
     ) -> bool {
-        let stems = name.as_str().match_indices(is_other_separator);
-        let stems = stems.map(|(at, separator)| &name.as_str()[..at + separator.len()]);
+        let stems = name.as_str().match_indices(':').map(|(at, _)| &name.as_str()[..=at]);
         let marks = ErasureMark::covering(seed, name)
             .chain(stems.map(|stem| ErasureMark::of_stem(seed, stem)))
             .chain([ErasureMark::of_stream(seed, name, id)])

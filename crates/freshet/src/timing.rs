@@ -58,3 +58,6 @@ pub const STORE_RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub const TRACE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long it waits for the reader of its log to take the last lines.
 pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long an export waits for the next stream of its listing, before it goes on without that. It outlasts a failover.
+pub const EXPORT_LISTING_PATIENCE: Duration = Duration::from_secs(15);

@@ -736,10 +736,10 @@ async fn a_restore_does_not_pass_over_the_erasures_in_a_later_backup_with_joined
 
 /// No stream is left that would refuse the prefix.
 #[tokio::test(start_paused = true)]
-async fn an_erasure_of_a_prefix_that_ends_in_another_separator_holds_in_a_restore() {
+async fn an_erasure_of_a_prefix_that_ends_in_a_colon_holds_in_a_restore() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    let names = ["chat:42:a", "chat:42:b/c", "chat:420:a", "key=", "key=="];
+    let names = ["chat:42:a", "chat:42:b/c", "chat:420:a", "key:", "key::", "users/ann_b/chat"];
     write(node, &names).await;
     let vault = Vault::of(&rig);
     let backup = vault.take().await;
@@ -747,9 +747,10 @@ async fn an_erasure_of_a_prefix_that_ends_in_another_separator_holds_in_a_restor
         node.call(named(name), Op::DeleteUnlessForked).await.unwrap();
     }
     erase(node, "chat:42:").await;
-    // That of a name still covers no other.
-    node.streams(Tenant::DEFAULT).erase(named("key="), &|_| true).await.unwrap();
-    assert_eq!(restore_all(node, (&vault, &backup)).await, ["chat:42:a", "chat:42:b/c", "key="]);
+    // Neither a name nor a whole segment covers any other.
+    erase(node, "users/ann_").await;
+    node.streams(Tenant::DEFAULT).erase(named("key:"), &|_| true).await.unwrap();
+    assert_eq!(restore_all(node, (&vault, &backup)).await, ["chat:42:a", "chat:42:b/c", "key:"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -773,4 +774,28 @@ async fn a_restore_refuses_another_history_of_erasures_whose_beginning_is_trimme
     let refused = restore_through(send, target, (&vault, &backup), <_>::default()).await;
     assert!(matches!(refused, Err(BackupError::TrimmedErasures)), "{refused:?}");
     assert_eq!(live(target).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_inherited_a_trim_of_the_erasures_takes_streams_from_a_later_backup() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    write(node, &["users/4/chat"]).await;
+    let vault = Vault::of(&rig);
+    let erase_and_trim = async |prefix| {
+        erase(node, prefix).await;
+        let Ok(Answer::Found(log)) = node.call(erasure_log::name(), Op::Inspect).await else {
+            panic!()
+        };
+        erase(node, "users/9/").await;
+        node.call(erasure_log::name(), Op::Trim { before: log.next }).await.unwrap();
+    };
+    erase_and_trim("users/5/").await;
+    let drill = rig.empty_beside();
+    vault.restore_into(&vault.take().await, &drill).await.unwrap();
+    let copy = &drill.start(1).await[0];
+    delete(copy, &["users/4/chat"]).await;
+    erase_and_trim("users/6/").await;
+    assert_eq!(restore_all(copy, (&vault, &vault.take().await)).await, [""; 0]);
+    assert_eq!(live(copy).await, ["users/4/chat"]);
 }

@@ -138,11 +138,12 @@ impl<'a> KnownErasures<'a> {
             }
         };
         let end = visit_from(Seq(0), read, add).await?;
-        // What it has trimmed is the backup's own only if the two logs part after that.
-        let first = *self.later_first.lock();
-        let follows_own =
-            seed == self.own_log.reader.seed && first == self.own_log.stream.head.next;
-        if first > Seq(0) && begins_as_own != Some(true) && !follows_own {
+        // What it has trimmed is the backup's own if the two logs part after that. A relative may also have inherited a
+        // trim that the backup has, or end its trim where the backup ends.
+        let (first, own) = (*self.later_first.lock(), &self.own_log.stream.head);
+        let is_relatives =
+            seed == self.own_log.reader.seed && (first <= own.first || first == own.next);
+        if first > Seq(0) && begins_as_own != Some(true) && !is_relatives {
             return Err(BackupError::TrimmedErasures.into());
         }
         Ok(end)

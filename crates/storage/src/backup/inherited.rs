@@ -2,7 +2,7 @@
 //!
 //! A compaction of the tenants' settings writes no record for a subject that has none left. So a later restore must leave
 //! out what its original has inherited from the backups and then compacted, and keep what the backups have got since.
-//! Each restore notes the last record that it has carried from the backups, and passes its original's notes on.
+//! Each restore notes the last record that it has carried from the backups and from their cluster, and passes its original's notes on.
 
 use std::collections::BTreeMap;
 

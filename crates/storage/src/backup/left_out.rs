@@ -85,8 +85,9 @@ impl LeftOut {
         let mut latest_era = reader.read_latest(store, damaged, era_of).await?.unwrap_or_default();
         let mut log_folders = old_log_folders(&store.bucket).await;
         let mut inherited = InheritedSettings::default();
-        // A restored cluster's records are merged in behind these.
-        let mut carried_settings = logs[0].clone();
+        // The ends of both are noted, since a later restore may find only the backups'. A restored cluster's records are
+        // merged in behind them.
+        let mut carried_settings = vec![logs[0].clone()];
         let succession = match original {
             None => Succession::read(store, None).await?,
             Some(original) => {
@@ -111,15 +112,17 @@ impl LeftOut {
                 };
                 (logs, inherited, latest_era) = original.read(&names, learn).await?;
                 if !is_restored {
-                    carried_settings = logs[0].clone();
+                    carried_settings.push(logs[0].clone());
                 }
                 log_folders = original.log_folders().await?;
                 original.succession
             }
         };
         // A backup whose settings are damaged fails when it is copied.
-        if let Some(last) = carried_settings.records(reader).await.unwrap_or_default().last() {
-            inherited.add(last);
+        for settings in carried_settings {
+            if let Some(last) = settings.records(reader).await.unwrap_or_default().last() {
+                inherited.add(last);
+            }
         }
         let streams = match erasures.filter(|it| !it.is_empty()) {
             Some(erasures) => Self::find_streams(reader, &erasures).await?,

@@ -129,3 +129,30 @@ async fn settings_groups_subscriptions_and_usage_go_on_past_skipped_numbers() {
 async fn settings_groups_subscriptions_and_usage_go_on_without_their_creations() {
     outlast_a_salvage(true).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_goes_on_while_an_old_run_under_its_prefix_is_lost() {
+    let scene = Scene::start().await.restart(NO_CHECKPOINTS).await;
+    let sound = scene.run_objects();
+    let creates = (0..400).map(|number| json!({"create": {"stream": format!("o/old/{number}")}}));
+    scene.ask(&format!("POST /v1/batch {}", Value::from_iter(creates)), 200).await;
+    let scene = scene.restart(NO_CHECKPOINTS).await;
+    let old = &scene.run_objects() - &sound;
+    let export = |scene: &Scene| {
+        let server = scene.node.address(CLIENTS);
+        let line = format!("export o/ --to export --json --server http://{server}");
+        let output = scene.node.vault.command(&line).output().unwrap();
+        let told = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert!(output.status.success(), "{told}");
+        (serde_json::from_slice::<Value>(&output.stdout).unwrap()["records"].clone(), told)
+    };
+    scene.ask("PUT /v1/stream/o/recent [1]", 201).await;
+    assert_eq!(export(&scene), (json!(1), String::new()));
+
+    let scene = scene.restart(NO_CHECKPOINTS).await;
+    old.iter().for_each(|object| fs::remove_file(object).unwrap());
+    let scene = scene.restart(NO_CHECKPOINTS).await;
+    scene.ask("POST /v1/stream/o/recent 2", 204).await;
+    let (records, told) = export(&scene);
+    assert!(records == 1 && told.contains("could not be listed"), "{records}: {told}");
+}

@@ -24,6 +24,7 @@ use clap::builder::{PathBufValueParser, TypedValueParser};
 use freshet_client::{Client, FeedEvent, FeedRequest, Info, StreamChange, StreamId};
 use futures::{StreamExt, TryStreamExt};
 use serde_json::json;
+use tokio::time::timeout;
 
 use self::bucket::{ExportBucket, MANIFEST_KEY, MAX_FILE_BYTES};
 use self::deletions::check_suspects;
@@ -37,6 +38,7 @@ use super::failure::CommandFailure;
 use super::output::{OutputFormat, count, progress};
 use crate::bucket_name::has_bucket_scheme;
 use crate::store::open_for_export;
+use crate::timing::EXPORT_LISTING_PATIENCE;
 
 /// How many of the feed's events share a look-up of their streams.
 const EVENTS_PER_LOOKUP: usize = 256;
@@ -81,9 +83,7 @@ fn parse_target(path: PathBuf) -> Result<ExportTarget, &'static str> {
 pub async fn export(flags: ExportFlags) -> Result<()> {
     let client = flags.connection.open().await?;
     let mut export = Export::open(&flags).await?;
-    // An expiry is logged only once somebody looks. A listing does, so the feed then has all that were due.
-    let listing = client.list_all(&flags.prefix).try_for_each(async |_| Ok(()));
-    listing.await.map_err(CommandFailure::from)?;
+    let listed = have_expiries_logged(&client, &flags.prefix).await;
     let from = export.state.progress.position.clone();
     let request =
         FeedRequest { prefix: flags.prefix, from, records: true, live: Some(false), limit: None };
@@ -117,6 +117,11 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
         bar.set_position(export.records.rows);
     }
     drop(bar);
+    if let Err(error) = listed {
+        eprintln!(
+            "The prefix could not be listed, so a later export may have further expiries: {error}"
+        );
+    }
     let (records, deletions) = (export.records.rows, export.deletions.rows);
     let files = export.records.files - files_before;
     let mut text = format!("Exported {} to {}", count(records, "record"), count(files, "file"));
@@ -129,6 +134,19 @@ pub async fn export(flags: ExportFlags) -> Result<()> {
         json["withdrawn"] = export.withdrawn.into();
     }
     flags.format.print(json, text)
+}
+
+/// An expiry is logged only once somebody looks. A listing does, so the feed then has all that were due.
+///
+/// It fails while any old run is damaged. The feed may need none of those, so the export must not wait for long.
+async fn have_expiries_logged(client: &Client, prefix: &str) -> Result<()> {
+    let mut streams = client.list_all(prefix);
+    while timeout(EXPORT_LISTING_PATIENCE, streams.try_next())
+        .await
+        .context("a page is overdue")??
+        .is_some()
+    {}
+    Ok(())
 }
 
 struct Export {

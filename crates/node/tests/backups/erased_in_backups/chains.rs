@@ -315,3 +315,20 @@ async fn no_restore_of_a_chain_brings_back_a_compacted_setting_or_drops_another(
         assert_eq!(read_all(&node, &settings).await.unwrap(), expected, "{compacting}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_compacted_setting_comes_back_though_the_backups_lack_the_first_clusters_last() {
+    let (first, settings) = (Rig::new(), named(StreamName::TENANTS));
+    let old = first.start(1).await.remove(0);
+    revoke(&old, "lifted").await;
+    let vault = Vault::of(&first);
+    let backup = vault.take().await;
+    revoke(&old, "in no backup").await;
+
+    let (_node, second) = take_over(&vault, &backup, &first, "second").await;
+    let (node, third) = take_over(&vault, &backup, &second, "third").await;
+    revoke(&node, "the compaction").await;
+    node.call(settings.clone(), Op::Trim { before: Seq(2) }).await.unwrap();
+    let (node, _fourth) = take_over(&vault, &backup, &third, "fourth").await;
+    assert_eq!(read_all(&node, &settings).await.unwrap(), ["the compaction"]);
+}
