@@ -703,7 +703,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 804](bug-804-stored-close-got-409.md): a close that had been stored got 409 after a failover.
 - [Bug 805](bug-805-batchs-reads-out-of-order.md): a batch's later item showed an older state than its read.
 - [Bug 806](bug-806-read-of-a-snapshot-got-410.md): a read from `offset=snapshot` got 410 after a compaction.
-- [Bugs 807 to 809](bug-807-gaps-in-the-check-of-fresh-changes.md): gaps in the check of fresh changes.
+- [Bugs 807 to 809, and 850](bug-807-gaps-in-the-check-of-fresh-changes.md): gaps in the check of fresh changes.
 - [Bug 810](bug-810-deletions-ended-undos-without-a-word.md): a fifth deletion, and the overwrite of a fork, ended an undo without a word.
 - [Bug 811](bug-811-restore-copied-erased-records-in.md): a whole restore copied erased records in after a purge.
 - [Bug 812](bug-812-mounted-file-kept-a-retired-key.md): a container that mounted the file of keys went on trusting a retired key.

@@ -1,32 +1,43 @@
 //! The dates of input that has been read, and waits to be decoded. A pipelined request does, until those before it are answered.
 
+use std::collections::VecDeque;
+
 use freshet_host::Instant;
 
-/// It has two dates, so that a client which never stops pipelining does not keep its first for ever.
+/// The bytes of any further reads get the last of these dates.
+const MOST_DATES: usize = 32;
+
 #[derive(Default)]
 pub(crate) struct WaitingInput {
     bytes: usize,
-    /// The earliest arrival of its first bytes, and how many those are.
-    oldest: Option<(Instant, usize)>,
-    /// That of all others.
-    newer: Option<Instant>,
+    /// Each read's earliest arrival, and how many of its bytes are left. The oldest is first.
+    reads: VecDeque<(Instant, usize)>,
 }
 
 impl WaitingInput {
     pub fn earliest_arrival(&self) -> Option<Instant> {
-        self.oldest.map(|(since, _)| since)
+        self.reads.front().map(|&(since, _)| since)
     }
 
     /// Notes that so many `bytes` wait now. Any new ones have this `earliest_arrival`.
     pub fn update(&mut self, bytes: usize, earliest_arrival: Instant) {
         let before = std::mem::replace(&mut self.bytes, bytes);
-        match &mut self.oldest {
-            _ if bytes == 0 => *self = Self::default(),
-            None => self.oldest = Some((earliest_arrival, bytes)),
-            Some(_) if bytes > before => _ = self.newer.get_or_insert(earliest_arrival),
-            Some((_, left)) if before - bytes < *left => *left -= before - bytes,
-            Some((since, left)) => (*since, *left) = (self.newer.take().unwrap_or(*since), bytes),
+        if bytes == 0 {
+            self.reads = VecDeque::new();
+        } else if bytes <= before {
+            self.remove(before - bytes);
+        } else if let Some((_, last)) = self.reads.get_mut(MOST_DATES - 1) {
+            *last += bytes - before;
+        } else {
+            self.reads.push_back((earliest_arrival, bytes - before));
         }
+    }
+
+    fn remove(&mut self, mut decoded: usize) {
+        while let Some((_, left)) = self.reads.pop_front_if(|&mut (_, left)| left <= decoded) {
+            decoded -= left;
+        }
+        self.reads.front_mut().into_iter().for_each(|(_, left)| *left -= decoded);
     }
 }
 
@@ -42,8 +53,7 @@ mod tests {
         let mut waiting = WaitingInput::default();
         (0..3).for_each(|sent| waiting.update(100 * (sent as usize + 1), second(sent)));
         for next in 0..50u64 {
-            let date = waiting.earliest_arrival().unwrap();
-            assert!((second(next.saturating_sub(6))..=second(next)).contains(&date), "{next}");
+            assert_eq!(waiting.earliest_arrival(), Some(second(next)));
             waiting.update(200, second(next + 3));
             waiting.update(300, second(next + 3));
         }

@@ -681,6 +681,33 @@ async fn an_erasure_of_a_prefix_succeeds_while_streams_keep_being_created_and_co
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_erasure_of_a_prefix_does_not_pass_over_a_creation_that_lay_in_a_paused_node_before_it()
+{
+    let mut rig = Rig::new();
+    let (owner, faults) = rig.start_faulty().await;
+    rig.config.weight = 0;
+    let (relay, machine) = Pausable::start(&mut rig).await;
+    create(&relay, &name(1)).await;
+    let port = MemoryPort::open(relay.clone(), 1, u32::MAX);
+    let mut client = connect(&port).await;
+    rig.host.sleep(SECOND).await;
+    faults.delay_database(SECOND / 10);
+
+    let paused = machine.pause();
+    let request = format!("PUT /v1/stream/{} HTTP/1.1\r\nhost: node\r\n\r\n", name(0));
+    client.write_all(request.as_bytes()).await.unwrap();
+    rig.host.sleep(SECOND / 2).await;
+    let meanwhile = async {
+        rig.host.sleep(SECOND / 50).await;
+        drop(paused);
+        status(&mut client).await
+    };
+    let erasure = Request::post("/v1/erase?prefix=streams/").body(String::new()).unwrap();
+    let (response, created) = join(send(&owner, erasure), meanwhile).await;
+    assert_eq!((response.status().as_u16(), &*created), (503, "201"));
+}
+
 /// That creation may have been sent before the erasure, so the erasure must not succeed without it.
 #[tokio::test(start_paused = true)]
 async fn an_erasure_of_a_prefix_neither_takes_nor_passes_over_a_later_stream_with_a_condition() {

@@ -556,7 +556,8 @@ impl Sequencer {
         }
         let time = LogicalTime { epoch: call.epoch, batch: batch.number() + 1 };
         let cause = call.arrival.map(|arrival| (call.id.node, arrival.request.order));
-        let is_plain = cause.is_some() && call.terms.last_deletion.is_none();
+        let is_dated = call.arrival.is_some_and(|it| !it.request.is_late(it.request.received));
+        let is_plain = is_dated && call.terms.last_deletion.is_none();
         let kind = match change {
             Change::Delete { .. } => NameChange::Deletion,
             Change::Write(_) if is_plain => NameChange::PlainCreation(id),

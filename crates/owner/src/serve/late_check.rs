@@ -86,8 +86,8 @@ impl LateCheck<'_> {
 
 /// The later streams, if an erasure may succeed without them.
 ///
-/// A conditional creation may have been sent before the erasure, whose fence is meant to stop it. A stream that has been
-/// brought back has records from before the erasure. So neither may stay, and neither may be erased by a late request.
+/// A creation may have been sent before the erasure if it has a condition, or has lain unread in a socket. A stream that has
+/// been brought back has records from before the erasure. So none of those may stay, or be erased by a late request.
 fn streams_to_leave_out(later: &LaterEvents) -> Result<Vec<StreamId>, Refusal> {
     let ids = later.changes.iter().filter_map(|&(_, change)| match change {
         NameChange::Deletion => None,

@@ -55,7 +55,8 @@ pub(super) struct NameEvent {
 #[derive(Clone, Copy)]
 pub(super) enum NameChange {
     Deletion,
-    /// A client has created the stream with this ID, without a condition.
+    /// A client has created the stream with this ID, without a condition. Its request cannot have come long before it was
+    /// received.
     PlainCreation(StreamId),
     /// The undoing of a deletion is one too.
     OtherCreation,
