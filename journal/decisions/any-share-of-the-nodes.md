@@ -28,7 +28,7 @@ They are in [`expected_nodes.rs`](../../crates/core/src/cluster/expected_nodes.r
 
 | Rule | Why |
 |---|---|
-| Every node remembers how many *sharers* the load needs. If under half of those are left, each node takes only its share, and the rest waits 5 s. | A node or a zone never leaves so few, so those failovers are as before. A restart of all is the case of none. |
+| Every node remembers how many *sharers* the load needs. If under half of those are left, and the load would fill them, each node takes only its share, and the rest waits 5 s. | A node or a zone never leaves so few, so those failovers are as before. A restart of all is the case of none. |
 | WALs are recovered during that wait. | The replacements' recoveries had to wait, since their rule read the dead writers' heartbeats. |
 | Under a quarter of the sharers take no shard meanwhile, and the wait goes on for up to a minute while they are full. | They have all clients. Two survivors needed 16 s just to adopt the shards, so taking them kept no promise. |
 | Once four times as many nodes run, a survivor that is still full closes all its connections. | See below. |
@@ -46,6 +46,8 @@ They are in [`expected_nodes.rs`](../../crates/core/src/cluster/expected_nodes.r
 | A survivor with a backlog counted as full. | A tester's idle survivor waited for 63 s on a store with slow moments. | Only its CPU counts. |
 | A sharer for each 20% of a writer's CPU, each filled to 1.2 shares | After an outage of 11 s, 23 nodes shared the backlog, and one of them took 30 s over its part. | One for each 12%, and only a whole WAL may exceed a share |
 | The 30 s went by the shards' averages, which follow a rise slowly. | Nine writers became six just as a load came back. A removal that is too large would then have brought back all 21 of a bulk load, for an hour. | They go by the latest samples, and requests bring back only what they need. |
+| Survivors waited whenever they were under half of the writers. | Two of three writers were killed at 1,500 appends a second, and a tester waited 5.9 s for 1.2. | Only if the load would fill them |
+| The first node to return began a wait of its own. | With one return every 2.5 s, a tester waited 11.6 s, and 7.4 with none. | Returns add a second, unless the survivors are full. |
 | A new node took a cluster for calm if nobody's heartbeat was late. | A node that starts within half a second of a kill sees just that. | It must see the calm last. |
 | Any owner with a backlog and twice its share was relieved at once. | The test that spares a node with a backlog moves for balance | Only after a failover |
 | A leaving writer released a third of its load at a time. | A second's p99 reached 2.0 s, of which the cold loads took half. | A tenth of a full load |

@@ -33,4 +33,5 @@ That takes five owners, and at least as many such nodes, so that small clusters 
 - The nodes count a quarter more bytes between zones: 330 for each append, against 253. Those calls crossed zones before too, but between the client and the owner.
 - A client whose standby freezes waits 2 s for all its streams, and not for one owner's. The first version then tried the next standby, and the loss of a zone cost some clients 11.8 s.
   Now a standby gets calls only while it has answered within the last second.
+- A standby that was cut from its peers held calls for 7 s, in a tester's run. So only calls that are safe to repeat go through one, and after 2 s they go to the owner.
 - **A client that knows only a balancer gains nothing,** since the map names no standbys. Nor do the TypeScript and Python clients.

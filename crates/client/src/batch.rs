@@ -18,7 +18,7 @@ use freshet_core::stream::{
 use freshet_core::{LogicalTime, StreamName};
 use futures::future::join_all;
 use http::Method;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::cluster::ClusterHandle;
 use crate::deletions::DeletedNames;
@@ -135,7 +135,7 @@ async fn look_up_streams(
 async fn send_entries(cluster: &ClusterHandle, entries: &mut [BatchEntry<'_>]) {
     let mut backoff = cluster.backoff();
     let mut failed = None;
-    let mut takes_turn = false;
+    let (mut takes_turn, mut has_tried) = (false, false);
     while entries.iter().any(|entry| entry.open) {
         let turn = if takes_turn { Some(cluster.upload_turn.lock().await) } else { None };
         if takes_turn && backoff.is_client_stalled() {
@@ -143,10 +143,24 @@ async fn send_entries(cluster: &ClusterHandle, entries: &mut [BatchEntry<'_>]) {
         }
         let open = Vec::from_iter(entries.iter().filter(|it| it.open).map(BatchEntry::attempt));
         let bytes = open.iter().map(|it| it.item.op.bytes()).sum::<usize>();
-        let node =
-            cluster.router.pick_for_call(&open[0].item.name, (open.len(), bytes), failed.as_ref());
+        // A call that a relay holds is given up, so it must be safe to send again.
+        let can_repeat =
+            open.iter().all(|it| !it.item.op.is_change() || is_idempotent(&it.item.op));
+        let relay = (can_repeat && !has_tried)
+            .then(|| cluster.router.relay_for(open.len(), bytes))
+            .flatten();
+        has_tried = true;
+        let node = relay
+            .clone()
+            .unwrap_or_else(|| cluster.router.view().pick(&open[0].item.name, failed.as_ref()));
         let sent_at = Instant::now();
-        let answers = exchange(&node, &open, &backoff).await;
+        let exchanging = exchange(&node, &open, &backoff);
+        let answers = match &relay {
+            None => exchanging.await,
+            Some(_) => timeout(timing::RELAY_PATIENCE, exchanging).await.unwrap_or_else(|_| {
+                Err(RequestFailure { error: Refusal::Unavailable.into(), in_doubt: true })
+            }),
+        };
         drop(turn);
         let may_have_lacked_bandwidth =
             sent_at.elapsed() >= timing::RESPONSE_TIMEOUT && bytes >= LARGE_UPLOAD_BYTES;
@@ -174,6 +188,9 @@ async fn send_entries(cluster: &ClusterHandle, entries: &mut [BatchEntry<'_>]) {
         };
         // Any other node would only relay to the one that is overloaded.
         failed = (!matches!(error, Error::Refused(Refusal::Overloaded(_)))).then_some(node);
+        if relay.is_some() && failed.is_some() {
+            cluster.router.change_relay();
+        }
         if may_have_lacked_bandwidth && !takes_turn && !backoff.is_stalled(None) {
             // A random pause would put a stream's appends out of order.
             takes_turn = true;

@@ -71,28 +71,18 @@ impl OwnerRouter {
         self.view.lock().clone()
     }
 
-    /// Like [`RoutingTable::pick`], for a call of so many `items` and `bytes`. A relay is used only while it keeps
-    /// answering. Nodes fail together, and each silent one that is tried would cost all streams two more seconds.
-    pub fn pick_for_call(
-        &self,
-        name: &StreamName,
-        (items, bytes): (usize, usize),
-        failed: Option<&Arc<NodeClient>>,
-    ) -> Arc<NodeClient> {
+    /// The standby that is to relay a call of so many `items` and `bytes`, if any. It is used only while it keeps answering.
+    /// Nodes fail together, and each silent one that is tried would cost all streams two more seconds.
+    pub fn relay_for(&self, items: usize, bytes: usize) -> Option<Arc<NodeClient>> {
         let view = self.view();
-        let relay = view.relay(self.relay_draw.load(Relaxed));
-        match (relay, failed) {
-            (Some(relay), Some(failed)) if Arc::ptr_eq(relay, failed) => {
-                self.relay_draw.store(rand::random(), Relaxed);
-            }
-            (Some(relay), None)
-                if self.call_sizes.lock().add(items, bytes) && relay.has_just_answered() =>
-            {
-                return relay.clone();
-            }
-            _ => {}
-        }
-        view.pick(name, failed)
+        let relay = view.relay(self.relay_draw.load(Relaxed))?;
+        (self.call_sizes.lock().add(items, bytes) && relay.has_just_answered())
+            .then(|| relay.clone())
+    }
+
+    /// Draws another relay, since a call has not got through the last.
+    pub fn change_relay(&self) {
+        self.relay_draw.store(rand::random(), Relaxed);
     }
 }
 
@@ -299,24 +289,21 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn thin_calls_go_to_one_standby_if_the_client_knows_as_many_as_there_are_owners() {
-        let name = StreamName::new("s").unwrap();
-        let place_of = |router: &OwnerRouter, items, failed: Option<usize>| {
-            let view = router.view();
-            let pick =
-                |_| router.pick_for_call(&name, (items, 0), failed.map(|it| &view.nodes[it].1));
-            let last = Vec::from_iter((0..100).map(pick)).pop().unwrap();
-            view.links().position(|link| Arc::ptr_eq(link, &last)).unwrap()
+        let place_of = |router: &OwnerRouter, items| {
+            let last = Vec::from_iter((0..100).map(|_| router.relay_for(items, 0))).pop()??;
+            router.view().links().position(|link| Arc::ptr_eq(link, &last))
         };
-        let large = router(20, 7);
-        assert_eq!(place_of(&large, 1, None), 6, "the relay has not answered yet");
-        large.view().links().for_each(|link| link.note_answer());
-        assert_eq!([1, 100, 1].map(|items| place_of(&large, items, None)), [7, 6, 7]);
+        let answering = |router: OwnerRouter| {
+            router.view().links().for_each(|link| link.note_answer());
+            router
+        };
+        let large = answering(router(20, 7));
+        assert_eq!([1, 100, 1].map(|items| place_of(&large, items)), [Some(7), None, Some(7)]);
         large.view().nodes[7].1.mark_unreachable("refused");
-        assert_eq!([None, Some(8)].map(|failed| place_of(&large, 1, failed)), [8, 6]);
-        for (small, owner) in [(router(20, 4), 3), (router(13, 7), 6)] {
-            small.view().links().for_each(|link| link.note_answer());
-            assert_eq!(place_of(&small, 1, None), owner);
-        }
+        assert_eq!(place_of(&large, 1), Some(8));
+        sleep(timing::JUST_ANSWERED_WITHIN).await;
+        assert_eq!(place_of(&large, 1), None);
+        assert_eq!([router(20, 4), router(13, 7)].map(|it| place_of(&answering(it), 1)), [None; 2]);
     }
 
     #[test]

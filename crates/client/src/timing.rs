@@ -28,6 +28,9 @@ pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 /// only costs a hop, since any node relays.
 pub const REFRESH_ROUTES_EVERY: Duration = Duration::from_secs(2);
 
+/// How long a standby may hold a thin call before that is sent to its owner. It outlasts a shard's move.
+pub const RELAY_PATIENCE: Duration = Duration::from_secs(2);
+
 /// The silence, with a request open, after which hyper sends a ping.
 pub const PING_AFTER: Duration = Duration::from_millis(500);
 /// The silence after which the ping is overdue, and the client dials a second connection.

@@ -129,6 +129,9 @@ pub const NEXT_RESTART_EXPECTED_WITHIN: Duration = Duration::from_secs(3);
 /// serve more shards in time, and would hand them on far more slowly than other nodes can adopt them.
 pub const SWAMPED_SURVIVORS_WAIT: Duration = Duration::from_secs(60);
 
+/// Survivors that are not so full wait only this much longer once others begin to return.
+pub const RETURNS_PROLONG_WAIT_BY: Duration = Duration::from_secs(1);
+
 /// Nodes that join later than this after a mass failure are not taken for its victims.
 pub const RETURN_FOLLOWS_FAILURE_WITHIN: Duration = Duration::from_secs(300);
 

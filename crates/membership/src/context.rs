@@ -129,7 +129,7 @@ impl NodeContext {
                 map_watcher.clone(),
             )),
             hasher: TableHasher::new(&host),
-            expected_nodes: Mutex::default(),
+            expected_nodes: ExpectedNodes::new(config.writer_load).into(),
             owner_progress: OwnerProgress::default(),
             pause_detector: PauseDetector::new(host.clone()),
             testimonies: Testimonies::new(&host),

@@ -7,12 +7,13 @@
 //!
 //! | The cluster has lost | The shards wait |
 //! |---|---|
-//! | So few nodes that half of the sharers are left, as with a node or a zone | Not at all |
+//! | So few nodes that the others can carry the load, or are half of the sharers, as with a node or a zone | Not at all |
 //! | More | Until the sharers are there, or for [some seconds](RESTARTS_EXPECTED_WITHIN) |
 //! | So many that under a quarter of the sharers are left | The same, and [longer](SWAMPED_SURVIVORS_WAIT) while those are full without them. Meanwhile they take none, since they have all clients. |
 //!
 //! Each node keeps this count for itself, since a recovery removes its node's heartbeat.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use super::failover::expected_nodes;
@@ -23,7 +24,7 @@ use super::{ClusterMap, Heartbeats};
 use crate::NodeEpoch;
 use crate::timing::{
     NEXT_RESTART_EXPECTED_WITHIN, RESTARTS_EXPECTED_WITHIN, RETURN_FOLLOWS_FAILURE_WITHIN,
-    SHED_OTHERS_CLIENTS, SWAMPED_SURVIVORS_WAIT, late_after,
+    RETURNS_PROLONG_WAIT_BY, SHED_OTHERS_CLIENTS, SWAMPED_SURVIVORS_WAIT, late_after,
 };
 
 /// One node can take a load that is within both of these, and hand its shards on at leisure. The second is each writer's.
@@ -43,7 +44,9 @@ struct FormerCluster {
     nodes: usize,
     writers: usize,
     sharers: usize,
-    is_busy: bool,
+    /// The requests a second of all writers, and the sum of all nodes' percentages of CPU.
+    ops_per_s: f64,
+    busy_percent: usize,
 }
 
 impl FormerCluster {
@@ -66,6 +69,8 @@ impl FormerCluster {
         let ops_per_s: f64 = loads.map(|it| f64::from(it.ops_per_s.max(it.latest_ops_per_s))).sum();
         let is_busy = ops_per_s * shards as f64 > QUIET_OPS_PER_S * owned as f64
             || reports.clone().any(|it| it.ops_per_s() > 0 && it.busy_percent > QUIET_BUSY_PERCENT);
+        let all = heartbeats.values().map(|it| usize::from(it.report.busy_percent));
+        let busy_percent = if is_busy { all.sum() } else { 0 };
         let sharers = if is_busy {
             let takers = map.members.values().filter(|member| member.weight > 0).count().min(nodes);
             let usable = takers - takers.div_ceil(ONE_NODE_SPARED_IN);
@@ -74,13 +79,28 @@ impl FormerCluster {
         } else {
             expected_nodes(nodes, Duration::ZERO)
         };
-        Self { nodes, writers, sharers: sharers.min(writers * FAILOVER_SPREAD), is_busy }
+        Self {
+            nodes,
+            writers,
+            sharers: sharers.min(writers * FAILOVER_SPREAD),
+            ops_per_s,
+            busy_percent,
+        }
+    }
+
+    /// Whether so many `nodes` are under half of the sharers, and would be nearly full by their CPU or full by their requests.
+    fn is_too_much_for(&self, nodes: usize, writer_load: Option<NonZero<u32>>) -> bool {
+        let full_ops_per_s = writer_load.map_or(f64::INFINITY, |it| 2.0 * f64::from(it.get()));
+        nodes * 2 < self.sharers
+            && (self.busy_percent > nodes * usize::from(NEARLY_FULL_PERCENT)
+                || self.ops_per_s > nodes as f64 * full_ops_per_s)
     }
 }
 
 /// What one node expects. Times are readings of its own clock.
 #[derive(Clone, Debug, Default)]
 pub struct ExpectedNodes {
+    writer_load: Option<NonZero<u32>>,
     former: FormerCluster,
     /// When the node first saw any heartbeats.
     first_look: Option<Duration>,
@@ -104,6 +124,10 @@ pub struct ExpectedNodes {
 }
 
 impl ExpectedNodes {
+    pub fn new(writer_load: Option<NonZero<u32>>) -> Self {
+        Self { writer_load, ..Self::default() }
+    }
+
     pub fn observe(&mut self, map: &ClusterMap, heartbeats: &Heartbeats, now: Duration) {
         self.running = count_heartbeating(map, heartbeats);
         let is_calm = !map.is_failing_over() && self.running == map.live().count();
@@ -116,7 +140,7 @@ impl ExpectedNodes {
 
         // A node that has started in the midst of a failover cannot tell how many others have outlasted it.
         let is_short =
-            !self.has_seen_calm || self.former.is_busy && self.running * 2 < self.former.sharers;
+            !self.has_seen_calm || self.former.is_too_much_for(self.running, self.writer_load);
         if is_calm {
             (self.short_since, self.first_return, self.few_survivors) = (None, None, None);
         } else if is_short && map.is_failing_over() {
@@ -158,6 +182,10 @@ impl ExpectedNodes {
                 short_since + RESTARTS_EXPECTED_WITHIN,
                 short_since + SWAMPED_SURVIVORS_WAIT,
             ),
+            // Survivors that can serve must do so in the promised time, however slowly the others come back.
+            Some(_) if self.has_seen_calm && self.swamped_at < short_since => {
+                short_since + RESTARTS_EXPECTED_WITHIN + RETURNS_PROLONG_WAIT_BY
+            }
             Some(first) => (first + RESTARTS_EXPECTED_WITHIN)
                 .min(first.max(self.last_join.1) + NEXT_RESTART_EXPECTED_WITHIN),
         };

@@ -19,15 +19,17 @@ struct Failure {
 }
 
 impl Failure {
-    /// All but the oldest `survivors` of so many `nodes` are sealed. Their `writers` were 60% busy, unless their load was small.
+    /// All but the oldest `survivors` of so many `nodes` are sealed. Their `writers` were 60% busy and their standbys 18%, or less
+    /// under a small load.
     fn of(nodes: usize, writers: usize, ops_per_s: f64, survivors: usize) -> Self {
         let mut fleet =
             Fleet { writers: Some(writers), even_ops_per_s: ops_per_s, ..Fleet::default() };
         fleet.join(vec![1; nodes]);
         fleet.settle();
         let mut heartbeats = fleet.heartbeats();
-        for heartbeat in heartbeats.values_mut().filter(|it| !it.report.loads.is_empty()) {
-            heartbeat.report.busy_percent = if ops_per_s > 1000.0 { 60 } else { 5 };
+        for report in heartbeats.values_mut().map(|it| &mut it.report) {
+            let percent = if report.loads.is_empty() { 18.0 } else { 60.0 };
+            report.busy_percent = (percent * (ops_per_s / 10e3).min(1.0)) as u8;
         }
         let (mut expected, now) = (ExpectedNodes::default(), Duration::from_secs(100));
         for seen_at in [now / 2, now].into_iter().filter(|_| survivors > 0) {
@@ -78,7 +80,8 @@ fn the_loss_of_a_node_or_a_zone_delays_no_small_cluster_however_busy() {
 }
 
 #[test]
-fn the_survivors_of_a_quiet_cluster_wait_for_nobody() {
+fn survivors_that_can_carry_the_load_wait_for_nobody() {
+    assert_eq!(Failure::of(3, 3, 1500.0, 1).waits(0), 0);
     assert_eq!(Failure::of(80, 9, 900.0, 1).waits(0), 0);
 }
 
@@ -88,6 +91,15 @@ fn a_restart_waits_until_enough_nodes_are_back_or_no_more_come() {
     paused.fleet.join([1]);
     assert_eq!(paused.waits(0), 3);
     assert_eq!([1, 12, 36].map(|joining| Failure::of_eighty(0).waits(joining)), [5, 2, 0]);
+}
+
+#[test]
+fn nodes_that_come_back_one_by_one_keep_survivors_waiting_for_only_a_second_more() {
+    let mut failure = Failure::of_eighty(10);
+    let heartbeats = failure.fleet.heartbeats().into_iter().chain(failure.silent.clone()).collect();
+    failure.expected.observe(&failure.fleet.map, &heartbeats, failure.now);
+    failure.now += Duration::from_secs(4);
+    assert_eq!(failure.waits(1), 2);
 }
 
 #[test]
@@ -107,7 +119,7 @@ fn far_too_few_survivors_leave_the_shards_to_the_nodes_that_return() {
     }
     let spared = fleet.fit().into_iter().filter(|&node| expected.is_spared(node, now));
     assert_eq!(Vec::from_iter(spared), [1, 2].map(NodeEpoch));
-    assert!(!expected.is_spared(NodeEpoch(1), now + Duration::from_secs(3)));
+    assert!(!expected.is_spared(NodeEpoch(1), now + Duration::from_secs(6)));
 }
 
 #[test]

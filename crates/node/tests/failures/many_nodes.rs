@@ -1,6 +1,7 @@
 //! Many nodes fail or start at once: how the work is shared out, and what waits.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -145,6 +146,13 @@ async fn kill_busy_cluster(rig: &Rig) -> (Vec<StreamName>, Arc<ClusterMap>) {
     (streams, map)
 }
 
+/// A rig whose eight writers are each about half full at 4,000 appends a second in all.
+fn rig_of_small_writers() -> Rig {
+    let mut rig = Rig::new();
+    (rig.config.writer_load, rig.config.min_writers) = (NonZero::new(500), 8);
+    rig
+}
+
 /// Eight writers take about 4,000 appends a second, and all but the first are killed. Returns that one, and the streams.
 async fn spare_one_busy_node(rig: &Rig) -> (Node, Vec<StreamName>) {
     let (mut nodes, streams) = (rig.start(8).await, Vec::from_iter((0..400).map(name)));
@@ -154,7 +162,7 @@ async fn spare_one_busy_node(rig: &Rig) -> (Node, Vec<StreamName>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_a_restart_has_spared_leaves_the_shards_to_those_that_come_back() {
-    let rig = Rig::new();
+    let rig = rig_of_small_writers();
     let (survivor, streams) = spare_one_busy_node(&rig).await;
     let share = share_of(&survivor);
     rig.host.sleep(Duration::from_millis(4500)).await;
@@ -169,7 +177,7 @@ async fn a_node_that_a_restart_has_spared_leaves_the_shards_to_those_that_come_b
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_is_left_alone_serves_every_stream_within_the_promised_time() {
-    let rig = Rig::new();
+    let rig = rig_of_small_writers();
     let (survivor, streams) = spare_one_busy_node(&rig).await;
     let took = time_until_served(&survivor, &streams, 15).await;
     assert!(took < Duration::from_secs(8), "{took:?}");
