@@ -400,6 +400,24 @@ async fn an_append_that_arrives_in_a_streams_last_seconds_stays_out_of_the_next(
     assert_eq!(append.await, "503");
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_append_that_arrives_in_a_streams_last_moment_stays_out_of_the_next() {
+    let (rig, owner, _relay, _) = owner_and_relay().await;
+    let port = MemoryPort::open(owner.clone(), 1, u32::MAX);
+    assert_eq!(ask(&owner, "PUT", "brief", &[("stream-ttl", "1")], "").await.status(), 201);
+    let mut last_in_time = None;
+    for _ in 0..200 {
+        let append = begin(&port, "POST /v1/stream/brief", "", "9").await;
+        rig.host.sleep(SECOND / 25).await;
+        if ask(&owner, "HEAD", "brief", &[], "").await.status() == 404 {
+            break;
+        }
+        last_in_time = Some(append);
+    }
+    assert_eq!(ask(&owner, "PUT", "brief", &[], "[1]").await.status(), 201);
+    assert_eq!(last_in_time.unwrap().await, "503");
+}
+
 /// The move would take a few milliseconds, and the new owner has not seen what has happened to the name.
 #[tokio::test(start_paused = true)]
 async fn a_quick_move_hides_no_later_stream_from_a_fresh_change() {

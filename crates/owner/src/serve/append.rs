@@ -125,7 +125,14 @@ impl Sequencer {
             if stream.head.ttl().is_some() {
                 let (now, batch) = (turn.wall, turn.batch(pending.hash()));
                 let context = self.context_of(&pending.call, shard, &stream.head, batch, now);
-                self.apply_expiry_and_retention(shard, stream, batch, &pending.call.kind, &context);
+                self.apply_expiry_and_retention(
+                    shard,
+                    stream,
+                    batch,
+                    &pending.call.kind,
+                    &pending.call,
+                    &context,
+                );
             }
             pending.responder.send_overloaded(shortage, &self.context.host);
             return None;
@@ -140,7 +147,7 @@ impl Sequencer {
             (context.ages, context.upgraded_by) = (ages, self.context.clock.upgraded_by());
         }
         if stream.head.next_deadline().is_some() {
-            self.apply_expiry_and_retention(shard, stream, batch, &kind, &context);
+            self.apply_expiry_and_retention(shard, stream, batch, &kind, &pending.call, &context);
         }
         // The map is read under the batch's lock. So a flush that follows a fence covers all that has missed the fence.
         if stream.head.is_free() || matches!(kind, CallKind::Do(Op::Replace(_))) {
@@ -645,6 +652,7 @@ impl Sequencer {
         stream: &mut ResidentStream,
         batch: &mut OpenBatch,
         kind: &CallKind,
+        call: &Call,
         context: &Context,
     ) {
         let ClockSteps { skipped, .. } = context.steps;
@@ -678,7 +686,7 @@ impl Sequencer {
                 let mut kept = None;
                 if matches!(change, Change::Delete { .. } | Change::SoftDelete { .. }) {
                     self.context.host.note(Event::StreamExpired);
-                    self.date_expiry(stream, deadline, &usage, context);
+                    self.date_expiry(stream, deadline, &usage, call, context);
                     let (terms, undo) = self.terms_of_keeping(stream, None);
                     let context = Context { undo, ..*context };
                     kept = stream::keep_expired(&stream.head, &terms, &usage.outages, &context);
@@ -699,13 +707,15 @@ impl Sequencer {
         }
     }
 
-    /// Notes when a stream has ended whose expiry is found only now. That is no sooner than its `deadline`, but a reader,
-    /// an outage or the wait for other nodes' clients may have put it off.
+    /// Notes when a stream has ended whose expiry only this `call` has found. That is no sooner than its `deadline`, but a
+    /// reader, an outage or the wait for other nodes' clients may have put it off. If so, the stream may have answered until
+    /// just now, and the expiry counts like a deletion by the `call`.
     fn date_expiry(
         &self,
         stream: &ResidentStream,
         deadline: Timestamp,
         usage: &StreamUsage,
+        call: &Call,
         context: &Context,
     ) {
         // The wait for the other nodes varies from moment to moment.
@@ -717,8 +727,11 @@ impl Sequencer {
         );
         let had_ended = matches!(due, Some(Change::Delete { .. } | Change::SoftDelete { .. }));
         let now = self.context.host.now();
-        let [asked, at] = [deadline, if had_ended { usual_end } else { context.now }]
-            .map(|time| Instant(now.0.saturating_sub(context.now.since(time))));
+        let [asked, at] = match had_ended && usual_end < context.now {
+            true => [deadline, usual_end]
+                .map(|time| Instant(now.0.saturating_sub(context.now.since(time)))),
+            false => [call.arrival.map_or(now, |it| it.request.received.min(now)), now],
+        };
         let (key, time, kind) = (stream.key, context.after, NameChange::Deletion);
         self.name_events.note(NameEvent { key, kind, time, at, asked, cause: None });
     }
