@@ -245,6 +245,18 @@ class Takeovers(IsolatedAsyncioTestCase):
         seen = await self.judged(*([chunks[:cut], message("no")] for cut in (1, 2, 3)))
         self.assertEqual([it["pending"] for it in seen], [[], [], ["pay"]])
 
+    async def test_other_events_may_come_between_a_calls_chunks(self):
+        def chunks(name, **owner):
+            first = new_event("TOOL_CALL_CHUNK", toolCallId=name, toolCallName=name, **owner)
+            return first | {"delta": "{"}, new_event("TOOL_CALL_CHUNK", delta="}", **owner)
+
+        (pay, end), raw = chunks("pay"), new_event("RAW", event={})
+        started = SubagentStartedEvent(subagent_run_id="agent", name="search")
+        find, found = chunks("find", subagentRunId="agent")
+        runs = [pay, raw, end], [started, pay, find, end, found], [pay | {"delta": ""}, raw]
+        seen = await self.judged(*([it, []] for it in runs))
+        self.assertEqual([it["pending"] for it in seen], [["pay"], ["pay", "find"], []])
+
     async def test_a_successor_may_go_on_behind_a_stored_step(self):
         """The first worker's whole call stays for the page, and its subagent can still succeed."""
         *started, finished = step(*call("pay", "pay"))

@@ -23,6 +23,14 @@ _ENDINGS = {
     "STEP_STARTED": ("STEP_FINISHED", "stepName"),
 }
 _FIELDS = dict(_ENDINGS.values())
+# The events that end no call which comes in chunks.
+_ASIDES = (
+    "RAW",
+    "ACTIVITY_SNAPSHOT",
+    "ACTIVITY_DELTA",
+    "REASONING_ENCRYPTED_VALUE",
+    "SUBAGENT_STARTED",
+)
 _SUBAGENT_ENDINGS = ("SUBAGENT_FINISHED", "SUBAGENT_ERROR")
 
 
@@ -63,8 +71,8 @@ class RunSoFar:
         self._is_taken_over = False
         self._endings: dict[_Name, Event] = {}
         self._calls: dict[str, _Call] = {}
-        # The ID of the call that the last event was a chunk of.
-        self._chunked: str | None = None
+        # For the agent and each subagent, the ID of the call that its next chunk may go on with.
+        self._chunked: dict[str | None, str] = {}
         # Whether each subagent is still at work. An ID can be started and ended only once in a run.
         self._subagents: dict[str, bool] = {}
 
@@ -86,17 +94,24 @@ class RunSoFar:
             self._subagents[event["subagentRunId"]] = kind == "SUBAGENT_STARTED"
         elif kind == "TOOL_CALL_RESULT":
             self._calls.pop(event["toolCallId"], None)
-        goes_on = kind == "TOOL_CALL_CHUNK" and event.get("toolCallId") in (None, self._chunked)
-        if (
-            kind in ("TOOL_CALL_START", "TOOL_CALL_CHUNK")
-            and event.get("toolCallName")
-            and not goes_on
-        ):
+        if kind == "TOOL_CALL_START":
             self._note_call(event["toolCallId"], _Call(event["toolCallName"], _owner(event)))
-        is_chunk = kind == "TOOL_CALL_CHUNK"
-        self._chunked = (event.get("toolCallId") or self._chunked) if is_chunk else None
-        if self._chunked in self._calls:
-            self._calls[self._chunked].chunks.append(event.get("delta") or "")
+        if kind == "TOOL_CALL_CHUNK":
+            self._note_chunk(event)
+        elif kind not in _ASIDES:
+            self._chunked.pop(event.get("subagentRunId"), None)
+
+    def _note_chunk(self, chunk: Event) -> None:
+        """A chunk need not name its call, nor its subagent if only one has a call open."""
+        owner, open_ids = chunk.get("subagentRunId"), [*self._chunked.values()]
+        only_id = open_ids[0] if len(open_ids) == 1 else None
+        call_id = chunk.get("toolCallId") or self._chunked.get(owner, only_id)
+        if call_id and call_id not in open_ids:
+            self._chunked[owner] = call_id
+            if chunk.get("toolCallName"):
+                self._note_call(call_id, _Call(chunk["toolCallName"], _owner(chunk)))
+        if call_id in self._calls:
+            self._calls[call_id].chunks.append(chunk.get("delta") or "")
 
     def _note_call(self, call_id: str, call: _Call) -> None:
         """A predecessor's whole call may be from a step that was stored. A repeat shows that it is not."""
@@ -113,7 +128,7 @@ class RunSoFar:
         self._is_taken_over = True
         for call_id, call in self._calls.items():
             is_open = ("TOOL_CALL_END", call_id, None) in self._endings
-            if is_open or call.lacks_chunks(call_id == self._chunked):
+            if is_open or call.lacks_chunks(call_id in self._chunked.values()):
                 call.state = "void"
             elif call.state == "current":
                 call.state = "a predecessor's"
