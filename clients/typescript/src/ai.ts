@@ -409,6 +409,7 @@ export class FreshetChatTransport<
       if (isTaken) this.#chats.set(chatId, chat);
       return isTaken;
     };
+    chat.lastRead = number;
     chat.seen.noteReading(turn, () => reader.shown(continued));
     let hasEnded = false;
     const noteEnd = async () => {

@@ -75,14 +75,15 @@ export class ChatFollower<Message extends UIMessage> {
   }
 
   async #follow(signal: AbortSignal): Promise<void> {
-    this.#shownTo ??= await this.#reload();
+    // Only a new record is a reason to go back to an answer that the page has left, or that has failed.
+    this.#shownTo ??= await this.#reload({ resumesAgain: false });
     const options = { from: this.#shownTo.from, signal };
     for await (const record of this.#client.follow(this.#stream, options)) {
       if (record.seq < this.#shownTo.next) continue;
       await this.#untilIdle();
       this.#shownTo = this.#shows(record)
         ? { next: record.seq + 1, from: record.nextOffset }
-        : await this.#reload();
+        : await this.#reload({ resumesAgain: true });
     }
   }
 
@@ -108,7 +109,7 @@ export class ChatFollower<Message extends UIMessage> {
   }
 
   /** Replaces the page's messages, from its first on, and returns where the chat ended. */
-  async #reload(): Promise<ChatPosition> {
+  async #reload({ resumesAgain }: { resumesAgain: boolean }): Promise<ChatPosition> {
     const [state, page] = [this.#state, this.#page];
     for (;;) {
       await this.#untilIdle();
@@ -134,7 +135,8 @@ export class ChatFollower<Message extends UIMessage> {
         state.isBeingReloaded = false;
       }
       // The SDK gives a failure of this to the page.
-      if (state.unread) void page.resumeStream();
+      if (state.unread && (resumesAgain || state.unread.number !== state.lastRead))
+        void page.resumeStream();
       return history.end;
     }
   }

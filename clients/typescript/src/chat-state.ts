@@ -69,6 +69,8 @@ export class ChatState<Message extends UIMessage> {
   seen = new SeenHistory();
   /** The turn whose answer the page has not read to its end, or that a load has left out. It may have finished since. */
   unread: FollowedTurn<Message> | undefined;
+  /** The number of the turn that the page has last begun to read. */
+  lastRead: number | undefined;
   /** The token streams of the answers that the page has, and has not seen finished, by message ID. */
   readonly unfinished = new Map<string, string>();
   /** Settles once the last message has been posted, and the last stop has found its turns. Neither overtakes the other. */

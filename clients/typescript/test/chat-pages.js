@@ -1,7 +1,7 @@
 // Several of the SDK's chats, and several loads, with one transport and one ID.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 
 import { lastAssistantMessageIsCompleteWithToolCalls } from "ai";
 import { FreshetChatTransport } from "freshet-client/ai";
@@ -212,6 +212,28 @@ const CASES = {
       chat.messages = loaded;
       await shows(chat, ...expected);
     }
+  },
+
+  async "a load does not take a following chat back to an answer that it has left"(rig) {
+    const [asker, opened] = [await rig.app.open(), gate()];
+    rig.app.script.push(paused(words("here"), opened));
+    const asked = asker.sendMessage({ text: "one" });
+    await until(() => asker.texts[1] === "here");
+    const chat = await rig.mount();
+    rig.follow(chat);
+    const resumed = chat.resumeStream();
+    await until(() => chat.texts[1] === "here");
+    await chat.stop();
+    await resumed;
+    const resumeStream = mock.method(chat, "resumeStream");
+    const loaded = await rig.transport.loadMessages(rig.app.id);
+    chat.messages = loaded;
+    // The follower's own load replaces the list, and it resumes at once or not at all.
+    await until(() => chat.messages !== loaded);
+    assert.equal(resumeStream.mock.callCount(), 0);
+    opened.open();
+    await asked;
+    await shows(chat, "one", "here");
   },
 
   async "a call goes back to the asker if the chat that has taken it over stops"(rig) {
