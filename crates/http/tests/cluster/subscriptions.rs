@@ -251,6 +251,22 @@ async fn while_dispatching<T>(node: &Node, work: impl Future<Output = T>) -> T {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 828")]
+async fn a_wake_that_is_nearly_full_of_unacknowledged_streams_lets_many_others_in() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    subscribe(node).await;
+    let offers = while_dispatching(node, async {
+        create_with_a_job(node, 1..256).await;
+        let passed_over = work_on_wakes(node, 20, |_| false).await;
+        assert_eq!(passed_over.len(), 255);
+        create_with_a_job(node, 256..456).await;
+        work_on_wakes(node, 30, |name| !passed_over.contains_key(name)).await
+    });
+    assert_eq!(offers.await.len(), 455, "bug 828");
+}
+
 /// Leaves 700 streams unacknowledged until each has been in a wake.
 async fn pass_over_many_streams(node: &Node) {
     subscribe(node).await;
