@@ -14,6 +14,9 @@ A listing with `since` orders a name's streams by their first deletions since th
 The notes also tell whether a live stream is an earlier run's. That went by its time of change, so an append made a repeat say that the name was in use.
 
 **The cost.** Up to eight notes of about 16 bytes for each kept stream that has another before it. They follow its encoded head, from version 4 on.
-They are of the earliest deletions, so a `--since` that is later than eight undone ones counts only the deletions that are still on the list.
+
+**What a trial left.** The first fix ordered by times alone, and so failed for two deletions in one millisecond. The notes now keep their order: `a_repeated_undo_keeps_the_order_of_two_deletions_in_one_millisecond`.
+Two cases stay open. Before version 4 nothing is noted, since 0.4.0 could not decode it: `a_repeated_undo_gives_the_same_stream_before_the_upgrade_is_finalised` is expected to fail.
+And only the eight earliest deletions are noted, which gave another stream in 11 of 312 random undos. Two streams can take turns without end, so any bound leaves such a case.
 
 **The tests** are `an_undo_that_is_repeated_after_a_further_deletion_gives_the_same_stream` and `each_time_reaches_the_same_stream_however_often_that_is_brought_back_and_deleted`. Both failed without the fix.

@@ -12,6 +12,7 @@ A point among a restore's few skipped numbers is still allowed. So is one among 
 **Cost.** One read, only for a fork at a point before a skip. A fork that 0.4.0 has made at such a point stays as it is.
 
 **A fork from before the loss** can also inherit numbers that its source skips later. A tester of the tools saw `last=5` give 2 records of such a fork, and `trim --keep 5` leave 2.
-That is no bug. Each of those numbers was a record of the fork, and counts as a record that a salvage has given up does. The three that went would have gone without the loss too, since the fork had nine. The manual now says so.
+Each of those numbers was a record of the fork, and the three that went would have gone without the loss too, since the fork had nine. But the manual promises to count no skipped numbers, so this is open, and has no test.
+No fix was tried. The fork's owner does not know which inherited records are lost, and would have to read them before each trim.
 
 **Test.** `a_fork_inherits_all_of_the_numbers_that_a_loss_has_skipped_or_none`.

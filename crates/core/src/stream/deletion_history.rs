@@ -4,23 +4,25 @@
 //! of all that has gone since some time must choose the same stream as before. So each kept stream also notes the
 //! deletions of the name that came before its own. A deletion that none notes came after all of theirs.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{StreamId, Timestamp};
 
-/// In the order of their times.
+/// Oldest first, also within a millisecond.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct DeletionHistory(BTreeSet<(Timestamp, StreamId)>);
+pub struct DeletionHistory(Vec<(Timestamp, StreamId)>);
 
 impl DeletionHistory {
     /// A kept stream notes only so many of the earliest deletions.
     const MOST_NOTED: usize = 8;
 
-    pub(super) fn add(&mut self, stream: StreamId, deleted: Timestamp, mut noted: Self) {
-        self.0.append(&mut noted.0);
-        self.0.insert((deleted, stream));
+    /// Adds the next of the name's kept streams, with the deletions that it has `noted`.
+    pub(super) fn add(&mut self, stream: StreamId, deleted: Timestamp, noted: Self) {
+        for deletion in noted.0.into_iter().chain([(deleted, stream)]) {
+            if !self.0.contains(&deletion) {
+                self.0.insert(self.0.partition_point(|&(time, _)| time <= deletion.0), deletion);
+            }
+        }
     }
 
     /// What is worth noting, if only the streams that are `wanted` can come back.
@@ -32,8 +34,8 @@ impl DeletionHistory {
         self.0.is_empty()
     }
 
-    /// The stream's first deletion at the time `since` or later.
-    pub fn first_of(&self, stream: StreamId, since: Timestamp) -> Option<Timestamp> {
-        self.0.iter().find(|&&(time, id)| id == stream && time >= since).map(|&(time, _)| time)
+    /// The place among these of the stream's first deletion at the time `since` or later.
+    pub fn first_of(&self, stream: StreamId, since: Timestamp) -> Option<usize> {
+        self.0.iter().position(|&(time, id)| id == stream && time >= since)
     }
 }

@@ -540,3 +540,30 @@ async fn no_stream_that_was_kept_before_a_rebuild_returns_after_thousands_of_era
     }
     assert_eq!(list_deleted(node).await, []);
 }
+
+/// Whether the same `since` reaches the first of two streams, before and after that is brought back and deleted again.
+async fn repeat_reaches_the_same_stream(node: &Node) -> bool {
+    create_with_record(node, &name(0), "first").await;
+    let ops = [Op::Delete, Op::Create(Create::default()), Op::Delete];
+    join_all(ops.map(|op| node.call(name(0), op))).await;
+    let deleted = list_deleted(node).await;
+    assert_eq!(deleted[0].deleted_ms, deleted[1].deleted_ms);
+    assert_eq!(deleted_since(node, Timestamp(1)).await[0], deleted[0]);
+    assert_eq!(undelete(node, &deleted[0]).await.undeleted, 1);
+    delete_and_keep(node, &name(0)).await;
+    deleted_since(node, Timestamp(1)).await[0].id == deleted[0].id
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_undo_keeps_the_order_of_two_deletions_in_one_millisecond() {
+    let rig = Rig::new();
+    assert!(repeat_reaches_the_same_stream(&rig.start(1).await[0]).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 723")]
+async fn a_repeated_undo_gives_the_same_stream_before_the_upgrade_is_finalised() {
+    let rig = Rig::new();
+    rig.seal(join_as_earlier_release(&rig).await).await;
+    assert!(repeat_reaches_the_same_stream(&rig.start(1).await[0]).await, "bug 723");
+}
