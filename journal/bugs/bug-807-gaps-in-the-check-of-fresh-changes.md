@@ -11,3 +11,6 @@
 
 **Why 807 is open.** The door sees the same as if it had slept, and all bytes had just come. Linux joins a socket's unread segments and keeps the later time, so a peek at the first byte would not help either; that is by reading, and was not tried.
 Dating every request by the door's last look would refuse a trim up to 125 ms after its client's own creation. Looking every few milliseconds would narrow both, and keep idle nodes awake.
+
+A creation that is misdated so also counts as later than an erasure of its prefix, which then succeeds without it: 12 of 12 runs, and none with 0.4.0, which erased every stream that it found.
+The two requests overlap, and the manual lets such a stream stay. To erase the creations of an erasure's first 250 ms would be bug 783 again, and to be refused for them would starve it while streams are being created.
