@@ -723,6 +723,7 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 826](bug-826-stale-load-hid-a-turn.md): a following page lacked a turn after a load that was a moment old.
 - [Bug 827](bug-827-thread-expired-under-its-run.md): a thread expired under its run.
 - [Bug 828](bug-828-nearly-full-wake-is-slow.md): a wake that is nearly full of unacknowledged streams lets few others in.
+- [Bug 829](bug-829-two-chats-have-a-result-each.md): an answer's results can be divided between two chats.
 - [Bug 830](bug-830-large-wal-onto-a-small-node.md): a WAL that its new owner could not hold was uploaded one range at a time.
 - [Bug 831](bug-831-probes-pass-and-no-link-opens.md): a node that could open no link stayed ready.
 - [Bug 832](bug-832-lost-last-claim.md): one lost claim left only a rebuild.

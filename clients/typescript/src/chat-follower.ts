@@ -127,7 +127,9 @@ export class ChatFollower<Message extends UIMessage> {
       state.reloaded = { history, messages };
       state.hasAllMessages ||= isWhole;
       // The page keeps the results and the decisions that it has yet to post.
+      // Those in an unfinished answer, which a load leaves out, come back with its resumption.
       const shown = new Map(page.messages.map((it) => [it.id, it]));
+      state.seen.noteMessages(page.messages.slice(-1));
       state.isBeingReloaded = true;
       try {
         page.messages = messages.map((it) => withCallsOf(it, callsOf(shown.get(it.id))));

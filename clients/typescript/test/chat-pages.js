@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict";
 import { mock, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { lastAssistantMessageIsCompleteWithToolCalls } from "ai";
 import { FreshetChatTransport } from "freshet-client/ai";
 
+import { expectFailure } from "../../../testing/clients/expected-failure.js";
 import { startCluster, until } from "../../../testing/clients/rig.js";
 import { App, call, Chat, gate, gist, held, words } from "./chat-rig.js";
 
@@ -148,6 +150,40 @@ const CASES = {
     for (const toolCallId of "ab")
       await pane.addToolOutput({ tool: "locate", toolCallId, output: 1 });
     await shows(pane, "one", "[a output-available]here[b output-available]ok");
+  },
+
+  async "a follower keeps the result in an unfinished answer that its chat was mounted with"(rig) {
+    const [old, opened] = [await rig.mount([], GOES_ON), gate()];
+    rig.app.script.push(paused([call("locate"), ...words("here")], opened));
+    const asked = old.sendMessage({ text: "one" });
+    await until(() => old.texts[1] === "here");
+    await old.addToolOutput({ tool: "locate", toolCallId: "locate", output: "Oslo" });
+    await old.stop();
+    await asked;
+    const chat = await rig.mount(structuredClone(old.messages), GOES_ON);
+    rig.follow(chat);
+    await until(() => chat.status === "streaming");
+    opened.open();
+    await shows(chat, "one", "[locate output-available]hereok");
+  },
+
+  async "an answer goes on if two chats have a result each"(rig) {
+    const [old, opened] = [await rig.mount([], GOES_ON), gate()];
+    rig.app.script.push(
+      paused([call("locate", "a"), ...words("here")], opened, call("locate", "b")),
+    );
+    const asked = old.sendMessage({ text: "one" });
+    await until(() => old.texts[1] === "here");
+    const chat = await rig.mount(structuredClone(old.messages), GOES_ON);
+    const resumed = chat.resumeStream();
+    opened.open();
+    await Promise.all([asked, resumed]);
+    await old.addToolOutput({ tool: "locate", toolCallId: "b", output: 1 });
+    await chat.addToolOutput({ tool: "locate", toolCallId: "a", output: 1 });
+    await sleep(3000);
+    await expectFailure("bug 829", "an_answer_goes_on_if_two_chats_have_a_result_each", async () =>
+      assert.equal(rig.app.prompts.length, 2, "bug 829"),
+    );
   },
 
   async "a watching chat that is attached again leaves the call to the one that has asked"(rig) {
