@@ -728,5 +728,6 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 831](bug-831-probes-pass-and-no-link-opens.md): a node that could open no link stayed ready.
 - [Bug 832](bug-832-lost-last-claim.md): one lost claim left only a rebuild.
 - [Bug 833](bug-833-checkpoints-that-cannot-be-uploaded.md): a writer whose checkpoints alone cannot be uploaded is never sealed.
+- [Bug 870](bug-870-blocking-graph-names-no-claim.md): a blocking graph's repeated run can store its question twice.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)

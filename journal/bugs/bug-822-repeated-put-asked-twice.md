@@ -6,7 +6,7 @@
 
 **Cause.** The successor looked at the thread, found the run not begun, and gave its graph the question. The earlier worker's first checkpoints landed between that look and the successor's claim.
 
-**Fix.** A graph within `store_run` names its claim in the run's stream before it writes. A successor ends just that claim before it looks at the thread.
+**Fix.** A graph within `store_run` names its claim in the run's stream before it writes. A successor ends just that claim before it looks at the thread or its history. [Blocking graphs](bug-870-blocking-graph-names-no-claim.md) are left.
 
 A beat before each write would leave the race, since the takeover can follow the beat. To claim the thread at every look would end other runs, and to end all named claims at the takeover would end every [job](bug-742-job-failed-with-the-run-that-began-it.md).
 

@@ -346,6 +346,38 @@ class RunsOfGraphs(IsolatedAsyncioTestCase):
         self.assertEqual(state, ({}, ("model",)), "bug 651")
 
     async def test_a_fenced_worker_stores_nothing_after_its_successors_look(self):
+        await self.look_while_a_write_is_late(FreshetSaver(self.client).aget_tuple)
+
+    async def test_nor_after_a_blocking_look_at_the_history(self):
+        saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint)))
+        await self.look_while_a_write_is_late(
+            lambda thread: asyncio.to_thread(lambda: next(saver.list(thread), None))
+        )
+
+    @expect_failure("bug 870")
+    async def test_a_fenced_workers_blocking_graph_stores_nothing_after_its_successors_look(self):
+        saver = FreshetSaver(self.enterContext(Freshet(URL, token=mint)))
+        is_at_work, has_looked, runs = threading.Event(), threading.Event(), []
+
+        def model(_):
+            is_at_work.set()
+            has_looked.wait(60)
+            return {"answer": "late"}
+
+        async def run():
+            runs.append(asyncio.create_task(asyncio.to_thread(graph.invoke, {}, self.thread)))
+            await asyncio.Future()
+
+        graph = self.graph(model).builder.compile(saver)
+        first = asyncio.create_task(store_run(self.client, self.id(), iterate([STARTED, run])))
+        await asyncio.to_thread(is_at_work.wait, 60)
+        events = iterate([STARTED, lambda: graph.aget_state(self.thread), FINISHED])
+        await store_run(await self.connect(), self.id(), events)
+        has_looked.set()
+        await asyncio.gather(first, *runs, return_exceptions=True)
+        self.assertEqual((await graph.aget_state(self.thread)).values, {}, "bug 870")
+
+    async def look_while_a_write_is_late(self, look):
         network, is_held, has_looked = FaultyTransport(), asyncio.Event(), asyncio.Event()
         arrivals = []
 
@@ -370,17 +402,16 @@ class RunsOfGraphs(IsolatedAsyncioTestCase):
             await graph.ainvoke({"answer": "question"}, self.thread)
 
         async def look_twice():
-            saver = FreshetSaver(self.client)
-            self.assertIsNone(await saver.aget_tuple(self.thread))
+            self.assertIsNone(await look(self.thread))
             has_looked.set()
             await asyncio.gather(*arrivals)
-            self.assertIsNone(await saver.aget_tuple(self.thread))
+            self.assertIsNone(await look(self.thread))
 
         network.plan = [hold_the_threads_writes] * 1000
         held_client = await self.connect(transport=network)
-        first = asyncio.create_task(store_run(self.client, "twice", first_events()))
+        first = asyncio.create_task(store_run(self.client, self.id(), first_events()))
         await is_held.wait()
-        await store_run(await self.connect(), "twice", iterate([STARTED, look_twice, FINISHED]))
+        await store_run(await self.connect(), self.id(), iterate([STARTED, look_twice, FINISHED]))
         with self.assertRaises((FreshetError, StaleWorkerError)):
             await first
 

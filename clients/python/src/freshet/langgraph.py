@@ -32,7 +32,7 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from ._client import AsyncFreshet
-from ._event_gate import CURRENT_GATE, EventGate
+from ._event_gate import CURRENT_GATE
 from ._plain import Freshet
 from ._records import StreamSettings
 from ._threads import codec, released
@@ -75,11 +75,11 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         self._queued = QueuedCheckpoints()
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return self._call(self._load(config, self._run_of(config), CURRENT_GATE.get()))
+        return self._call(self._load(config, self._run_of(config)))
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         run = self._run_of(config, is_awaited=True)
-        return await self._acall(self._load(config, run, CURRENT_GATE.get()))
+        return await self._acall(self._load(config, run))
 
     def list(
         self,
@@ -204,6 +204,9 @@ class FreshetSaver(BaseCheckpointSaver[int]):
         if run and (run.has_claim or not is_nested(config)):
             return await run.read(use)
         stream = self._stream(config["configurable"]["thread_id"])
+        if (gate := CURRENT_GATE.get()) and (epoch := gate.earlier_claims.get(stream)):
+            await end_claim(self._client, stream, epoch)
+            gate.earlier_claims.pop(stream, None)
         while True:
             with suppress(ThreadDeleted):
                 return await use(await Thread.open(self._client, stream))
@@ -218,13 +221,7 @@ class FreshetSaver(BaseCheckpointSaver[int]):
             await write_alone(self._client, stream, self._settings, writes, seen_by(config, stream))
         return codec.config_of(thread_id, write.content.namespace, write.content.checkpoint_id)
 
-    async def _load(
-        self, config: RunnableConfig, run: Run | None, gate: EventGate | None
-    ) -> CheckpointTuple | None:
-        stream = self._stream(config["configurable"]["thread_id"])
-        if gate and not run and (epoch := gate.earlier_claims.get(stream)):
-            await end_claim(self._client, stream, epoch)
-            gate.earlier_claims.pop(stream, None)
+    async def _load(self, config: RunnableConfig, run: Run | None) -> CheckpointTuple | None:
         namespace, wanted = namespace_of(config), get_checkpoint_id(config) or None
 
         async def load(thread: Thread) -> CheckpointTuple | None:
