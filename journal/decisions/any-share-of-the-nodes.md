@@ -48,6 +48,8 @@ They are in [`expected_nodes.rs`](../../crates/core/src/cluster/expected_nodes.r
 | The 30 s went by the shards' averages, which follow a rise slowly. | Nine writers became six just as a load came back. A removal that is too large would then have brought back all 21 of a bulk load, for an hour. | They go by the latest samples, and requests bring back only what they need. |
 | Survivors waited whenever they were under half of the writers. | Two of three writers were killed at 1,500 appends a second, and a tester waited 5.9 s for 1.2. | Only if the load would fill them |
 | The first node to return began a wait of its own. | With one return every 2.5 s, a tester waited 11.6 s, and 7.4 with none. | Returns add a second, unless the survivors are full. |
+| A quiet cluster's sharers were fixed too. | After a clean stop their number is a guess, and a tester's three nodes waited 3 s for a fourth. | It falls with time, as before. |
+| Too few nodes stayed too few until the failover was over. | One death, while most other nodes paused for a second, cost a tester 6 s. | Their heartbeats end the wait. |
 | A new node took a cluster for calm if nobody's heartbeat was late. | A node that starts within half a second of a kill sees just that. | It must see the calm last. |
 | Any owner with a backlog and twice its share was relieved at once. | The test that spares a node with a backlog moves for balance | Only after a failover |
 | A leaving writer released a third of its load at a time. | A second's p99 reached 2.0 s, of which the cold loads took half. | A tenth of a full load |

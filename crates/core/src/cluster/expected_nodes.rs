@@ -44,6 +44,7 @@ struct FormerCluster {
     nodes: usize,
     writers: usize,
     sharers: usize,
+    is_busy: bool,
     /// The requests a second of all writers, and the sum of all nodes' percentages of CPU.
     ops_per_s: f64,
     busy_percent: usize,
@@ -83,6 +84,7 @@ impl FormerCluster {
             nodes,
             writers,
             sharers: sharers.min(writers * FAILOVER_SPREAD),
+            is_busy,
             ops_per_s,
             busy_percent,
         }
@@ -141,7 +143,13 @@ impl ExpectedNodes {
         // A node that has started in the midst of a failover cannot tell how many others have outlasted it.
         let is_short =
             !self.has_seen_calm || self.former.is_too_much_for(self.running, self.writer_load);
-        if is_calm {
+        // The others may only have been late, and need not join again.
+        let was_mistaken = !is_short
+            && self.short_since.is_some()
+            && self.first_return.is_none()
+            && map.members.keys().next_back() <= Some(&self.last_join.0);
+        self.fewest.take_if(|_| was_mistaken);
+        if is_calm || was_mistaken {
             (self.short_since, self.first_return, self.few_survivors) = (None, None, None);
         } else if is_short && map.is_failing_over() {
             self.short_since.get_or_insert(now);
@@ -189,7 +197,11 @@ impl ExpectedNodes {
             Some(first) => (first + RESTARTS_EXPECTED_WITHIN)
                 .min(first.max(self.last_join.1) + NEXT_RESTART_EXPECTED_WITHIN),
         };
-        if now < deadline { self.former.sharers.max(1) } else { 1 }
+        // After a clean stop the size is only a guess, and a quiet cluster loses little by starting on fewer nodes.
+        let FormerCluster { nodes, sharers, is_busy, .. } = self.former;
+        let likely =
+            if is_busy { sharers } else { expected_nodes(nodes, now.saturating_sub(short_since)) };
+        if now < deadline { sharers.min(likely).max(1) } else { 1 }
     }
 
     /// Whether the node is to get none of those shards for now.
@@ -202,9 +214,9 @@ impl ExpectedNodes {
         self.running.max(1) < self.at(now)
     }
 
-    /// Whether that is so, and this node has started after the failure.
+    /// Whether that is so in a busy cluster, and this node has started after the failure.
     pub fn has_returned_early(&self, now: Duration) -> bool {
-        !self.has_seen_calm && self.awaits_more(now)
+        !self.has_seen_calm && self.former.is_busy && self.awaits_more(now)
     }
 
     /// Whether this node has taken the clients of many others, which are now back and ready for them.

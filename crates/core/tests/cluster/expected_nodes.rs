@@ -137,3 +137,17 @@ fn a_survivor_has_the_others_clients_for_some_seconds_after_most_are_back() {
     let cases = [(2, 3), (13, 30), (2, 600), (40, 3)];
     assert_eq!(cases.map(|(survivors, away_s)| seconds_with_them(survivors, away_s)), [9, 9, 0, 0]);
 }
+
+#[test]
+fn nodes_that_were_only_late_beside_one_failure_end_the_wait() {
+    let Failure { fleet, mut expected, silent, now, .. } = Failure::of_eighty(79);
+    let mut heartbeats: Heartbeats = fleet.heartbeats().into_iter().chain(silent).collect();
+    let prompt = heartbeats.clone();
+    heartbeats.values_mut().skip(1).for_each(|it| it.age = Duration::from_secs(1));
+    expected.observe(&fleet.map, &heartbeats, now);
+    assert!(expected.awaits_more(now));
+
+    expected.observe(&fleet.map, &prompt, now);
+    assert!(!expected.is_spared(NodeEpoch(2), now));
+    assert!(!expected.has_others_clients(now + Duration::from_secs(2)));
+}

@@ -187,7 +187,8 @@ fn the_clusters_puts_follow_its_load_and_not_its_writers() {
     };
     assert_eq!([1.0, 1_000.0, 10_000.0, 30_000.0].map(|load| puts(1, load)), [21, 21, 50, 50]);
     assert_eq!([puts(3, 1_000.0), puts(3, 10_000.0), puts(3, 100_000.0)], [63, 150, 150]);
-    assert!((4..=16).all(|writers| (400..460).contains(&puts(writers, 250_000.0))));
+    assert_eq!([4, 5, 6, 7, 8].map(|writers| puts(writers, 250_000.0)), [400, 450, 450, 448, 448]);
+    assert!((9..=16).all(|writers| (440..460).contains(&puts(writers, 250_000.0))));
     assert!((50..=100).all(|writers| puts(writers, 2_000_000.0) < 2_750));
     assert_eq!([20e6, 80e6, 300e6].map(|it| writers::batches_per_s(1, 20.0, it)), [50, 80, 100]);
 }

@@ -250,6 +250,20 @@ async fn the_first_node_of_a_small_cluster_waits_for_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn three_nodes_that_were_stopped_cleanly_do_not_wait_long_for_a_fourth() {
+    let rig = Rig::new();
+    let nodes = rig.start(3).await;
+    join_all(nodes.iter().map(Node::drain)).await;
+    join_all(nodes.iter().map(Node::leave)).await;
+    drop(nodes);
+    let nodes = join_all((0..3).map(async |_| rig.try_start().await.unwrap())).await;
+    let started = rig.host.now();
+    join_all((0..500).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    let took = rig.host.now() - started;
+    assert!(took < Duration::from_millis(2500), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_shard_moves_for_balance_while_a_recovery_is_under_way() {
     let rig = Rig::new();
     let (dead, (survivor, faults)) = (rig.start(1).await, rig.start_faulty().await);
