@@ -68,6 +68,12 @@ export class SeenHistory {
     this.#requests.add(request);
   }
 
+  /** The answers that the page has shown, and that are not among `shown`. */
+  answersBeside(shown: readonly UIMessage[]): UIMessage[] {
+    const ids = new Set(shown.map(({ id }) => id));
+    return [...this.#answers.values()].filter(({ id }) => !ids.has(id));
+  }
+
   /** The calls of an answer, each in the furthest state that the page has shown. */
   callsOf(id: string): Call[] {
     return callsOf(this.#answers.get(id));

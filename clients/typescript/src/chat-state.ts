@@ -224,9 +224,12 @@ export class ChatState<Message extends UIMessage> {
     return hasLoad ? this.#loaded?.history.end : undefined;
   }
 
-  /** What the page has added so far is no reason for it to post the next step. */
+  /** What the page has added so far is no reason for it to post the next step, even if only a resumption brings it back. */
   leaveNextStep(): void {
-    if (this.page) this.#addedBeforeWatching = this.#additions(this.page.messages);
+    if (!this.page) return;
+    const shown = this.page.messages;
+    const leftOut = this.seen.answersBeside(shown) as Message[];
+    this.#addedBeforeWatching = this.#additions([...shown, ...leftOut]);
   }
 
   /** Of the pages that read an answer to its end, only one of the tab that has asked `getsNextStep`. */

@@ -167,6 +167,23 @@ const CASES = {
     await shows(chat, "one", "[locate output-available]hereok");
   },
 
+  async "a follower leaves the next step to the chat whose result it was mounted with"(rig) {
+    const [pane, opened] = [await rig.mount([], GOES_ON), gate()];
+    rig.app.script.push(paused([call("locate"), ...words("here")], opened));
+    const asked = pane.sendMessage({ text: "one" });
+    await until(() => pane.texts[1] === "here");
+    await pane.addToolOutput({ tool: "locate", toolCallId: "locate", output: "Oslo" });
+    const sendAutomaticallyWhen = mock.fn(GOES_ON.sendAutomaticallyWhen);
+    const dialog = await rig.mount(structuredClone(pane.messages), { sendAutomaticallyWhen });
+    rig.follow(dialog);
+    await until(() => dialog.status === "streaming" && dialog.texts[1] === "here");
+    opened.open();
+    await asked;
+    await until(() => dialog.error || dialog.texts[1] === "hereok");
+    assert.equal(sendAutomaticallyWhen.mock.calls.filter((it) => it.result).length, 0);
+    for (const chat of [pane, dialog]) await shows(chat, "one", "[locate output-available]hereok");
+  },
+
   async "an answer goes on if two chats have a result each"(rig) {
     const [old, opened] = [await rig.mount([], GOES_ON), gate()];
     rig.app.script.push(
