@@ -21,6 +21,7 @@ import httpx
 from graph_worker import Calls
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.errors import EmptyInputError
 from langgraph.graph import START, StateGraph
 from langgraph.runtime import RunControl
 from langgraph.types import Send
@@ -457,6 +458,20 @@ class Contents(WithSavers):
             self.assertEqual((await graph.aget_state(thread)).values, {"steps": ["slow"]})
         while await self.streams():
             await asyncio.sleep(0.5)
+
+    async def test_a_thread_expires_after_a_run_that_has_failed_as_it_began(self):
+        plain = FreshetSaver(self.enterContext(Freshet(URL, token=mint)), self.prefix, ttl=8)
+        graphs = [chain(step("a")).compile(it) for it in (await self.saver(ttl=8), plain)]
+        # Their tracebacks keep the runs from being collected.
+        errors = await asyncio.gather(
+            graphs[0].ainvoke(None, new_thread()),
+            asyncio.to_thread(graphs[1].invoke, None, new_thread()),
+            return_exceptions=True,
+        )
+        self.assertEqual([type(it) for it in errors], [EmptyInputError] * 2)
+        async with asyncio.timeout(120):
+            while await self.streams():
+                await asyncio.sleep(0.5)
 
     async def test_a_saver_keeps_nothing_of_a_run(self):
         class Document(dict):

@@ -15,7 +15,8 @@ _RENEWALS_PER_TTL = 4
 
 
 class KeepAlive:
-    def __init__(self) -> None:
+    def __init__(self, loop: object) -> None:
+        self._graph_loop = weakref.ref(loop)
         self._has_ended = False
         self._task: asyncio.Task[None] | None = None
 
@@ -26,7 +27,7 @@ class KeepAlive:
         loop = frame.f_locals.get("self") if frame else None
         if loop is None or not hasattr(loop, "checkpointer") or not hasattr(loop, "stack"):
             return None
-        loop.stack.callback((own := cls())._end)
+        loop.stack.callback((own := cls(loop))._end)
         return own
 
     def begin(self, ttl: float, renew: Callable[[], Awaitable[None]]) -> None:
@@ -35,6 +36,11 @@ class KeepAlive:
         self._task = asyncio.create_task(work, context=Context())
         if self._has_ended:
             self._end()
+
+    @property
+    def _has_been_entered(self) -> bool:
+        """Only such a loop is sure to exit. One that has failed sooner stays until it is collected."""
+        return getattr(self._graph_loop(), "status", "input") != "input"
 
     def _end(self) -> None:
         self._has_ended = True
@@ -50,6 +56,7 @@ class KeepAlive:
             await asyncio.sleep(ttl / _RENEWALS_PER_TTL)
             if not (renew := method()):
                 return
-            with suppress(FreshetError, ThreadDeleted):
-                await renew()
+            if self._has_been_entered:
+                with suppress(FreshetError, ThreadDeleted):
+                    await renew()
             del renew
