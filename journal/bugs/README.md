@@ -729,5 +729,8 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 832](bug-832-lost-last-claim.md): one lost claim left only a rebuild.
 - [Bug 833](bug-833-checkpoints-that-cannot-be-uploaded.md): a writer whose checkpoints alone cannot be uploaded is never sealed.
 - [Bug 870](bug-870-blocking-graph-names-no-claim.md): a blocking graph's repeated run can store its question twice.
+- [Bug 871](bug-871-repeated-chunks-are-joined.md): a successor's repeat of a call in chunks can be joined to its predecessor's.
+- [Bug 872](bug-872-follower-posted-the-next-step-too.md): a following chat posted the next step too.
+- [Bug 873](bug-873-failed-start-kept-a-thread-alive.md): a run that failed as it began kept its thread from expiring.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)

@@ -9,6 +9,6 @@
 **Fix.** Such a call is cut off if its arguments are no whole JSON. Empty ones are whole once another event has followed.
 At first any event ended a call's chunks, so a tester's whole calls counted as cut off beside a `RAW` event or a subagent's chunks. The rule is now that of AG-UI's client.
 
-**Cost.** A worker keeps the arguments of such calls until they have a result. A successor that repeats a cut-off call under the same ID still has the page join both calls' arguments.
+**Cost.** A worker keeps the arguments of such calls until they have a result. A repeat under the same ID is [bug 871](bug-871-repeated-chunks-are-joined.md).
 
 **Test.** `test_a_call_in_chunks_stays_for_the_page_only_if_it_is_whole` and `test_other_events_may_come_between_a_calls_chunks`.

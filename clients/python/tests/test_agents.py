@@ -201,7 +201,7 @@ class Takeovers(IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         self.client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint))
 
-    async def judged(self, *runs):
+    async def judged(self, *runs, options=()):
         """Each run is its workers' events. All workers but the last die when theirs are stored."""
 
         async def text_of(number, workers):
@@ -214,7 +214,7 @@ class Takeovers(IsolatedAsyncioTestCase):
 
         texts = json.dumps(await asyncio.gather(*(text_of(*it) for it in enumerate(runs))))
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        node = await asyncio.create_subprocess_exec("node", JUDGE, **pipes)
+        node = await asyncio.create_subprocess_exec("node", JUDGE, *options, **pipes)
         output, errors = await node.communicate(texts.encode())
         self.assertEqual(node.returncode, 0, errors)
         return json.loads(output.splitlines()[-1])
@@ -256,6 +256,15 @@ class Takeovers(IsolatedAsyncioTestCase):
         runs = [pay, raw, end], [started, pay, find, end, found], [pay | {"delta": ""}, raw]
         seen = await self.judged(*([it, []] for it in runs))
         self.assertEqual([it["pending"] for it in seen], [["pay"], ["pay", "find"], []])
+
+    @expect_failure("bug 871")
+    async def test_a_successor_may_begin_with_its_predecessors_last_call_in_chunks(self):
+        first = new_event("TOOL_CALL_CHUNK", toolCallId="pay", toolCallName="pay")
+        cut_off, whole = (first | {"delta": it} for it in ('{"euros": 1', '{"euros": 12}'))
+        runs = [[cut_off], [whole]], [[whole], [whole]]
+        seen = await self.judged(*runs, options=["--arguments"])
+        self.assertEqual([it["error"] for it in seen], [None, None])
+        self.assertEqual([it["pending"] for it in seen], [[whole["delta"]]] * 2, "bug 871")
 
     async def test_a_successor_may_go_on_behind_a_stored_step(self):
         """The first worker's whole call stays for the page, and its subagent can still succeed."""

@@ -1,5 +1,5 @@
 // Gives AG-UI's own client each text of server-sent events in the JSON list on stdin, and prints what a
-// page would then know of each run.
+// page would then know of each run. A pending call is given by its ID, or with `--arguments` by those.
 
 import { json } from "node:stream/consumers";
 
@@ -17,8 +17,10 @@ async function judge(text) {
     (it) => it.message,
   );
   const answered = agent.messages.map((it) => it.toolCallId);
-  const calls = agent.messages.flatMap((it) => it.toolCalls ?? []).map((it) => it.id);
-  return { error, succeeded, pending: calls.filter((it) => !answered.includes(it)) };
+  const calls = agent.messages.flatMap((it) => it.toolCalls ?? []);
+  const pending = calls.filter((it) => !answered.includes(it.id));
+  const gist = (it) => (process.argv.includes("--arguments") ? it.function.arguments : it.id);
+  return { error, succeeded, pending: pending.map(gist) };
 }
 
 const texts = await json(process.stdin);
