@@ -9,7 +9,8 @@ use tokio::net::TcpStream;
 
 /// The append trims. Its head is at the old node before its stream is replaced, and its body comes afterwards.
 #[tokio::test]
-async fn a_late_change_through_a_node_from_the_last_release_reaches_no_later_stream() -> Result<()> {
+async fn a_late_change_through_a_node_from_the_last_release_reaches_no_later_stream() -> Result<()>
+{
     let server = Some(programs::last_release()?);
     let options = ClusterOptions { nodes: 2, server, cuttable: true, ..Default::default() };
     let mut cluster = Cluster::start(options).await?;
