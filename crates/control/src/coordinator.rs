@@ -118,12 +118,6 @@ impl Coordinator {
         let heartbeats = self.failure_detector.heartbeats();
         let successions = succession::replace_leaving_writers(map, &heartbeats, writers);
         if !successions.is_empty() {
-            // Two successors keep their shards until those are warm, as the heirs of a failed writer do.
-            let mut leaving =
-                successions.iter().flat_map(|it| map.shard_of(it.range.start).owner());
-            if leaving.any(|writer| succession::needs_two_successors(&heartbeats, writer)) {
-                pause.note_failover(now);
-            }
             return Some(Command::ChangePlans(successions));
         }
         if pause.has_writers_to_regain() {

@@ -12,18 +12,9 @@ use crate::NodeEpoch;
 /// three has less.
 const MOST_SHARES: f64 = 1.75;
 
-/// One node cannot load the streams of more requests a second than this as fast as they are needed.
-const MOST_COLD_OPS_PER_S: u64 = 20_000;
-
-/// Whether a leaving `writer` has so much traffic that two standbys must share it.
-pub fn needs_two_successors(heartbeats: &Heartbeats, writer: NodeEpoch) -> bool {
-    heartbeats.get(&writer).is_some_and(|it| it.report.ops_per_s() > MOST_COLD_OPS_PER_S)
-}
-
 /// The plans that give each draining writer's place to one standby, in a cluster that should have so many `writers`.
-/// One that [needs two](needs_two_successors) gets them while there are enough.
 ///
-/// All of its shards are planned at once, so the map shows how many writers there will be, to whichever node is
+/// All of its shards are planned at once, so the map shows the same number of writers throughout, to whichever node is
 /// the coordinator. Their owner paces them.
 pub fn replace_leaving_writers(
     map: &ClusterMap,
@@ -40,29 +31,18 @@ pub fn replace_leaving_writers(
     if leaving.is_empty() {
         return Vec::new();
     }
-    let holders = BTreeSet::from_iter(map.shards().iter().filter_map(Shard::destination));
-    let extra = leaving.keys().filter(|&&node| needs_two_successors(heartbeats, node)).count();
-    // Earlier writers may have got two as well.
-    let writers = if extra == 0 { writers } else { writers.max(holders.len()) + extra };
     let chosen = writers::choose(map, heartbeats, &fit_nodes(map, heartbeats), writers);
+    let holders = BTreeSet::from_iter(map.shards().iter().filter_map(Shard::destination));
     let mut standbys = Vec::from_iter(chosen.difference(&holders).copied());
-    let mut spare = standbys.len().saturating_sub(leaving.len());
     let mut changes = Vec::new();
     for (node, shards) in leaving {
         let is_near = |it: &NodeEpoch| map.members[it].zone == map.members[&node].zone;
-        let count = 1 + usize::from(spare > 0 && needs_two_successors(heartbeats, node));
+        let place = standbys.iter().position(is_near).or(standbys.len().checked_sub(1));
         let share: f64 = shards.iter().map(|shard| shard.range.share()).sum();
-        if share * chosen.len() as f64 >= MOST_SHARES * count as f64 {
-            continue;
+        if let Some(place) = place.filter(|_| share * (chosen.len() as f64) < MOST_SHARES) {
+            let plan = Some(Plan::Move(standbys.remove(place)));
+            changes.extend(shards.iter().map(|shard| shard.plan_change(plan)));
         }
-        spare -= count - 1;
-        let next = || {
-            let place = standbys.iter().position(is_near).or(standbys.len().checked_sub(1))?;
-            Some(Plan::Move(standbys.remove(place)))
-        };
-        let plans = Vec::from_iter(std::iter::from_fn(next).take(count));
-        let in_turn = shards.iter().zip(plans.into_iter().cycle());
-        changes.extend(in_turn.map(|(shard, plan)| shard.plan_change(Some(plan))));
     }
     changes
 }

@@ -18,7 +18,7 @@ fn targets(changes: &[PlanChange]) -> BTreeSet<NodeEpoch> {
 
 #[test]
 fn each_writer_that_leaves_gives_all_its_shards_to_one_of_the_youngest_standbys() {
-    let mut fleet = Fleet { writers: Some(9), even_ops_per_s: 120e3, ..Fleet::default() };
+    let mut fleet = Fleet { writers: Some(9), even_ops_per_s: 300e3, ..Fleet::default() };
     fleet.join([1; 40]);
     fleet.settle();
     fleet.join([1; 3]);
@@ -35,24 +35,6 @@ fn each_writer_that_leaves_gives_all_its_shards_to_one_of_the_youngest_standbys(
     }
     assert_eq!(writers::count(&fleet.map), 9);
     assert_eq!(replace_leaving_writers(&fleet.map, &fleet.heartbeats(), 9), []);
-}
-
-#[test]
-fn a_leaving_writer_with_much_traffic_gets_two_standbys_while_there_are_enough() {
-    for (nodes, expected) in [(40, [4, 4]), (12, [3, 0]), (11, [2, 0])] {
-        let mut fleet = Fleet { writers: Some(9), even_ops_per_s: 300e3, ..Fleet::default() };
-        fleet.join(vec![1; nodes]);
-        fleet.settle();
-        let owners = fleet.map.owners();
-        let leaving = Vec::from_iter(owners.iter().copied());
-        for (pair, expected) in leaving.chunks(2).zip(expected) {
-            pair.iter().for_each(|&node| fleet.map.apply(Command::SetWeight { node, weight: 0 }));
-            let changes = replace_leaving_writers(&fleet.map, &fleet.heartbeats(), 9);
-            assert_eq!(targets(&changes).len(), expected, "of {nodes} nodes");
-            assert!(targets(&changes).is_disjoint(&owners));
-            fleet.map.apply(Command::ChangePlans(changes));
-        }
-    }
 }
 
 /// How many nodes get shards at once from so many `owners` of all shards, once 40 others have joined.
