@@ -732,5 +732,6 @@ One entry for each: how it showed, its cause, the fix, its cost, and the test th
 - [Bug 871](bug-871-repeated-chunks-are-joined.md): a successor's repeat of a call in chunks can be joined to its predecessor's.
 - [Bug 872](bug-872-follower-posted-the-next-step-too.md): a following chat posted the next step too.
 - [Bug 873](bug-873-failed-start-kept-a-thread-alive.md): a run that failed as it began kept its thread from expiring.
+- [Bug 880](bug-880-deploy-onto-cold-writers.md): a rolling deploy overloads the new writers of a large cluster.
 - [Bugs that are open after the review of 0.4.0](open-after-the-review-of-0-4-0.md)
 - [Client tests that failed now and then](unsteady-client-tests.md)

@@ -26,6 +26,9 @@ The machine's load average was 60 to 95 on 32 cores, so nobody judged times. Eac
 
 Nobody has tried to break the fixes of bugs 747, 760, 766, 767, 769, 770, 776 to 778 and 785.
 
+Four other testers tried the fixes of bugs 690 to 696, 782, 783 and 800 to 827. They found 9 cases in late changes, 5 in restores, 11 in the clients and 5 in placement, of which about two thirds were regressions.
+Those are mended, or are known issues. Nobody has tried to break those second fixes, nor those of bugs 872 and 873.
+
 ## Changed tests, as those testers read them
 
 | Commit | Verdict |
@@ -45,6 +48,7 @@ Nobody has tried to break the fixes of bugs 747, 760, 766, 767, 769, 770, 776 to
 | `e334fefb` | Stricter than `a04602b8`, with the same two gaps left |
 | `b8aa41a3` | The backups' checks are as strict. The old wait also caught [bug 788](../bugs/bug-788-recovered-wal-waits-for-the-next-sweep.md). |
 | `eb1af269` | **Not as strict:** it changed a workload to avoid [bug 787](../bugs/bug-787-overtaken-append-is-refused.md), though the manual allows that refusal. The case of one stream was put back as that reader proposed, and accepts only that refusal. |
+| `cf5863b8` | **Looser:** the chaos judge should excuse a refusal only if the rival began later. That is not mended. |
 | The search over following pages | The test was wrong. Its first mend was looser than the promise, and the present rule is the one that the reader proposed. |
 
 Two of the review's checkers needed [mending](the-undos-last-checks.md#the-two-checkers).
