@@ -90,7 +90,15 @@ The logs that we have show no seal but in the seconds after a fault, and the zon
 | Requests a month | $2,030 to $2,060 | $2,030 to $2,040 |
 | A node's memory | 188 to 202 MiB | **195 to 216** |
 
-The batched row, the small bill and the cold replay were not timed again.
+So did `bench steady --rate 1000 --workers 1 --streams 2000 --tailers 2000 --warm-up 70s --duration 15s -- --threads 2`:
+
+| | 0.4.0 | `a629a165` |
+|---|---|---|
+| Requests a month | $296 to $305 | $301 to $303 |
+| Delivery p99 | 236 to 238 ms | **240 to 242** |
+| A node's memory | 45 to 66 MiB | **50 to 72** |
+
+The batched row and the cold replay were not timed again.
 
 ## What stands in the way
 
